@@ -1,0 +1,32 @@
+package dev.quorate.transaction;
+
+import dev.quorate.replication.EventStatus;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated log, as the coordinator of one term sees it. Methods are thread-safe and never
+ * block. If one append returns before another starts, it comes first in the log. Once an event is
+ * dropped because the term has ended, so is every later one. Futures fail when the term ends.
+ */
+public interface TermLog {
+  long getTerm();
+
+  /** Appends an event that nobody waits for. */
+  void append(long transactionId, EventStatus status, byte[] payload);
+
+  /** Appends an event; the result completes, in log order, when the event is committed. */
+  CompletableFuture<?> appendDurably(long transactionId, EventStatus status, byte[] payload);
+
+  /**
+   * Completes when a quorum has confirmed this term in a round that began after the call. Callers
+   * may share a future, and do not complete it.
+   */
+  CompletableFuture<?> confirmTerm();
+
+  /**
+   * Returns null while the backlog of uncommitted or locally unapplied events is within its limit,
+   * and otherwise a future that completes when it is again.
+   */
+  @Nullable CompletableFuture<?> getBackpressure();
+}

@@ -1,0 +1,29 @@
+package dev.quorate.pgwire;
+
+import io.netty.channel.ChannelHandler;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The server's decisions during a {@link HandshakeHandler}'s work on one connection. */
+public interface HandshakeListener {
+  /**
+   * How a user is to be authenticated.
+   *
+   * @param verifier null if no password can match
+   */
+  record Authentication(boolean isPasswordRequired, @Nullable ScramVerifier verifier) {}
+
+  /** Fails with a {@link ProtocolException} to refuse the connection. */
+  CompletableFuture<Authentication> getAuthentication(String user);
+
+  /**
+   * Returns the handler that replaces the handshake after AuthenticationOk. It sends the
+   * ParameterStatus, BackendKeyData and ReadyForQuery messages.
+   *
+   * @param parameters those of the startup message; they include {@code user}
+   */
+  ChannelHandler createSessionHandler(Map<String, String> parameters);
+
+  void cancelStatement(int processId, int secretKey);
+}

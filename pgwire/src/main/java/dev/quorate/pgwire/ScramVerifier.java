@@ -1,0 +1,49 @@
+package dev.quorate.pgwire;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What the server keeps of a SCRAM-SHA-256 password. Checking a proof against it costs two HMACs
+ * and a hash; the key derivation runs only on the client.
+ */
+public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+  static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  static final int ITERATION_COUNT = 4096;
+
+  private static final Pattern STORED_FORM =
+      Pattern.compile("SCRAM-SHA-256\\$(\\d{1,9}):([^$]+)\\$([^:]+):(.+)");
+
+  public static ScramVerifier derive(String password, byte[] salt) {
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATION_COUNT);
+    return new ScramVerifier(
+        ITERATION_COUNT,
+        salt,
+        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
+        ScramFunctions.serverKey(MECHANISM, saltedPassword));
+  }
+
+  /** Parses the form of PostgreSQL's {@code pg_authid.rolpassword}. */
+  public static ScramVerifier parse(String storedForm) {
+    Matcher matcher = STORED_FORM.matcher(storedForm);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("storedForm is not a SCRAM-SHA-256 verifier");
+    }
+    Base64.Decoder decoder = Base64.getDecoder();
+    return new ScramVerifier(
+        Integer.parseInt(matcher.group(1)),
+        decoder.decode(matcher.group(2)),
+        decoder.decode(matcher.group(3)),
+        decoder.decode(matcher.group(4)));
+  }
+}

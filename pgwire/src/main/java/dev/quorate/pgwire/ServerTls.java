@@ -1,0 +1,79 @@
+package dev.quorate.pgwire;
+
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+
+/** The certificate and key with which the server accepts TLS 1.2 and 1.3 connections. */
+public final class ServerTls {
+  private static final Duration SELF_SIGNED_VALIDITY = Duration.ofDays(3650);
+
+  private final SslContext context;
+  private final byte[] bindingData;
+
+  private ServerTls(SslContextBuilder builder, X509Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    context = builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3", "TLSv1.2").build();
+    bindingData = TlsServerEndpoint.getChannelBindingHash(certificate);
+  }
+
+  /** Loads a PEM certificate chain and its unencrypted PKCS #8 key. */
+  public static ServerTls load(Path certificateFile, Path keyFile) {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return new ServerTls(
+          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), certificate);
+    } catch (IOException | GeneralSecurityException error) {
+      throw new IllegalArgumentException(
+          "cannot load TLS certificate " + certificateFile + " with key " + keyFile + ": " + error,
+          error);
+    }
+  }
+
+  /** Generates a P-256 key, which signs handshakes much faster than RSA, and keeps it in memory. */
+  public static ServerTls createSelfSigned() {
+    try {
+      Instant now = Instant.now();
+      X509Bundle bundle =
+          new CertificateBuilder()
+              .subject("CN=quorate")
+              .ecp256()
+              .notBefore(now.minus(Duration.ofDays(1)))
+              .notAfter(now.plus(SELF_SIGNED_VALIDITY))
+              .setIsCertificateAuthority(true)
+              .buildSelfSigned();
+      return new ServerTls(
+          SslContextBuilder.forServer(bundle.getKeyPair().getPrivate(), bundle.getCertificate()),
+          bundle.getCertificate());
+    } catch (Exception error) {
+      throw new IllegalStateException("cannot create a self-signed TLS certificate", error);
+    }
+  }
+
+  SslHandler createHandler(ByteBufAllocator allocator) {
+    SslHandler handler = context.newHandler(allocator);
+    // HandshakeHandler bounds the whole startup.
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
+  }
+
+  /** Returns the tls-server-end-point channel binding data of RFC 5929. */
+  byte[] getBindingData() {
+    return bindingData;
+  }
+}

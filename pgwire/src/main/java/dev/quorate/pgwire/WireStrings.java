@@ -1,0 +1,41 @@
+package dev.quorate.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+
+/** The protocol's NUL-terminated UTF-8 strings. */
+final class WireStrings {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private WireStrings() {}
+
+  static String read(ByteBuf input) {
+    int start = input.readerIndex();
+    if (input.isReadable() && input.getByte(start) == 0) {
+      input.skipBytes(1);
+      return "";
+    }
+    int length = input.bytesBefore((byte) 0);
+    if (length < 0) {
+      throw ProtocolException.violation("invalid string in message");
+    }
+    String value = input.toString(start, length, UTF_8);
+    // Decoding replaces invalid sequences, so only a string with a replacement needs validation.
+    if (value.indexOf(REPLACEMENT_CHARACTER) >= 0
+        && !ByteBufUtil.isText(input, start, length, UTF_8)) {
+      throw new ProtocolException(
+          ProtocolException.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\"");
+    }
+    input.skipBytes(length + 1);
+    return value;
+  }
+
+  /** An embedded NUL would end the string early and corrupt the message, so it is replaced. */
+  static void write(ByteBuf output, String value) {
+    output.writeCharSequence(value.replace('\0', REPLACEMENT_CHARACTER), UTF_8);
+    output.writeByte(0);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.quorate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One action of {@link DdlStatement.Alter}. */
+public sealed interface AlterAction {
+  record RenameTo(String newName) implements AlterAction {}
+
+  record SetSchema(String schema) implements AlterAction {}
+
+  record SetOwner(String role) implements AlterAction {}
+
+  /** {@code SET (...)}, or {@code RESET (...)}, whose options have no values. */
+  record SetStorageOptions(List<Option> options, boolean reset) implements AlterAction {}
+
+  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements AlterAction {}
+
+  record DropColumn(String column, boolean ifExists, boolean cascade) implements AlterAction {}
+
+  record RenameColumn(String column, String newName) implements AlterAction {}
+
+  record SetColumnType(String column, TypeName type, @Nullable Expr using) implements AlterAction {}
+
+  /** {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code value} is null. */
+  record SetDefault(String column, @Nullable Expr value) implements AlterAction {}
+
+  /** {@code SET NOT NULL}, or {@code DROP NOT NULL} if {@code notNull} is false. */
+  record SetNotNull(String column, boolean notNull) implements AlterAction {}
+
+  record AddIdentity(String column, ColumnDefinition.Identity identity) implements AlterAction {}
+
+  /**
+   * {@code SET GENERATED}, {@code SET option} and {@code RESTART}; a null {@code always} is
+   * unchanged.
+   */
+  record SetIdentity(String column, @Nullable Boolean always, List<SequenceOption> options)
+      implements AlterAction {}
+
+  record DropIdentity(String column, boolean ifExists) implements AlterAction {}
+
+  record AddConstraint(TableConstraint constraint) implements AlterAction {}
+
+  record DropConstraint(String name, boolean ifExists, boolean cascade) implements AlterAction {}
+
+  record RenameConstraint(String name, String newName) implements AlterAction {}
+
+  record ValidateConstraint(String name) implements AlterAction {}
+
+  record SetSequenceOptions(List<SequenceOption> options) implements AlterAction {}
+
+  /** {@code ADD VALUE}: last if {@code neighbor} is null, otherwise before or after that label. */
+  record AddEnumValue(String label, boolean ifNotExists, @Nullable String neighbor, boolean before)
+      implements AlterAction {}
+
+  record RenameEnumValue(String label, String newLabel) implements AlterAction {}
+}

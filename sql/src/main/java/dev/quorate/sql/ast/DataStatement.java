@@ -1,0 +1,66 @@
+package dev.quorate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that reads or writes rows, and that can be prepared and explained. */
+public sealed interface DataStatement extends Statement
+    permits Query, DataStatement.Insert, DataStatement.Update, DataStatement.Delete {
+  @Nullable With with();
+
+  /** A column that is written; {@code subscripts} is not empty for {@code column[i] = ...}. */
+  record TargetColumn(String name, List<Expr> subscripts, Position position) {}
+
+  /**
+   * {@code column = value}. The parser splits {@code (a, b) = (x, y)} into single assignments, so
+   * there are several {@code columns} only when {@code value} is an {@link Expr.ScalarSubquery}.
+   */
+  record Assignment(List<TargetColumn> columns, Expr value) {}
+
+  enum Overriding {
+    NONE,
+    SYSTEM_VALUE,
+    USER_VALUE
+  }
+
+  /**
+   * {@code ON CONFLICT}.
+   *
+   * @param indexKeys the columns and expressions that identify the unique index
+   * @param assignments empty for {@code DO NOTHING}
+   */
+  record OnConflict(
+      List<Expr> indexKeys,
+      @Nullable Expr indexPredicate,
+      @Nullable String constraintName,
+      List<Assignment> assignments,
+      @Nullable Expr where) {}
+
+  /** {@code INSERT}; {@code source} is null for {@code DEFAULT VALUES}. */
+  record Insert(
+      @Nullable With with,
+      FromItem.Relation table,
+      List<TargetColumn> columns,
+      Overriding overriding,
+      @Nullable Query source,
+      @Nullable OnConflict onConflict,
+      List<SelectItem> returning)
+      implements DataStatement {}
+
+  record Update(
+      @Nullable With with,
+      FromItem.Relation table,
+      List<Assignment> assignments,
+      List<FromItem> from,
+      @Nullable Expr where,
+      List<SelectItem> returning)
+      implements DataStatement {}
+
+  record Delete(
+      @Nullable With with,
+      FromItem.Relation table,
+      List<FromItem> using,
+      @Nullable Expr where,
+      List<SelectItem> returning)
+      implements DataStatement {}
+}

@@ -1,0 +1,138 @@
+package dev.quorate.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that changes the catalog. Where a role is expected, {@code PUBLIC} is {@code public},
+ * and {@code CURRENT_USER}, {@code CURRENT_ROLE} and {@code SESSION_USER} are {@link
+ * #CURRENT_USER}.
+ */
+public sealed interface DdlStatement extends Statement {
+  /** Stands for the session's role. It is not a valid identifier, so no role has this name. */
+  String CURRENT_USER = "";
+
+  /** The name of each constant is its keyword. */
+  enum ObjectKind {
+    TABLE,
+    INDEX,
+    VIEW,
+    SEQUENCE,
+    SCHEMA,
+    TYPE,
+    ROLE,
+    DATABASE,
+    COLUMN,
+    CONSTRAINT
+  }
+
+  enum Persistence {
+    PERMANENT,
+    UNLOGGED,
+    TEMPORARY
+  }
+
+  /** {@code CREATE TABLE}; {@code constraints} excludes those that are written on a column. */
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      Persistence persistence,
+      List<ColumnDefinition> columns,
+      List<TableConstraint> constraints,
+      List<Option> storageOptions)
+      implements DdlStatement {}
+
+  record CreateTableAs(
+      QualifiedName name,
+      boolean ifNotExists,
+      Persistence persistence,
+      List<String> columnNames,
+      Query query,
+      boolean withData)
+      implements DdlStatement {}
+
+  /**
+   * {@code CREATE INDEX}; {@code method} defaults to {@code btree}. Operator classes are dropped.
+   */
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      boolean unique,
+      boolean concurrently,
+      QualifiedName table,
+      String method,
+      List<SortKey> keys,
+      List<String> includedColumns,
+      boolean nullsNotDistinct,
+      @Nullable Expr where)
+      implements DdlStatement {}
+
+  record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Query query)
+      implements DdlStatement {}
+
+  record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
+      implements DdlStatement {}
+
+  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
+      implements DdlStatement {}
+
+  record CreateEnum(QualifiedName name, List<String> labels) implements DdlStatement {}
+
+  record CreateDatabase(String name, List<Option> options) implements DdlStatement {}
+
+  /**
+   * {@code CREATE ROLE} or {@code CREATE USER}, which implies {@code login}.
+   *
+   * @param options {@code superuser}, {@code createdb}, {@code createrole}, {@code inherit}, {@code
+   *     login}, {@code replication} and {@code bypassrls}, as Booleans; {@code password}, null for
+   *     {@code PASSWORD NULL}; {@code connection_limit}; {@code valid_until}; and the lists {@code
+   *     in_role}, {@code role} and {@code admin}
+   */
+  record CreateRole(String name, List<Option> options) implements DdlStatement {}
+
+  /** {@code ALTER ROLE}, with the options of {@link CreateRole}. */
+  record AlterRole(String name, List<Option> options) implements DdlStatement {}
+
+  /** {@code ALTER kind name}. Only a table has more than one action. */
+  record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<AlterAction> actions)
+      implements DdlStatement {}
+
+  record Drop(
+      ObjectKind kind,
+      List<QualifiedName> names,
+      boolean ifExists,
+      boolean cascade,
+      boolean concurrently)
+      implements DdlStatement {}
+
+  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+      implements DdlStatement {}
+
+  /**
+   * {@code COMMENT ON}. For a column or constraint, {@code name} is its table and {@code member} is
+   * its own name. A null {@code text} removes the comment.
+   */
+  record Comment(
+      ObjectKind kind, QualifiedName name, @Nullable String member, @Nullable String text)
+      implements DdlStatement {}
+
+  /**
+   * {@code GRANT} or {@code REVOKE} of privileges.
+   *
+   * @param privileges lower-case keywords; empty for {@code ALL}
+   * @param allInSchema whether {@code objects} are schemas, as in {@code ALL TABLES IN SCHEMA}
+   */
+  record Grant(
+      boolean revoke,
+      List<String> privileges,
+      ObjectKind kind,
+      boolean allInSchema,
+      List<QualifiedName> objects,
+      List<String> grantees,
+      boolean grantOption)
+      implements DdlStatement {}
+
+  /** {@code GRANT} or {@code REVOKE} of membership in {@code roles}. */
+  record GrantRole(boolean revoke, List<String> roles, List<String> grantees, boolean adminOption)
+      implements DdlStatement {}
+}

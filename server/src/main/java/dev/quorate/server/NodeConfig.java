@@ -1,0 +1,121 @@
+package dev.quorate.server;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node. docs/configuration.md describes each.
+ *
+ * @param cluster the peer address of each node by ID, this node included; the logged configuration
+ *     takes precedence once there is one
+ * @param bootstrap whether to create a cluster once every node in {@code cluster} is known to be
+ *     empty
+ * @param offHeapBytes the memory budget of the row store
+ */
+public record NodeConfig(
+    int nodeId,
+    Path dataDirectory,
+    Map<Integer, InetSocketAddress> cluster,
+    InetAddress listenAddress,
+    int sqlPort,
+    int httpPort,
+    boolean bootstrap,
+    long offHeapBytes,
+    int maxConnections,
+    Secrets secrets) {
+
+  public static final int DEFAULT_MAX_CONNECTIONS = 40_000;
+
+  /** Checks the settings, and refuses to expose a node that has no secrets. */
+  public NodeConfig {
+    cluster = Map.copyOf(cluster);
+    if (!cluster.containsKey(nodeId)) {
+      throw new IllegalArgumentException("--cluster has no entry for --node-id " + nodeId);
+    }
+    if (!listenAddress.isLoopbackAddress()
+        && (secrets.password() == null || secrets.clusterSecret() == null)) {
+      throw new IllegalArgumentException(
+          "--listen-address "
+              + listenAddress.getHostAddress()
+              + " is not a loopback address, so QUORATE_PASSWORD and QUORATE_CLUSTER_SECRET (or"
+              + " their _FILE forms) must be set");
+    }
+  }
+
+  public int getPeerPort() {
+    return Objects.requireNonNull(cluster.get(nodeId)).getPort();
+  }
+
+  /**
+   * The node's credentials.
+   *
+   * @param password the password of the superuser {@code quorate}
+   * @param clusterSecret the secret from which the key of peer traffic is derived
+   * @param tlsCertificateFile the PEM certificate chain that SQL clients see
+   * @param tlsKeyFile the PEM private key of that certificate
+   */
+  public record Secrets(
+      @Nullable String password,
+      @Nullable String clusterSecret,
+      @Nullable Path tlsCertificateFile,
+      @Nullable Path tlsKeyFile) {
+
+    public static final Secrets NONE = new Secrets(null, null, null, null);
+
+    private static final int MIN_CLUSTER_SECRET_LENGTH = 16;
+
+    public Secrets {
+      if (clusterSecret != null && clusterSecret.length() < MIN_CLUSTER_SECRET_LENGTH) {
+        throw new IllegalArgumentException(
+            "QUORATE_CLUSTER_SECRET must have at least "
+                + MIN_CLUSTER_SECRET_LENGTH
+                + " characters; generate one with: openssl rand -hex 32");
+      }
+      if ((tlsCertificateFile == null) != (tlsKeyFile == null)) {
+        throw new IllegalArgumentException(
+            "QUORATE_TLS_CERTIFICATE_FILE and QUORATE_TLS_KEY_FILE must be set together");
+      }
+    }
+
+    /** Reads the {@code QUORATE_*} variables. An empty variable counts as unset. */
+    public static Secrets readFrom(Map<String, String> environment) {
+      return new Secrets(
+          readSecret(environment, "QUORATE_PASSWORD"),
+          readSecret(environment, "QUORATE_CLUSTER_SECRET"),
+          getPath(environment, "QUORATE_TLS_CERTIFICATE_FILE"),
+          getPath(environment, "QUORATE_TLS_KEY_FILE"));
+    }
+
+    private static @Nullable String readSecret(Map<String, String> environment, String name) {
+      String value = environment.getOrDefault(name, "");
+      Path file = getPath(environment, name + "_FILE");
+      if (file != null) {
+        if (!value.isEmpty()) {
+          throw new IllegalArgumentException("set only one of " + name + " and " + name + "_FILE");
+        }
+        try {
+          value = Files.readString(file).lines().findFirst().orElse("");
+        } catch (IOException e) {
+          throw new IllegalArgumentException("cannot read " + name + "_FILE: " + e, e);
+        }
+      }
+      return value.isEmpty() ? null : value;
+    }
+
+    private static @Nullable Path getPath(Map<String, String> environment, String name) {
+      String value = environment.getOrDefault(name, "");
+      return value.isEmpty() ? null : Path.of(value);
+    }
+
+    @Override
+    public String toString() {
+      return "Secrets[redacted]";
+    }
+  }
+}

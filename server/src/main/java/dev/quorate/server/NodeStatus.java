@@ -1,0 +1,49 @@
+package dev.quorate.server;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /status}, whose JSON field names are these in snake case.
+ *
+ * @param role {@code coordinator}, {@code follower}, {@code candidate} or {@code recovering}
+ * @param ready whether the node can serve sessions; {@code GET /health} answers 200 when it can
+ * @param waitingReason why the node is not ready
+ * @param replicaMargin on the coordinator, the number of voters that are current
+ * @param inFlightTransactions the undecided transactions in this node's transaction table
+ * @param lastTakeover what the coordinator of the latest term redid and undid
+ */
+public record NodeStatus(
+    int nodeId,
+    String role,
+    long term,
+    @Nullable Integer coordinatorId,
+    long commitLsn,
+    long appliedLsn,
+    long durableLsn,
+    long firstLsn,
+    long lastLsn,
+    long logBytes,
+    @Nullable String clusterId,
+    int sqlPort,
+    boolean ready,
+    @Nullable String waitingReason,
+    @Nullable Integer replicaMargin,
+    int inFlightTransactions,
+    List<Member> members,
+    @Nullable String lastTakeover) {
+
+  /**
+   * One member of the configuration.
+   *
+   * @param httpAddress HOST:PORT, known once the member has connected to this node
+   * @param lagEvents on the coordinator, how far the member's durable log is behind the commit LSN
+   */
+  public record Member(
+      int nodeId,
+      String peerAddress,
+      @Nullable String httpAddress,
+      boolean voter,
+      boolean connected,
+      @Nullable Long lagEvents) {}
+}

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code GET /status}, whose JSON field names are these in snake case.
  *
- * @param role {@code coordinator}, {@code follower}, {@code candidate} or {@code recovering}
+ * @param role "coordinator", "follower", "candidate" or "recovering"
  * @param ready whether the node can serve sessions; {@code GET /health} answers 200 when it can
  * @param waitingReason why the node is not ready
  * @param replicaMargin on the coordinator, the number of voters that are current

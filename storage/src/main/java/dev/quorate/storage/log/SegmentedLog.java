@@ -1,0 +1,280 @@
+package dev.quorate.storage.log;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.quorate.replication.LogEvent;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log on disk. One thread appends, truncates, resets and closes, and each of those is durable
+ * when it returns. Any thread reads and trims.
+ */
+public final class SegmentedLog implements Closeable {
+  private static final int PAGE_BYTES = 4096;
+  private static final int MAX_FRAME_EVENT_BYTES = 2 << 20;
+  private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
+
+  /** Learns that synced events are lost, before the evidence is removed from the disk. */
+  @FunctionalInterface
+  public interface DamageListener {
+    void onDamage(String description) throws IOException;
+  }
+
+  private final int segmentBytes;
+  private final SegmentAllocator allocator;
+  private final ByteBuffer frameBuffer =
+      ByteBuffer.allocateDirect(MAX_FRAME_EVENT_BYTES + 2 * PAGE_BYTES);
+
+  /** Oldest first, with ascending first LSNs. Guarded by this. */
+  private final Deque<Segment> segments;
+
+  /** Null until the first write: a recovered segment may hold a torn frame, so it is not reused. */
+  private @Nullable FileChannel channel;
+
+  private SegmentedLog(int segmentBytes, SegmentAllocator allocator, List<Segment> segments) {
+    this.segmentBytes = segmentBytes;
+    this.allocator = allocator;
+    this.segments = new ArrayDeque<>(segments);
+  }
+
+  /**
+   * Opens or creates a log that contains, or directly follows, the committed event at {@code
+   * baseLsn}. It cuts a torn tail silently, and corruption after telling {@code damageListener}.
+   */
+  public static SegmentedLog open(
+      Path directory, int segmentBytes, long baseLsn, long baseTerm, DamageListener damageListener)
+      throws IOException {
+    DurableFiles.createDirectory(directory);
+    LogRecovery recovery = new LogRecovery(directory, baseLsn, baseTerm);
+    String damage = recovery.getDamage();
+    if (damage != null) {
+      damageListener.onDamage(damage);
+    }
+    recovery.repairFiles();
+    SegmentAllocator allocator =
+        new SegmentAllocator(
+            directory, segmentBytes, recovery.getNextSequence(), recovery.getSpareFiles());
+    allocator.start();
+    SegmentedLog log = new SegmentedLog(segmentBytes, allocator, recovery.getSegments());
+    if (recovery.getSegments().isEmpty()) {
+      log.resetTo(baseLsn, baseTerm);
+    } else if (damage != null) {
+      log.truncateAfter(log.getLastLsn());
+    }
+    return log;
+  }
+
+  public synchronized long getFirstLsn() {
+    return segments.getFirst().getFirstLsn();
+  }
+
+  /** Returns the last durable LSN, which is {@code getFirstLsn() - 1} in an empty log. */
+  public long getLastLsn() {
+    return getLastSegment().getLastLsn();
+  }
+
+  public synchronized long getSizeBytes() {
+    return (long) segments.size() * segmentBytes;
+  }
+
+  /** Returns the term of each run of events by its first LSN, from {@code getFirstLsn() - 1}. */
+  public synchronized NavigableMap<Long, Long> getTermsByFirstLsn() {
+    NavigableMap<Long, Long> terms = new TreeMap<>();
+    for (Segment segment : segments) {
+      terms.tailMap(segment.getFirstLsn()).clear();
+      for (Map.Entry<Long, Long> run : segment.getTermsByFirstLsn().entrySet()) {
+        if (terms.isEmpty() || !terms.lastEntry().getValue().equals(run.getValue())) {
+          terms.put(run.getKey(), run.getValue());
+        }
+      }
+    }
+    return terms;
+  }
+
+  /** Appends and syncs {@code events}, which continue the log. */
+  public void appendEvents(List<LogEvent> events) throws IOException {
+    long lastLsn = getLastLsn();
+    int frameStart = 0;
+    int eventBytes = 0;
+    for (int index = 0; index < events.size(); index++) {
+      LogEvent event = events.get(index);
+      if (event.getLsn() != ++lastLsn) {
+        throw new IllegalArgumentException("expected LSN " + lastLsn + ", got " + event);
+      }
+      if (index > frameStart
+          && (event.getTerm() != events.get(frameStart).getTerm()
+              || eventBytes + event.getEncodedSize() > MAX_FRAME_EVENT_BYTES)) {
+        writeFrame(events.subList(frameStart, index), eventBytes);
+        frameStart = index;
+        eventBytes = 0;
+      }
+      eventBytes += event.getEncodedSize();
+    }
+    if (eventBytes > 0) {
+      writeFrame(events.subList(frameStart, events.size()), eventBytes);
+    }
+  }
+
+  /** Records that the last frame is synced, so that later damage to it is not taken for a tear. */
+  public void writeSyncMark() throws IOException {
+    if (channel != null) {
+      writeFrame(List.of(), 0);
+    }
+  }
+
+  private void writeFrame(List<LogEvent> events, int eventBytes) throws IOException {
+    int size = Frame.computeSize(eventBytes);
+    Segment segment = getLastSegment();
+    FileChannel target = channel;
+    boolean fits = segment.getEndOffset() + size <= segmentBytes;
+    if (target == null || (!fits && segment.getEndOffset() > SegmentHeader.BYTES)) {
+      target = startSegment(segment.getLastLsn(), segment.getTerm(segment.getLastLsn()), false);
+      segment = getLastSegment();
+    }
+    int offset = segment.getEndOffset();
+    long term = events.isEmpty() ? 0 : events.getFirst().getTerm();
+    ByteBuffer buffer =
+        eventBytes <= MAX_FRAME_EVENT_BYTES
+            ? frameBuffer.clear()
+            : ByteBuffer.allocate(size + PAGE_BYTES);
+    Frame.encode(buffer, segment.getHeader().nonce(), term, events);
+    // Writing up to the page boundary spares the kernel from reading an uncached page first.
+    buffer.put(ZERO_PAGE, 0, Math.floorMod(-(offset + size), PAGE_BYTES));
+    DurableFiles.writeFully(target, buffer.flip(), offset);
+    target.force(false);
+    segment.addFrame(size, term, events.size());
+  }
+
+  /** Removes every event after {@code lsn}. */
+  public void truncateAfter(long lsn) throws IOException {
+    Segment segment = findSegment(lsn + 1);
+    long term = segment == null ? -1 : segment.getTerm(lsn);
+    if (term < 0) {
+      throw new IllegalArgumentException(
+          "LSN " + lsn + " is outside the log " + getFirstLsn() + ".." + getLastLsn());
+    }
+    startSegment(lsn, term, false);
+  }
+
+  /** Removes every event. The log continues after the committed event at {@code lsn}. */
+  public void resetTo(long lsn, long term) throws IOException {
+    startSegment(lsn, term, true);
+  }
+
+  private FileChannel startSegment(long previousLsn, long previousTerm, boolean reset)
+      throws IOException {
+    SegmentAllocator.Spare spare = allocator.takeSpare();
+    if (channel != null) {
+      channel.close();
+    }
+    FileChannel opened = FileChannel.open(spare.file(), WRITE);
+    channel = opened;
+    SegmentHeader header = new SegmentHeader(spare.nonce(), previousLsn + 1, previousTerm);
+    header.writeTo(opened);
+    // The segments that this one supersedes may be recycled only once its header is durable.
+    opened.force(false);
+    synchronized (this) {
+      while (!segments.isEmpty() && (reset || segments.getLast().getFirstLsn() > previousLsn)) {
+        allocator.recycleFile(segments.removeLast().getFile());
+      }
+      segments.addLast(new Segment(spare.file(), header));
+    }
+    return opened;
+  }
+
+  /**
+   * Returns the greatest LSN up to {@code requiredLsn} that the log can start at, while it keeps at
+   * least {@code retainedBytes}.
+   */
+  public synchronized long findTrimLsn(long requiredLsn, long retainedBytes) {
+    long trimLsn = getFirstLsn();
+    long remainingBytes = getSizeBytes();
+    for (Segment segment : segments) {
+      if (segment.getFirstLsn() > requiredLsn || remainingBytes < retainedBytes) {
+        break;
+      }
+      trimLsn = segment.getFirstLsn();
+      remainingBytes -= segmentBytes;
+    }
+    return trimLsn;
+  }
+
+  /** Recycles the segments that hold only events before {@code lsn}. It does no I/O itself. */
+  public synchronized void trimBefore(long lsn) {
+    Segment firstKept = findSegment(lsn);
+    while (firstKept != null && segments.getFirst().getFirstLsn() < firstKept.getFirstLsn()) {
+      allocator.recycleFile(segments.removeFirst().getFile());
+    }
+  }
+
+  /**
+   * Reads consecutive events from {@code fromLsn}, up to {@code toLsn} and about {@code maxBytes}.
+   * The result is empty if {@code fromLsn} is not in the log. A concurrent truncation may have
+   * removed the returned events.
+   *
+   * @throws CorruptDataException if the events are damaged
+   */
+  public List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes) throws IOException {
+    Segment segment = null;
+    long lastLsn = toLsn;
+    synchronized (this) {
+      for (Segment candidate : segments.reversed()) {
+        if (candidate.getFirstLsn() <= fromLsn) {
+          segment = candidate;
+          break;
+        }
+        lastLsn = Math.min(toLsn, candidate.getFirstLsn() - 1);
+      }
+    }
+    if (segment == null || fromLsn > Math.min(lastLsn, segment.getLastLsn())) {
+      return List.of();
+    }
+    try {
+      return segment.readEvents(fromLsn, lastLsn, maxBytes);
+    } catch (IOException e) {
+      synchronized (this) {
+        if (segments.contains(segment)) {
+          throw e;
+        }
+      }
+      return List.of(); // The file was recycled during the read.
+    }
+  }
+
+  private synchronized Segment getLastSegment() {
+    return segments.getLast();
+  }
+
+  private synchronized @Nullable Segment findSegment(long lsn) {
+    for (Segment segment : segments.reversed()) {
+      if (segment.getFirstLsn() <= lsn) {
+        return segment;
+      }
+    }
+    return null;
+  }
+
+  /** Fails a write that waits for disk space, now or later. Any thread may call it. */
+  public void stopAllocating() {
+    allocator.close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    allocator.close();
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}

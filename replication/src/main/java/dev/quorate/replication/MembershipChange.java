@@ -1,0 +1,12 @@
+package dev.quorate.replication;
+
+/** A change of one member. */
+public sealed interface MembershipChange {
+  record AddLearner(int nodeId, String address) implements MembershipChange {}
+
+  /** Makes a voter of a learner that has caught up. */
+  record Promote(int nodeId) implements MembershipChange {}
+
+  /** Removes a learner, or a voter other than the coordinator. */
+  record Remove(int nodeId) implements MembershipChange {}
+}

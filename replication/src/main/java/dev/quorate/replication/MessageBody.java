@@ -1,0 +1,93 @@
+package dev.quorate.replication;
+
+import java.util.List;
+
+/** The content of a {@link PeerMessage}. */
+public sealed interface MessageBody {
+  /** Asks whether the recipient would vote for the sender in the next term. Changes no state. */
+  record PreVoteRequest(LogPosition logEnd) implements MessageBody {}
+
+  /**
+   * Answers a {@link PreVoteRequest}.
+   *
+   * @param readiness with the ballot's log end, tells the candidate whether to defer to the sender
+   */
+  record PreVoteReply(boolean granted, Ballot ballot, Readiness readiness) implements MessageBody {}
+
+  record VoteRequest(LogPosition logEnd) implements MessageBody {}
+
+  /**
+   * A durable vote. A refusal is not sent.
+   *
+   * @param candidateIncarnation the incarnation that asked for the vote
+   * @param undecided the transactions whose decision the voter does not know to be committed
+   */
+  record Vote(long candidateIncarnation, Ballot ballot, List<TransactionEntry> undecided)
+      implements MessageBody {}
+
+  /**
+   * Ships the events that follow {@code previous}; with none, probes the follower's log.
+   *
+   * @param streamId increases with each rewind, so that one gap causes one rewind
+   */
+  record Append(long streamId, LogPosition previous, List<LogEvent> events, long commitLsn)
+      implements MessageBody {}
+
+  /** Refuses an {@link Append}; the logs can match at {@code hint} at the latest. */
+  record AppendRejection(long streamId, LogPosition hint) implements MessageBody {}
+
+  /**
+   * Asserts the term and starts a confirmation round.
+   *
+   * @param logEndLsn the end of the coordinator's in-memory log: a recovering node's target
+   * @param unanimous whether every voter, the recipient's incarnation included, elected the sender
+   */
+  record Heartbeat(long round, long commitLsn, long logEndLsn, boolean unanimous)
+      implements MessageBody {}
+
+  /**
+   * Reports a follower's progress.
+   *
+   * @param round the highest heartbeat round received in this term
+   * @param matchedLsn the end of the prefix that is known to equal the coordinator's log
+   * @param durableLsn the synced part of that prefix
+   * @param proven false while the sender counts toward no quorum
+   */
+  record Acknowledgment(
+      long round, long matchedLsn, long durableLsn, long appliedLsn, boolean proven)
+      implements MessageBody {}
+
+  /** Ends the sender's term as coordinator; {@code successorId}, if any, stands at once. */
+  record Resignation(int successorId) implements MessageBody {}
+
+  /** Asks for a read LSN. {@code processId} differs after each restart of the sender. */
+  record ReadRequest(long processId, long readRound) implements MessageBody {}
+
+  record ReadReply(long processId, long readRound, long readLsn) implements MessageBody {}
+
+  /** Asks the recipient to record the sender's incarnation durably. */
+  record RecoveryRequest() implements MessageBody {}
+
+  /** Confirms that the crash vector of this message is durable on the sender. */
+  record RecoveryReply(Ballot ballot, Configuration configuration) implements MessageBody {}
+
+  /** Tells a node that its term or its incarnation is out of date. */
+  record StaleNotice() implements MessageBody {}
+
+  /**
+   * What a node's vote is worth.
+   *
+   * @param proven whether the node is known to remember all its promises
+   * @param initialized whether the node has seen a configuration commit
+   */
+  record Ballot(LogPosition logEnd, boolean proven, boolean initialized) {}
+
+  /** How well a node could take over, in ascending order. The ordinal is in the peer format. */
+  enum Readiness {
+    /** It does not stand. */
+    INELIGIBLE,
+    /** It stands, but is unproven or has much of the log to apply. */
+    DEGRADED,
+    READY
+  }
+}

@@ -1,0 +1,89 @@
+package dev.quorate.replication;
+
+import java.util.List;
+
+/**
+ * The inputs of one node's protocol state machine. One thread makes all calls, in a loop: {@link
+ * #tick}, any number of other inputs, then {@link #flush}. An unchecked exception is a broken
+ * invariant, and the node must halt.
+ */
+public interface Replica {
+  /** The result of {@link #append} when this node is not the ready coordinator of the term. */
+  long NOT_APPENDED = 0;
+
+  /** Advances time. Call it at least every 10 ms, with a monotonic clock of any origin. */
+  void tick(long nowMillis);
+
+  /**
+   * Issues the batched work: log writes, syncs, messages, acknowledgments, read rounds and
+   * deliveries. ACTIVE events alone are held until an event of another status follows, a batch
+   * fills or a few milliseconds pass, so the driver need not wake up for them.
+   */
+  void flush();
+
+  void onMessage(PeerMessage message);
+
+  /**
+   * A control or bulk connection from a peer closed, after its last message was passed in. If the
+   * peer is the coordinator, a pre-vote starts at once.
+   */
+  void onConnectionClosed(int peerId);
+
+  /** Appends a transaction's event and returns its LSN, or {@link #NOT_APPENDED}. */
+  long append(long term, long transactionId, EventStatus status, byte[] payload);
+
+  /** Returns which new work should wait. It takes constant time. */
+  Backpressure getBackpressure();
+
+  /**
+   * Returns the number of a read round that starts after this call; calls between two flushes share
+   * one. It is retried through failovers until {@link Effects#onReadConfirmed} covers it.
+   */
+  long requestRead();
+
+  /** Completes {@link Effects#syncLog} for {@code syncId} and all lower IDs. */
+  void onLogSynced(long syncId);
+
+  void onMetadataWritten();
+
+  /** Completes {@link Effects#readLog}; {@code events} is empty if they were removed meanwhile. */
+  void onLogRead(long readId, List<LogEvent> events);
+
+  /** Completes an {@link Effects#readLog} that found the event at {@code damagedLsn} unreadable. */
+  void onLogDamaged(long readId, long damagedLsn);
+
+  /** The applier has consumed the delivered events up to {@code lsn}, replayed ones included. */
+  void onApplied(long lsn);
+
+  /** The row store is durable with this replay LSN, so that the log before it may be trimmed. */
+  void onStoreFlushed(long replayLsn);
+
+  /** Completes {@link Effects#sendSnapshot}, after the follower's installation or any failure. */
+  void onSnapshotTransferEnded(int followerId);
+
+  /**
+   * Offers a checkpoint that was received, verified and staged. If the result is true, the driver
+   * installs it atomically and durably, after the events already delivered, and then calls {@link
+   * #onSnapshotInstalled}. Otherwise the driver deletes it.
+   */
+  boolean offerSnapshot(SnapshotDescriptor snapshot);
+
+  void onSnapshotInstalled();
+
+  /** Appends a configuration event, and returns its LSN for {@link Effects#onCommitted}. */
+  long changeMembership(MembershipChange change) throws RequestRefusedException;
+
+  /**
+   * Resigns in favor of a voter as soon as the whole log is committed and durable there. It ends
+   * with {@link Effects#onCoordinatorEnded} or {@link Effects#onHandoverAbandoned}.
+   *
+   * @param successorId the voter, or {@link Member#NO_NODE} for the most current one
+   * @return the successor's node ID
+   */
+  int startHandover(int successorId) throws RequestRefusedException;
+
+  ReplicaStatus getStatus();
+
+  /** Lists the transaction table's entries whose decision is not known to be committed. */
+  List<TransactionEntry> listUndecidedTransactions();
+}

@@ -1,0 +1,62 @@
+package dev.quorate.replication;
+
+/**
+ * The timeouts and size limits of the protocol. Safety depends on none of them.
+ *
+ * @param electionTimeoutMillis the silence after which a follower stands and a coordinator resigns;
+ *     heartbeats are ten times as frequent
+ * @param stallTimeoutMillis how long a live coordinator may make no progress before it resigns
+ * @param maxBatchBytes the limit of one message, log read or delivery; one event may exceed it
+ * @param maxInFlightBytes per follower, the events sent but not yet durable there; also the events
+ *     delivered to the local applier but not yet applied
+ * @param retainedCacheBytes the recent events that stay in memory, for a takeover
+ * @param maxCacheBytes the events in memory for laggards and the applier; a coordinator whose
+ *     unapplied events exceed it delays new work
+ * @param retainedLogBytes the log that stays on disk, for a node that is down
+ * @param maxLogBytes the log that stays on disk for a laggard that is catching up
+ * @param maxApplyLagEvents how far a majority's applied LSN may trail the commit LSN
+ */
+public record ReplicaSettings(
+    long electionTimeoutMillis,
+    long stallTimeoutMillis,
+    int maxBatchBytes,
+    long maxInFlightBytes,
+    long retainedCacheBytes,
+    long maxCacheBytes,
+    long retainedLogBytes,
+    long maxLogBytes,
+    long maxApplyLagEvents) {
+  public static final ReplicaSettings DEFAULTS =
+      new ReplicaSettings(
+          500, 2_200, 1 << 20, 16L << 20, 4L << 20, 96L << 20, 512L << 20, 16L << 30, 100_000);
+
+  public ReplicaSettings withElectionTimeout(long millis) {
+    return new ReplicaSettings(
+        millis,
+        Math.max(stallTimeoutMillis, 2 * millis),
+        maxBatchBytes,
+        maxInFlightBytes,
+        retainedCacheBytes,
+        maxCacheBytes,
+        retainedLogBytes,
+        maxLogBytes,
+        maxApplyLagEvents);
+  }
+
+  public ReplicaSettings withLogRetention(long retainedBytes, long maxBytes) {
+    return new ReplicaSettings(
+        electionTimeoutMillis,
+        stallTimeoutMillis,
+        maxBatchBytes,
+        maxInFlightBytes,
+        retainedCacheBytes,
+        maxCacheBytes,
+        retainedBytes,
+        maxBytes,
+        maxApplyLagEvents);
+  }
+
+  public long getHeartbeatIntervalMillis() {
+    return electionTimeoutMillis / 10;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.quorate.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.replication.MessageBody.Ballot;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes values to a buffer or, without one, only counts bytes, so that a layout exists once. */
+final class WireWriter {
+  private final @Nullable ByteBuffer target;
+  private int size;
+
+  WireWriter(@Nullable ByteBuffer target) {
+    this.target = target;
+  }
+
+  static int measure(Consumer<WireWriter> encoder) {
+    WireWriter counter = new WireWriter(null);
+    encoder.accept(counter);
+    return counter.size;
+  }
+
+  WireWriter putByte(int value) {
+    size += Byte.BYTES;
+    if (target != null) {
+      target.put((byte) value);
+    }
+    return this;
+  }
+
+  WireWriter putInt(int value) {
+    size += Integer.BYTES;
+    if (target != null) {
+      target.putInt(value);
+    }
+    return this;
+  }
+
+  WireWriter putLong(long value) {
+    size += Long.BYTES;
+    if (target != null) {
+      target.putLong(value);
+    }
+    return this;
+  }
+
+  WireWriter putBytes(byte[] value) {
+    size += value.length;
+    if (target != null) {
+      target.put(value);
+    }
+    return this;
+  }
+
+  WireWriter putBoolean(boolean value) {
+    return putByte(value ? 1 : 0);
+  }
+
+  <T> WireWriter putList(Collection<T> values, BiConsumer<WireWriter, T> elementEncoder) {
+    putInt(values.size());
+    for (T value : values) {
+      elementEncoder.accept(this, value);
+    }
+    return this;
+  }
+
+  WireWriter putEvent(LogEvent event) {
+    return putBytes(event.getEncodedBytes());
+  }
+
+  WireWriter putPosition(LogPosition position) {
+    return putLong(position.term()).putLong(position.lsn());
+  }
+
+  WireWriter putBallot(Ballot ballot) {
+    return putPosition(ballot.logEnd())
+        .putBoolean(ballot.proven())
+        .putBoolean(ballot.initialized());
+  }
+
+  WireWriter putIncarnations(IncarnationVector vector) {
+    return putList(
+        vector.incarnations().entrySet(),
+        (out, entry) -> out.putInt(entry.getKey()).putLong(entry.getValue()));
+  }
+
+  WireWriter putMetadata(Metadata metadata) {
+    return putLong(metadata.clusterId())
+        .putLong(metadata.term())
+        .putInt(metadata.votedFor())
+        .putIncarnations(metadata.incarnations());
+  }
+
+  WireWriter putTransaction(TransactionEntry entry) {
+    return putLong(entry.transactionId())
+        .putByte(entry.status().ordinal())
+        .putLong(entry.firstLsn())
+        .putLong(entry.lastLsn())
+        .putLong(entry.eventCount());
+  }
+
+  WireWriter putConfiguration(Configuration configuration) {
+    return putLong(configuration.clusterId())
+        .putList(configuration.members(), WireWriter::putMember);
+  }
+
+  private WireWriter putMember(Member member) {
+    byte[] address = member.address().getBytes(UTF_8);
+    return putInt(member.nodeId())
+        .putInt(address.length)
+        .putBytes(address)
+        .putBoolean(member.voter());
+  }
+}

@@ -77,6 +77,9 @@ public interface Transaction {
   /** Scans the snapshot without recording the read: for the catalog, and for SKIP LOCKED. */
   KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse);
 
+  /** Returns a rough count of the stored keys in [{@code from}, {@code to}), for planning. */
+  long estimateKeyCount(byte[] from, byte[] to);
+
   /** Lets later snapshot reads of the running statement see its writes so far. */
   void exposeWrites();
 

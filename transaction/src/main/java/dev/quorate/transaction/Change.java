@@ -1,0 +1,32 @@
+package dev.quorate.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/** One logged write. */
+interface Change {
+  /** The ordinal is part of the disk and peer formats. */
+  enum Kind {
+    PUT,
+    DELETE,
+    /** Deletes the keys from {@link #key} up to, but excluding, {@link #value}. */
+    DELETE_RANGE
+  }
+
+  Kind kind();
+
+  byte[] key();
+
+  /** Null exactly for {@link Kind#DELETE}. */
+  byte @Nullable [] value();
+
+  /** A change that takes no lock and has no version, because no snapshot read depends on it. */
+  record Unversioned(Kind kind, byte[] key, byte @Nullable [] value) implements Change {}
+
+  static Change put(byte[] key, byte[] value) {
+    return new Unversioned(Kind.PUT, key, value);
+  }
+
+  static Change deleteRange(byte[] from, byte[] to) {
+    return new Unversioned(Kind.DELETE_RANGE, from, to);
+  }
+}

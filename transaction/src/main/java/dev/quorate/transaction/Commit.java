@@ -1,0 +1,99 @@
+package dev.quorate.transaction;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's changes and, once its commit record is appended, its position in the history. As
+ * a snapshot, it stands for the state after itself. The transaction's thread fills it in; it is
+ * immutable once {@link History#getLast} has reached it.
+ */
+final class Commit {
+  private static final long UNASSIGNED = Long.MAX_VALUE;
+  private static final int LINEAR_SEARCH_LIMIT = 64;
+  private static final Comparator<Version> KEY_ORDER =
+      (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
+
+  final long transactionId;
+  final List<Change> changes = new ArrayList<>();
+  final CompletableFuture<Void> durability = new CompletableFuture<>();
+
+  /** The number of commit records in the term up to this one. */
+  volatile long sequence = UNASSIGNED;
+
+  /** Null for the newest commit, and for one whose successor has been pruned. */
+  volatile @Nullable Commit next;
+
+  long schemaVersion;
+
+  /** The sequence number of the last commit, up to this one, that changed the schema. */
+  long schemaSequence;
+
+  List<Long> alteredTableIds = List.of();
+
+  /** The estimated heap size of the term's commits up to this one. */
+  long cumulativeBytes;
+
+  private volatile Version @Nullable [] sortedVersions;
+
+  Commit(long transactionId) {
+    this.transactionId = transactionId;
+  }
+
+  boolean isDurable() {
+    return durability.state() == Future.State.SUCCESS;
+  }
+
+  /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */
+  void collectVersions(byte[] from, byte[] to, List<Version> result) {
+    if (changes.size() <= LINEAR_SEARCH_LIMIT) {
+      for (Change change : changes) {
+        if (change instanceof Version version
+            && Arrays.compareUnsigned(version.key(), from) >= 0
+            && Arrays.compareUnsigned(version.key(), to) < 0) {
+          result.add(version);
+        }
+      }
+      return;
+    }
+    Version[] sorted = getSortedVersions();
+    int end = findLowerBound(sorted, to);
+    for (int index = findLowerBound(sorted, from); index < end; index++) {
+      result.add(sorted[index]);
+    }
+  }
+
+  private Version[] getSortedVersions() {
+    Version[] sorted = sortedVersions;
+    if (sorted == null) {
+      synchronized (this) {
+        sorted = sortedVersions;
+        if (sorted == null) {
+          sorted = changes.stream().filter(Version.class::isInstance).toArray(Version[]::new);
+          Arrays.sort(sorted, KEY_ORDER);
+          sortedVersions = sorted;
+        }
+      }
+    }
+    return sorted;
+  }
+
+  private static int findLowerBound(Version[] sorted, byte[] key) {
+    int low = 0;
+    int high = sorted.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(sorted[middle].key(), key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.quorate.transaction;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/**
+ * The term's recent commits, in log order. A snapshot is a {@link View} of the row store plus the
+ * commits after it. A commit is pruned, with its versions, once every view in use holds it.
+ */
+final class History {
+  private final RowTable rows;
+  private final MemoryLimits limits;
+
+  /** The superseded views that may still be in use, oldest first. Used by the apply thread. */
+  private final ArrayDeque<View> oldViews = new ArrayDeque<>();
+
+  private volatile Commit last;
+  private volatile View currentView;
+
+  /** Raised before the commits up to it lose their versions. */
+  private volatile long prunedSequence;
+
+  private Commit lastPruned;
+
+  History(AppliedSnapshot applied, RowTable rows, MemoryLimits limits) {
+    this.rows = rows;
+    this.limits = limits;
+    Commit origin = new Commit(0);
+    origin.sequence = 0;
+    origin.durability.complete(null);
+    origin.schemaVersion = applied.schemaVersion();
+    last = origin;
+    lastPruned = origin;
+    currentView = new View(applied, origin);
+  }
+
+  Commit getLast() {
+    return last;
+  }
+
+  /** Returns whether every version after {@code snapshot} has been in its chain until now. */
+  boolean isCompleteAfter(Commit snapshot) {
+    return prunedSequence <= snapshot.sequence;
+  }
+
+  /** Returns whether {@code view} holds back so much history that it risks being frozen. */
+  boolean isLagging(View view) {
+    return getRetainedBytes(view) > limits.historyBytes() / 4;
+  }
+
+  View peekView() {
+    return currentView;
+  }
+
+  /** Returns the newest view, which the caller must close. */
+  View acquireView() {
+    while (true) {
+      View view = currentView;
+      if (view.tryRetain()) {
+        return view;
+      }
+      if (view.equals(currentView)) {
+        throw Coordinator.createTermEndedException();
+      }
+    }
+  }
+
+  /** Links {@code commit} before its record is logged. The caller holds the commit mutex. */
+  void link(Commit commit, boolean changesSchema, long sizeBytes) {
+    Commit previous = last;
+    commit.schemaVersion = changesSchema ? commit.transactionId : previous.schemaVersion;
+    commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
+    commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
+    commit.sequence = previous.sequence + 1;
+    previous.next = commit;
+    last = commit;
+  }
+
+  /** Makes {@code applied} the current view, and prunes. Called by the apply thread. */
+  void advance(AppliedSnapshot applied) {
+    View previous = currentView;
+    Commit base = previous.base;
+    while (base.sequence < applied.commitCount()) {
+      base = Objects.requireNonNull(base.next, "an applied commit is missing from the history");
+    }
+    currentView = new View(applied, base);
+    previous.lastWhileCurrent = last;
+    previous.supersededNanos = System.nanoTime();
+    previous.close();
+    oldViews.addLast(previous);
+    while (!oldViews.isEmpty() && (oldViews.getFirst().isFreed() || freezeOldestIfTooOld())) {
+      oldViews.removeFirst();
+    }
+    pruneUpTo(oldViews.isEmpty() ? base : oldViews.getFirst().base);
+  }
+
+  /** Drops the history's reference to the row store. Called by the apply thread. */
+  void close() {
+    currentView.close();
+  }
+
+  private boolean freezeOldestIfTooOld() {
+    View oldest = oldViews.getFirst();
+    if (getRetainedBytes(oldest) <= limits.historyBytes()
+        || System.nanoTime() - oldest.supersededNanos < limits.historyAge().toNanos()) {
+      return false;
+    }
+    oldest.frozenCommits = View.listCommits(oldest.base, oldest.lastWhileCurrent);
+    return true;
+  }
+
+  private long getRetainedBytes(View view) {
+    return currentView.base.cumulativeBytes - view.base.cumulativeBytes;
+  }
+
+  private void pruneUpTo(Commit horizon) {
+    prunedSequence = horizon.sequence;
+    while (lastPruned.sequence < horizon.sequence) {
+      Commit commit = Objects.requireNonNull(lastPruned.next);
+      // A transaction that still refers to a pruned commit must not keep all later ones alive.
+      lastPruned.next = null;
+      for (Change change : commit.changes) {
+        if (change instanceof Version version) {
+          rows.prune(version);
+        }
+      }
+      lastPruned = commit;
+    }
+  }
+}

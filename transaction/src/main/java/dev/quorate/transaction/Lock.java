@@ -1,0 +1,176 @@
+package dev.quorate.transaction;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holders and the FIFO queue of one key's lock. A holder that asks for a stronger mode goes to
+ * the front of the queue. The caller holds this object's monitor for every method.
+ */
+abstract class Lock {
+  /** A queued request. Completing {@code wakeUp} only prompts the owner to look again. */
+  record Request(LockOwner owner, RowEntry entry, int mode, CompletableFuture<Void> wakeUp) {}
+
+  // Most locks have one holder and no waiter, and allocate nothing.
+  private @Nullable LockOwner firstHolder;
+  private int firstHolderModes;
+  private @Nullable Map<LockOwner, Integer> otherHolders;
+  private @Nullable ArrayDeque<Request> queue;
+
+  final int getHeldModes(LockOwner owner) {
+    if (owner.equals(firstHolder)) {
+      return firstHolderModes;
+    }
+    return otherHolders == null ? 0 : otherHolders.getOrDefault(owner, 0);
+  }
+
+  final boolean isLocked() {
+    return firstHolder != null || otherHolders != null || queue != null;
+  }
+
+  /** Grants {@code mode} unless a holder, or a waiter that it would overtake, conflicts. */
+  final boolean tryGrant(LockOwner owner, int mode) {
+    int heldModes = getHeldModes(owner);
+    if (LockModes.cover(heldModes, mode)) {
+      return true;
+    }
+    if (conflictsWithHolder(owner, mode) || (heldModes == 0 && conflictsWithWaiter(mode))) {
+      return false;
+    }
+    grant(owner, mode);
+    return true;
+  }
+
+  final void grant(LockOwner owner, int mode) {
+    if (owner.equals(firstHolder)) {
+      firstHolderModes |= mode;
+    } else if (firstHolder == null && getHeldModes(owner) == 0) {
+      firstHolder = owner;
+      firstHolderModes = mode;
+    } else {
+      if (otherHolders == null) {
+        otherHolders = new HashMap<>();
+      }
+      otherHolders.merge(owner, mode, (held, added) -> held | added);
+    }
+  }
+
+  final void enqueue(Request request) {
+    if (queue == null) {
+      queue = new ArrayDeque<>(4);
+    }
+    if (getHeldModes(request.owner()) == 0) {
+      queue.addLast(request);
+    } else {
+      queue.addFirst(request);
+    }
+  }
+
+  /** Returns false if {@code request} has been granted. */
+  final boolean dequeue(Request request) {
+    return queue != null && queue.remove(request);
+  }
+
+  final void removeHolder(LockOwner owner) {
+    if (owner.equals(firstHolder)) {
+      firstHolder = null;
+    } else if (otherHolders != null
+        && otherHolders.remove(owner) != null
+        && otherHolders.isEmpty()) {
+      otherHolders = null;
+    }
+  }
+
+  /** Grants the requests at the front of the queue that no holder blocks, and returns them. */
+  final List<Request> grantWaiters() {
+    if (queue == null) {
+      return List.of();
+    }
+    List<Request> granted = new ArrayList<>(1);
+    while (!queue.isEmpty()
+        && !conflictsWithHolder(queue.getFirst().owner(), queue.getFirst().mode())) {
+      Request request = queue.removeFirst();
+      grant(request.owner(), request.mode());
+      granted.add(request);
+    }
+    if (queue.isEmpty()) {
+      queue = null;
+    }
+    return granted;
+  }
+
+  /**
+   * Adds the holders that must finish before {@code request} can be granted: those that block it,
+   * or a request ahead of it. Waiters wait for nothing else, so they need not be listed.
+   */
+  final void collectBlockers(Request request, List<LockOwner> blockers) {
+    if (queue == null || LockModes.cover(getHeldModes(request.owner()), request.mode())) {
+      return;
+    }
+    forEachHolder((holder, modes) -> {
+      if (blocksQueueUpTo(request, holder, modes)) {
+        blockers.add(holder);
+      }
+    });
+  }
+
+  final void forEachHolder(ObjIntConsumer<LockOwner> action) {
+    if (firstHolder != null) {
+      action.accept(firstHolder, firstHolderModes);
+    }
+    if (otherHolders != null) {
+      otherHolders.forEach(action::accept);
+    }
+  }
+
+  final List<Request> getWaiters() {
+    return queue == null ? List.of() : List.copyOf(queue);
+  }
+
+  private boolean blocksQueueUpTo(Request last, LockOwner holder, int heldModes) {
+    if (queue != null) {
+      for (Request request : queue) {
+        if (!request.owner().equals(holder) && LockModes.conflict(heldModes, request.mode())) {
+          return true;
+        }
+        if (request.owner().equals(last.owner())) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithHolder(LockOwner owner, int mode) {
+    if (firstHolder != null
+        && !firstHolder.equals(owner)
+        && LockModes.conflict(firstHolderModes, mode)) {
+      return true;
+    }
+    if (otherHolders != null) {
+      for (Map.Entry<LockOwner, Integer> holder : otherHolders.entrySet()) {
+        if (!holder.getKey().equals(owner) && LockModes.conflict(holder.getValue(), mode)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithWaiter(int mode) {
+    if (queue != null) {
+      for (Request request : queue) {
+        if (LockModes.conflict(request.mode(), mode)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

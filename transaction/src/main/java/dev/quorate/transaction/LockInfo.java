@@ -1,0 +1,8 @@
+package dev.quorate.transaction;
+
+/**
+ * One held or awaited lock, for monitoring.
+ *
+ * @param key the row's key; a table or schema lock's starts with a zero byte
+ */
+public record LockInfo(byte[] key, long transactionId, String mode, boolean granted) {}

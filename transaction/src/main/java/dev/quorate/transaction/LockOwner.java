@@ -1,0 +1,205 @@
+package dev.quorate.transaction;
+
+import dev.quorate.transaction.TransactionException.Reason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks of one transaction.
+ *
+ * <p>Every writer of a table holds the same intent lock, so that lock would be the hottest in the
+ * system. While no transaction wants a stronger table lock, intent locks are only noted here. A
+ * transaction that wants one first raises a shared count, then moves the noted locks of all others
+ * into the row table, where they are waited for, and checked for deadlocks, like any other.
+ */
+final class LockOwner {
+  private static final int ENTRY_OVERHEAD_BYTES = 140;
+
+  final long transactionId;
+
+  private final Coordinator coordinator;
+  private final RowTable rows;
+  private final StatementControl control;
+  private final MemoryAccount memory;
+  private final List<RowEntry> entries = new ArrayList<>();
+  private long timeoutMillis;
+  private boolean wantsStrongTableLock;
+
+  /** The request being waited for. Deadlock detection reads it from other threads. */
+  private volatile Lock.@Nullable Request request;
+
+  // Written by the owner under this monitor, which other threads hold to read them.
+  private long[] writtenTableIds = new long[8];
+  private int writtenTableCount;
+
+  /** The intent locks that other transactions have moved. Guarded by this monitor. */
+  private @Nullable List<RowEntry> movedEntries;
+
+  LockOwner(
+      long transactionId, Coordinator coordinator, StatementControl control, MemoryAccount memory) {
+    this.transactionId = transactionId;
+    this.coordinator = coordinator;
+    this.rows = coordinator.rows;
+    this.control = control;
+    this.memory = memory;
+  }
+
+  void setTimeout(long timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  Lock.@Nullable Request getRequest() {
+    return request;
+  }
+
+  RowEntry acquire(Key key, int mode) {
+    while (true) {
+      RowEntry entry = request(key, mode, true);
+      if (entry != null) {
+        return entry;
+      }
+      waitForGrant();
+    }
+  }
+
+  boolean tryAcquire(Key key, int mode) {
+    return request(key, mode, false) != null;
+  }
+
+  /** Returns the entry if the lock is granted at once, and otherwise null. */
+  private @Nullable RowEntry request(Key key, int mode, boolean enqueue) {
+    memory.check();
+    while (true) {
+      RowEntry entry = rows.findOrCreate(key);
+      synchronized (entry) {
+        if (entry.removed) {
+          continue;
+        }
+        boolean isNew = entry.getHeldModes(this) == 0;
+        boolean granted = entry.tryGrant(this, mode);
+        if (!granted && enqueue) {
+          Lock.Request queued = new Lock.Request(this, entry, mode, new CompletableFuture<>());
+          entry.enqueue(queued);
+          request = queued;
+        }
+        if (isNew && (granted || enqueue)) {
+          entries.add(entry);
+          memory.add(ENTRY_OVERHEAD_BYTES + key.bytes.length);
+        }
+        return granted ? entry : null;
+      }
+    }
+  }
+
+  private void waitForGrant() {
+    Lock.Request queued = request;
+    if (queued == null) {
+      return;
+    }
+    if (rows.cancelIfDeadlocked(queued)) {
+      throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
+    }
+    control.await(
+        timeoutMillis == 0
+            ? queued.wakeUp()
+            : queued.wakeUp().completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS));
+    finishWait();
+  }
+
+  /** Ends the last wait. A wake-up with neither a grant nor an interrupt is the lock timeout. */
+  void finishWait() {
+    Lock.Request queued = request;
+    if (queued == null) {
+      return;
+    }
+    boolean woken = queued.wakeUp().isDone();
+    if (cancelRequest() && woken) {
+      throw new TransactionException(
+          Reason.LOCK_TIMEOUT, "canceling statement due to lock timeout");
+    }
+  }
+
+  /** Withdraws the request; returns false if there is none, or it has been granted. */
+  boolean cancelRequest() {
+    Lock.Request queued = request;
+    request = null;
+    return queued != null && rows.cancel(queued);
+  }
+
+  /** Takes the intent lock of a table; returns false if it was already held. */
+  boolean lockTableForWrite(long tableId) {
+    if (hasWrittenTable(tableId)) {
+      return false;
+    }
+    if (!noteWrittenTable(tableId, false)) {
+      acquire(getTableKey(tableId), LockModes.INTENT_WRITE);
+      noteWrittenTable(tableId, true);
+    }
+    return true;
+  }
+
+  void lockTableStrongly(long tableId, int mode) {
+    if (!wantsStrongTableLock) {
+      wantsStrongTableLock = true;
+      coordinator.strongTableLockerCount.incrementAndGet();
+    }
+    coordinator.forEachLockOwner(owner -> owner.moveIntentLock(tableId));
+    acquire(getTableKey(tableId), mode);
+  }
+
+  void releaseAll() {
+    cancelRequest();
+    for (RowEntry entry : entries) {
+      rows.release(entry, this);
+    }
+    entries.clear();
+    List<RowEntry> moved;
+    synchronized (this) {
+      writtenTableCount = 0;
+      moved = movedEntries;
+    }
+    if (moved != null) {
+      moved.forEach(entry -> rows.release(entry, this));
+    }
+    if (wantsStrongTableLock) {
+      coordinator.strongTableLockerCount.decrementAndGet();
+    }
+  }
+
+  private synchronized boolean noteWrittenTable(long tableId, boolean lockedInRowTable) {
+    if (!lockedInRowTable && coordinator.strongTableLockerCount.get() != 0) {
+      return false;
+    }
+    if (writtenTableCount == writtenTableIds.length) {
+      writtenTableIds = Arrays.copyOf(writtenTableIds, 2 * writtenTableCount);
+    }
+    writtenTableIds[writtenTableCount++] = tableId;
+    return true;
+  }
+
+  private synchronized void moveIntentLock(long tableId) {
+    if (hasWrittenTable(tableId)) {
+      if (movedEntries == null) {
+        movedEntries = new ArrayList<>();
+      }
+      movedEntries.add(rows.forceGrant(getTableKey(tableId), this, LockModes.INTENT_WRITE));
+    }
+  }
+
+  private boolean hasWrittenTable(long tableId) {
+    for (int index = 0; index < writtenTableCount; index++) {
+      if (writtenTableIds[index] == tableId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Key getTableKey(long tableId) {
+    return new Key(ReservedKeys.forTableLock(tableId));
+  }
+}

@@ -1,0 +1,510 @@
+package dev.quorate.transaction;
+
+import dev.quorate.transaction.TransactionException.Reason;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction on the coordinator: snapshot reads, locked writes, and validation at commit. */
+final class ReadWriteTransaction extends BaseTransaction {
+  /** Abandons a stale attempt whose plan or output cannot be trusted to go on. */
+  private static final class RerunException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RerunException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
+  private static final AtomicLong LAST_PRIVATE_SCHEMA_VERSION = new AtomicLong();
+  private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
+
+  /** A transaction this large waits for the log's backlog before each statement. */
+  private static final long BULK_BYTES = 64 << 10;
+
+  final LockOwner locks;
+
+  private final Coordinator coordinator;
+  private final long id;
+  private final Isolation isolation;
+  private final MemoryAccount memory;
+  private final WriteSet writes;
+  private final SequenceDraws draws = new SequenceDraws();
+  private final List<Long> alteredTableIds = new ArrayList<>();
+  private final List<Long> droppedSequenceIds = new ArrayList<>();
+
+  /** Null before the first statement and after the end. */
+  private @Nullable Snapshot snapshot;
+
+  /** The quorum round that shows that no later term had begun when the snapshot was taken. */
+  private @Nullable CompletableFuture<?> confirmation;
+
+  /** Zero unless the transaction has changed the schema. */
+  private long privateSchemaVersion;
+
+  private int statementStart;
+  private int operationCount;
+  private boolean rerunForbidden;
+  private boolean idRevealed;
+  private boolean ended;
+
+  ReadWriteTransaction(Coordinator coordinator, long id, Isolation isolation) {
+    this.coordinator = coordinator;
+    this.id = id;
+    this.isolation = isolation;
+    memory = coordinator.createMemoryAccount();
+    locks = new LockOwner(id, coordinator, control, memory);
+    writes = new WriteSet(id, coordinator.log, memory);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+    while (true) {
+      long firstCursor = cursors.getNextNumber();
+      statementStart = writes.size();
+      rerunForbidden = false;
+      try {
+        startAttempt();
+        T result = attempt.get();
+        checkNotStale();
+        logStatement();
+        endStatement();
+        return result;
+      } catch (RuntimeException | StackOverflowError e) {
+        cursors.closeFrom(firstCursor);
+        undoTo(statementStart);
+        // An error of a stale attempt may come from its inconsistent reads.
+        boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
+        if (e instanceof WouldBlockException) {
+          discardAttempt();
+          throw e;
+        } else if (rerun && !(e instanceof TransactionException)) {
+          locks.cancelRequest();
+          discardAttempt();
+        } else {
+          failStatement();
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void startAttempt() {
+    if (ended) {
+      throw new IllegalStateException("transaction " + id + " has ended");
+    }
+    if (snapshot != null) {
+      snapshot.startAttempt(!cursors.isEmpty());
+    }
+    control.startAttempt();
+    coordinator.checkOpen();
+    locks.finishWait();
+    if (snapshot == null || memory.getUsedBytes() > BULK_BYTES) {
+      awaitLogCapacity();
+    }
+    if (snapshot == null) {
+      coordinator.admit(id, this);
+      snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation);
+      snapshot.startAttempt(false);
+    }
+    if (isolation == Isolation.READ_COMMITTED) {
+      confirmation = null;
+    }
+    writes.expose();
+  }
+
+  private void awaitLogCapacity() {
+    CompletableFuture<?> backpressure = coordinator.log.getBackpressure();
+    if (backpressure != null) {
+      control.awaitShared(backpressure);
+      coordinator.checkOpen();
+    }
+  }
+
+  private void logStatement() {
+    while (writes.hasUnloggedChanges()) {
+      writes.logEvent();
+      if (writes.hasUnloggedChanges()) {
+        awaitLogCapacity();
+      }
+    }
+  }
+
+  private void endStatement() {
+    if (snapshot != null) {
+      snapshot.endAttempt(true);
+    }
+    draws.clear();
+    writes.expose();
+    control.endStatement();
+  }
+
+  private void failStatement() {
+    locks.cancelRequest();
+    if (snapshot != null) {
+      snapshot.dependOnAll();
+    }
+    endStatement();
+  }
+
+  private void discardAttempt() {
+    if (snapshot != null) {
+      snapshot.endAttempt(false);
+    }
+    draws.discardAttempt();
+  }
+
+  private void checkNotStale() {
+    if (getSnapshot().isStale()) {
+      throw rerunForbidden ? Snapshot.createSerializationFailure() : new RerunException();
+    }
+  }
+
+  private Snapshot getSnapshot() {
+    return Objects.requireNonNull(snapshot, "no statement is running");
+  }
+
+  private Snapshot startOperation() {
+    control.countWork(1);
+    Snapshot current = getSnapshot();
+    if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {
+      current.catchUpIfLagging();
+    }
+    return current;
+  }
+
+  @Override
+  public void forbidRerun() {
+    control.requireBlocking();
+    checkNotStale();
+    rerunForbidden = true;
+  }
+
+  @Override
+  public void setLockTimeout(long timeoutMillis) {
+    locks.setTimeout(timeoutMillis);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getReplyBarrier() {
+    if (snapshot == null) {
+      return null;
+    }
+    if (confirmation == null) {
+      confirmation = coordinator.log.confirmTerm();
+    }
+    Commit dependency = snapshot.getDependency();
+    return Coordinator.joinBarriers(
+        confirmation, dependency == null ? COMPLETED : dependency.durability);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, long columnMask) {
+    Snapshot current = startOperation();
+    Key hashedKey = new Key(key);
+    RowEntry entry = coordinator.rows.find(hashedKey);
+    Version own = entry == null ? null : writes.findExposed(entry);
+    if (own != null) {
+      current.dependOnAll();
+      return own.value();
+    }
+    current.recordKey(hashedKey, columnMask);
+    return current.get(key, entry, columnMask);
+  }
+
+  @Override
+  public KeyCursor scan(
+      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
+    return openCursor(from, to, reverse, new RangeRead(from, to, columnMask, predicate));
+  }
+
+  @Override
+  public KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
+    return openCursor(from, to, reverse, null);
+  }
+
+  private KeyCursor openCursor(byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read) {
+    Snapshot current = startOperation();
+    Overlay recentCommits =
+        current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
+    Overlay ownWrites = writes.createOverlay(from, to, reverse);
+    if (!ownWrites.equals(Overlay.EMPTY)) {
+      current.dependOnAll();
+    }
+    if (read != null) {
+      current.recordRange(read);
+    }
+    return new MergingCursor(
+        current.iterate(from, to, reverse),
+        recentCommits,
+        ownWrites,
+        reverse,
+        read,
+        control,
+        cursors);
+  }
+
+  @Override
+  public long estimateKeyCount(byte[] from, byte[] to) {
+    return getSnapshot().getView().rows.estimateKeyCount(from, to);
+  }
+
+  @Override
+  public void exposeWrites() {
+    writes.expose();
+  }
+
+  @Override
+  public void refreshSnapshot() {
+    getSnapshot().advance();
+  }
+
+  @Override
+  public byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    return lockAndReread(key, RowEntry.UNKNOWN, mode, revealedMask);
+  }
+
+  @Override
+  public byte @Nullable [] lockAndReread(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    Snapshot current = startOperation();
+    RowEntry entry = locks.acquire(new Key(key), LockModes.of(mode));
+    Version newest = entry.newest;
+    if (newest != null && writes.isOwn(newest)) {
+      // The write may be derived from undurable commits that no reply has revealed yet.
+      if (revealedMask != ColumnMasks.NONE || newest.value() == null) {
+        current.dependOnAll();
+      }
+      return newest.value();
+    }
+    byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
+    if (mode == LockMode.KEY_SHARE) {
+      // The only mode that lets other transactions update the row.
+      current.recordKey(entry.key, revealedMask);
+    }
+    return value;
+  }
+
+  @Override
+  public boolean tryLock(byte[] key, LockMode mode) {
+    startOperation();
+    return locks.tryAcquire(new Key(key), LockModes.of(mode));
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value, long changedMask) {
+    startOperation();
+    writes.write(locks.acquire(new Key(key), LockModes.UPDATE), changedMask, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    startOperation();
+    writes.write(locks.acquire(new Key(key), LockModes.EXCLUSIVE), ColumnMasks.ALL, null);
+  }
+
+  @Override
+  public void discardRange(byte[] from, byte[] to) {
+    writes.add(Change.deleteRange(from, to));
+  }
+
+  @Override
+  public boolean isWrittenByStatement(byte[] key) {
+    RowEntry entry = coordinator.rows.find(new Key(key));
+    Version newest = entry == null ? null : entry.newest;
+    return newest != null && writes.isOwn(newest) && newest.index >= statementStart;
+  }
+
+  @Override
+  public void lockTable(long tableId, TableLockMode mode) {
+    Snapshot current = getSnapshot();
+    switch (mode) {
+      case READ -> current.recordTable(tableId);
+      case WRITE -> {
+        if (locks.lockTableForWrite(tableId)
+            && coordinator.history.getLast().schemaVersion != current.getPosition().schemaVersion) {
+          advanceOrRerun();
+        }
+      }
+      case SHARE -> {
+        locks.lockTableStrongly(tableId, LockModes.SHARE);
+        advanceOrRerun();
+      }
+      case EXCLUSIVE -> {
+        locks.lockTableStrongly(tableId, LockModes.EXCLUSIVE);
+        alteredTableIds.add(tableId);
+        advanceOrRerun();
+      }
+    }
+  }
+
+  private void advanceOrRerun() {
+    getSnapshot().advance();
+    checkNotStale();
+  }
+
+  @Override
+  public long getSchemaVersion() {
+    Snapshot current = getSnapshot();
+    Commit position = current.getPosition();
+    if (position.schemaSequence > current.getView().base.sequence) {
+      // The schema change is not applied yet, so it may not be durable.
+      current.dependOnAll();
+    }
+    return privateSchemaVersion == 0 ? position.schemaVersion : privateSchemaVersion;
+  }
+
+  @Override
+  public void lockSchema() {
+    locks.acquire(SCHEMA_KEY, LockModes.EXCLUSIVE);
+    advanceOrRerun();
+  }
+
+  @Override
+  public void markSchemaChanged() {
+    byte[] version = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    writes.write(locks.acquire(SCHEMA_KEY, LockModes.EXCLUSIVE), ColumnMasks.ALL, version);
+    writes.expose();
+    privateSchemaVersion = LAST_PRIVATE_SCHEMA_VERSION.decrementAndGet();
+  }
+
+  @Override
+  public long allocateObjectId() {
+    return nextSequenceValue(Sequences.OBJECT_ID_SEQUENCE, Sequences.OBJECT_IDS);
+  }
+
+  @Override
+  public long nextSequenceValue(long sequenceId, SequenceRange range) {
+    Sequences.Draw draw = draws.draw(coordinator.sequences, sequenceId, range);
+    getSnapshot().dependOn(draw.reservation());
+    return draw.value();
+  }
+
+  @Override
+  public void setSequenceState(long sequenceId, SequenceState state) {
+    draws.clear();
+    getSnapshot().dependOn(coordinator.sequences.setState(sequenceId, state));
+  }
+
+  @Override
+  public @Nullable SequenceState getSequenceState(long sequenceId) {
+    return coordinator.sequences.getState(sequenceId, getSnapshot());
+  }
+
+  @Override
+  public void dropSequence(long sequenceId) {
+    delete(ReservedKeys.forSequence(sequenceId));
+    droppedSequenceIds.add(sequenceId);
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return false;
+  }
+
+  @Override
+  public long revealId() {
+    idRevealed = true;
+    return id;
+  }
+
+  @Override
+  public boolean hasEffects() {
+    return idRevealed || writes.size() > 0;
+  }
+
+  @Override
+  public Outcome getOutcome(long transactionId) {
+    return coordinator.getOutcome(transactionId);
+  }
+
+  @Override
+  public int createSavepoint() {
+    return writes.size();
+  }
+
+  @Override
+  public void rollbackToSavepoint(int savepoint) {
+    undoTo(savepoint);
+  }
+
+  private void undoTo(int keptCount) {
+    boolean undoesWrites = writes.size() > keptCount;
+    writes.truncate(keptCount);
+    if (undoesWrites && privateSchemaVersion != 0) {
+      privateSchemaVersion =
+          hasWritten(SCHEMA_KEY) ? LAST_PRIVATE_SCHEMA_VERSION.decrementAndGet() : 0;
+    }
+  }
+
+  private boolean hasWritten(Key key) {
+    RowEntry entry = coordinator.rows.find(key);
+    return entry != null && writes.isOwn(entry.newest);
+  }
+
+  @Override
+  public CompletableFuture<?> commit() {
+    if (ended) {
+      throw new IllegalStateException("transaction " + id + " has ended");
+    }
+    cursors.closeFrom(0);
+    if (!hasEffects() && !writes.hasLoggedEvent()) {
+      CompletableFuture<?> barrier = getReplyBarrier();
+      end();
+      return Objects.requireNonNullElse(barrier, COMPLETED);
+    }
+    Commit commit = writes.commit;
+    commit.alteredTableIds = alteredTableIds;
+    try {
+      coordinator.commit(
+          commit,
+          writes.size() == 0 ? null : snapshot,
+          privateSchemaVersion != 0,
+          writes.encodeCommitRecord(),
+          memory.getUsedBytes());
+    } catch (TransactionException e) {
+      return rollback().thenCompose(done -> CompletableFuture.failedFuture(e));
+    }
+    for (long sequenceId : droppedSequenceIds) {
+      if (hasWritten(new Key(ReservedKeys.forSequence(sequenceId)))) {
+        coordinator.sequences.forget(sequenceId);
+      }
+    }
+    end();
+    return commit.durability.exceptionally(failure -> {
+      throw new TransactionException(
+          Reason.OUTCOME_UNKNOWN,
+          "the coordinator changed while transaction " + id + " was committing");
+    });
+  }
+
+  @Override
+  public CompletableFuture<?> rollback() {
+    if (ended) {
+      return COMPLETED;
+    }
+    cursors.closeFrom(0);
+    writes.undo(0);
+    CompletableFuture<?> logged =
+        idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
+    end();
+    return idRevealed ? logged.handle((result, failure) -> null) : COMPLETED;
+  }
+
+  private void end() {
+    ended = true;
+    locks.releaseAll();
+    memory.release();
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+    coordinator.remove(id, this);
+  }
+}

@@ -1,0 +1,278 @@
+package dev.quorate.transaction;
+
+import dev.quorate.storage.rows.RowIterator;
+import dev.quorate.transaction.TransactionException.Reason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a read-write transaction sees of other transactions, and the reads that pin it there.
+ *
+ * <p>The snapshot only moves forward, and only when every recorded read gives the same result at
+ * the new position. So the transaction always behaves as if it had run entirely at its current
+ * position, and a commit is the last such move.
+ */
+final class Snapshot {
+  private final History history;
+  private final RowTable rows;
+  private final Isolation isolation;
+  private final ReadSet earlierReads = new ReadSet();
+  private final ReadSet attemptReads = new ReadSet();
+
+  private View view;
+  private Commit position;
+
+  /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
+  private boolean stale;
+
+  /** No value that the running attempt has read is from before this commit. */
+  private long oldestReadSequence;
+
+  /** Cleared when the reads have failed validation; they would fail again. */
+  private boolean mayCatchUp = true;
+
+  /** The newest commit on which a reply depends. */
+  private @Nullable Commit dependency;
+
+  Snapshot(History history, RowTable rows, Isolation isolation) {
+    this.history = history;
+    this.rows = rows;
+    this.isolation = isolation;
+    view = history.acquireView();
+    position = history.getLast();
+    // The view must still be current after the position was read, or freezing could lose commits.
+    while (!view.equals(history.peekView())) {
+      view.close();
+      view = history.acquireView();
+      position = history.getLast();
+    }
+  }
+
+  Commit getPosition() {
+    return position;
+  }
+
+  View getView() {
+    return view;
+  }
+
+  boolean isStale() {
+    return stale;
+  }
+
+  @Nullable Commit getDependency() {
+    return dependency;
+  }
+
+  void dependOn(Commit commit) {
+    if (dependency == null || commit.sequence > dependency.sequence) {
+      dependency = commit;
+    }
+  }
+
+  /** Makes replies wait for every commit that the transaction can have seen. */
+  void dependOnAll() {
+    dependOn(position);
+  }
+
+  void startAttempt(boolean hasOpenCursor) {
+    stale = false;
+    if (isolation == Isolation.READ_COMMITTED) {
+      position = history.getLast();
+      mayCatchUp = true;
+    }
+    switchView();
+    if (!hasOpenCursor) {
+      oldestReadSequence = position.sequence;
+    }
+  }
+
+  /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
+  void endAttempt(boolean reported) {
+    if (reported && isolation == Isolation.SERIALIZABLE) {
+      earlierReads.addAll(attemptReads);
+    }
+    attemptReads.clear();
+  }
+
+  void recordKey(Key key, long columnMask) {
+    attemptReads.addKey(key, columnMask);
+  }
+
+  void recordRange(RangeRead read) {
+    attemptReads.addRange(read);
+  }
+
+  void recordTable(long tableId) {
+    attemptReads.addTable(tableId);
+  }
+
+  /** Reads {@code key}, whose {@code entry} the caller has looked up. */
+  byte @Nullable [] get(byte[] key, @Nullable RowEntry entry, long columnMask) {
+    Version version = entry == null ? null : findCommitted(entry, position);
+    // Checked after the chain was read: a view is frozen before its versions are pruned.
+    if (view.frozenCommits != null) {
+      List<Version> versions = collectVersions(key, RangeRead.getSuccessor(key), columnMask);
+      return versions.isEmpty() ? view.rows.get(key) : versions.getLast().value();
+    }
+    dependOnChanges(version, columnMask);
+    return version == null ? view.rows.get(key) : version.value();
+  }
+
+  /**
+   * Returns the newest committed value of a locked entry, and advances to include it.
+   *
+   * @param readValue what the attempt has read there, or {@link RowEntry#UNKNOWN}
+   */
+  byte @Nullable [] getNewest(RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
+    while (true) {
+      Version version = findCommitted(entry, history.getLast());
+      byte[] value = version == null ? entry.getBaseValue() : version.value();
+      if (view.frozenCommits != null) {
+        advance();
+        switchView();
+        continue;
+      }
+      if (version != null && version.commit.sequence > position.sequence) {
+        advance();
+      }
+      dependOnChanges(version, revealedMask);
+      if (RowEntry.isUnknown(value)) {
+        // With no version in the chain, the key is unchanged since the view.
+        boolean isCurrent =
+            !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
+        value = isCurrent ? readValue : view.rows.get(entry.key.bytes);
+        entry.offerBaseValue(value);
+      }
+      return value;
+    }
+  }
+
+  /** Returns the commits' part of a scan. Call it before {@link #iterate}. */
+  Overlay createOverlay(byte[] from, byte[] to, boolean reverse, long columnMask) {
+    List<Version> versions = collectVersions(from, to, columnMask);
+    if (versions.isEmpty()) {
+      return Overlay.EMPTY;
+    }
+    TreeMap<byte[], Version> newest = new TreeMap<>(Arrays::compareUnsigned);
+    for (Version version : versions) {
+      newest.put(version.key(), version);
+    }
+    Iterator<Version> iterator = (reverse ? newest.descendingMap() : newest).values().iterator();
+    return () -> iterator.hasNext() ? iterator.next() : null;
+  }
+
+  RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
+    return view.rows.iterate(from, to, reverse);
+  }
+
+  /**
+   * Moves to the newest commit. If that invalidates only the running attempt's reads, the attempt
+   * becomes stale but goes on, so that one rerun holds all the locks that it needs.
+   */
+  void advance() {
+    Commit target = history.getLast();
+    if (!earlierReads.holdsBetween(position, target, rows, history)) {
+      throw createSerializationFailure();
+    }
+    stale =
+        stale
+            || target.schemaVersion != position.schemaVersion
+            || !attemptReads.holdsBetween(position, target, rows, history);
+    position = target;
+  }
+
+  /** Lets go of old history where the reads allow, so that a long writer can still commit. */
+  void catchUpIfLagging() {
+    if (!mayCatchUp || !history.isLagging(view)) {
+      return;
+    }
+    Commit target = history.getLast();
+    mayCatchUp =
+        earlierReads.holdsBetween(position, target, rows, history)
+            && attemptReads.holdsBetween(position, target, rows, history);
+    if (mayCatchUp) {
+      position = target;
+      switchView();
+    }
+  }
+
+  /** Moves to {@code target} between statements, as a commit must; returns false on a conflict. */
+  boolean tryAdvanceTo(Commit target) {
+    boolean holds = earlierReads.holdsBetween(position, target, rows, history);
+    if (holds) {
+      position = target;
+    }
+    return holds;
+  }
+
+  void close() {
+    view.close();
+  }
+
+  static TransactionException createSerializationFailure() {
+    return new TransactionException(
+        Reason.SERIALIZATION_FAILURE,
+        "could not serialize access: a concurrent transaction changed data that this one has read");
+  }
+
+  /** Takes the newest view, unless it is already past the position. */
+  private void switchView() {
+    View current = history.peekView();
+    if (current.equals(view) || current.base.sequence > position.sequence) {
+      return;
+    }
+    View newest = history.acquireView();
+    if (newest.base.sequence <= position.sequence) {
+      view.close();
+      view = newest;
+    } else {
+      newest.close();
+    }
+  }
+
+  /** Returns the versions in a range that the view lacks, oldest first. */
+  private List<Version> collectVersions(byte[] from, byte[] to, long columnMask) {
+    List<Commit> commits = view.getCommitsUpTo(position);
+    while (commits == null) {
+      advance();
+      switchView();
+      commits = view.getCommitsUpTo(position);
+    }
+    List<Version> versions = new ArrayList<>();
+    for (Commit commit : commits) {
+      commit.collectVersions(from, to, versions);
+    }
+    for (Version version : versions) {
+      if (version.conflictsWith(columnMask)) {
+        dependOn(version.commit);
+      }
+    }
+    return versions;
+  }
+
+  private static @Nullable Version findCommitted(RowEntry entry, Commit newestVisible) {
+    long sequence = newestVisible.sequence;
+    Version version = entry.newest;
+    while (version != null && version.commit.sequence > sequence) {
+      version = version.older;
+    }
+    return version;
+  }
+
+  private void dependOnChanges(@Nullable Version newest, long columnMask) {
+    for (Version version = newest; version != null; version = version.older) {
+      if (version.commit.isDurable()) {
+        return;
+      }
+      if (version.conflictsWith(columnMask)) {
+        dependOn(version.commit);
+        return;
+      }
+    }
+  }
+}

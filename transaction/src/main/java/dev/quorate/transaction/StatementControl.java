@@ -1,0 +1,91 @@
+package dev.quorate.transaction;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** How the running statement waits, how much it may do without blocking, and its interruption. */
+final class StatementControl {
+  /** About half a millisecond of cached reads. */
+  private static final int NON_BLOCKING_ROW_BUDGET = 400;
+
+  private boolean blocking = true;
+  private int remainingRows;
+
+  /** True from a statement's first attempt to its end, the waits between attempts included. */
+  private volatile boolean running;
+
+  private volatile @Nullable RuntimeException interruptReason;
+  private volatile @Nullable CompletableFuture<?> wakeUp;
+
+  void setBlocking(boolean blocking) {
+    this.blocking = blocking;
+  }
+
+  void startAttempt() {
+    if (!running) {
+      interruptReason = null;
+      running = true;
+    }
+    remainingRows = NON_BLOCKING_ROW_BUDGET;
+    checkInterrupt();
+  }
+
+  void endStatement() {
+    running = false;
+  }
+
+  void countWork(int rowCount) {
+    checkInterrupt();
+    if (!blocking) {
+      remainingRows -= rowCount;
+      if (remainingRows < 0) {
+        requireBlocking();
+      }
+    }
+  }
+
+  void requireBlocking() {
+    if (!blocking) {
+      throw new WouldBlockException(null);
+    }
+  }
+
+  /** Waits for {@code shared} to complete in any way, without completing it on an interrupt. */
+  void awaitShared(CompletableFuture<?> shared) {
+    if (!shared.isDone()) {
+      await(shared.handle((result, failure) -> null));
+    }
+  }
+
+  /** Waits until {@code owned} is completed, by its source or by {@link #wake}. */
+  void await(CompletableFuture<?> owned) {
+    wakeUp = owned;
+    checkInterrupt();
+    if (!blocking) {
+      throw new WouldBlockException(owned);
+    }
+    owned.join();
+    checkInterrupt();
+  }
+
+  void interrupt(RuntimeException reason) {
+    if (running) {
+      interruptReason = reason;
+      wake();
+    }
+  }
+
+  private void wake() {
+    CompletableFuture<?> waiting = wakeUp;
+    if (waiting != null) {
+      waiting.complete(null);
+    }
+  }
+
+  private void checkInterrupt() {
+    RuntimeException reason = interruptReason;
+    if (reason != null) {
+      throw reason;
+    }
+  }
+}

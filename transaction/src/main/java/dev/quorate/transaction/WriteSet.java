@@ -1,0 +1,173 @@
+package dev.quorate.transaction;
+
+import dev.quorate.replication.EventStatus;
+import dev.quorate.transaction.TransactionException.Reason;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one transaction: their undo, their visibility to its reads, and their logging. */
+final class WriteSet {
+  private static final int MAX_VALUE_BYTES = 64 << 20;
+  private static final int EVENT_TARGET_BYTES = 256 << 10;
+  private static final long VERSION_OVERHEAD_BYTES = 80;
+
+  final Commit commit;
+
+  private final List<Change> changes;
+  private final TermLog log;
+  private final MemoryAccount memory;
+  private final LoggedChanges logged = new LoggedChanges();
+  private boolean hasLoggedEvent;
+
+  /** Snapshot reads see the changes before this index. */
+  private int exposedCount;
+
+  /** The written keys in order, for scans. It is built on demand, up to {@link #indexedCount}. */
+  private @Nullable TreeMap<byte[], RowEntry> index;
+
+  private int indexedCount;
+
+  WriteSet(long transactionId, TermLog log, MemoryAccount memory) {
+    commit = new Commit(transactionId);
+    changes = commit.changes;
+    this.log = log;
+    this.memory = memory;
+  }
+
+  int size() {
+    return changes.size();
+  }
+
+  boolean hasLoggedEvent() {
+    return hasLoggedEvent;
+  }
+
+  void write(RowEntry entry, long changedMask, byte @Nullable [] value) {
+    if (value != null && (long) value.length + entry.key.bytes.length > MAX_VALUE_BYTES) {
+      throw new TransactionException(
+          Reason.TOO_LARGE,
+          "row size %d exceeds the limit of %d bytes".formatted(value.length, MAX_VALUE_BYTES));
+    }
+    add(entry.push(commit, changedMask, value));
+  }
+
+  void add(Change change) {
+    changes.add(change);
+    memory.add(getHeapSize(change));
+  }
+
+  void expose() {
+    exposedCount = changes.size();
+  }
+
+  boolean isOwn(@Nullable Version version) {
+    return version != null && version.commit.equals(commit);
+  }
+
+  /** Returns this transaction's newest version of the entry that snapshot reads see, if any. */
+  @Nullable Version findExposed(RowEntry entry) {
+    return findBefore(entry, exposedCount);
+  }
+
+  /** Returns the exposed versions in [{@code from}, {@code to}), as they are now. */
+  Overlay createOverlay(byte[] from, byte[] to, boolean reverse) {
+    if (exposedCount == 0 || Arrays.compareUnsigned(from, to) >= 0) {
+      return Overlay.EMPTY;
+    }
+    NavigableMap<byte[], RowEntry> ascending = updateIndex().subMap(from, true, to, false);
+    if (ascending.isEmpty()) {
+      return Overlay.EMPTY;
+    }
+    NavigableMap<byte[], RowEntry> range = reverse ? ascending.descendingMap() : ascending;
+    int visibleCount = exposedCount;
+    // An iterator would fail when another scan extends the index.
+    return new Overlay() {
+      private Map.@Nullable Entry<byte[], RowEntry> position = range.firstEntry();
+
+      @Override
+      public @Nullable Version next() {
+        Version version = null;
+        while (version == null && position != null) {
+          version = findBefore(position.getValue(), visibleCount);
+          position = range.higherEntry(position.getKey());
+        }
+        return version;
+      }
+    };
+  }
+
+  /** Undoes all but the first {@code keptCount} changes, in the log too. */
+  void truncate(int keptCount) {
+    undo(keptCount);
+    if (logged.getCount() > keptCount) {
+      logged.truncate(keptCount);
+      log.append(commit.transactionId, EventStatus.ACTIVE, Payload.encodeRollback(keptCount));
+    }
+  }
+
+  /** Undoes all but the first {@code keptCount} changes, in memory alone. */
+  void undo(int keptCount) {
+    while (changes.size() > keptCount) {
+      Change change = changes.removeLast();
+      memory.add(-getHeapSize(change));
+      if (change instanceof Version version) {
+        version.entry.pop(version);
+      }
+    }
+    exposedCount = Math.min(exposedCount, keptCount);
+    indexedCount = Math.min(indexedCount, keptCount);
+  }
+
+  boolean hasUnloggedChanges() {
+    return logged.getCount() < changes.size();
+  }
+
+  /** Logs the next of the unlogged changes as one event of bounded size. */
+  void logEvent() {
+    int end = logged.getCount();
+    for (int sizeBytes = 0; end < changes.size() && sizeBytes < EVENT_TARGET_BYTES; end++) {
+      sizeBytes += Payload.getEncodedSize(changes.get(end));
+    }
+    byte[] payload = Payload.encodeChanges(changes.subList(logged.getCount(), end));
+    logged.add(ByteBuffer.wrap(payload));
+    hasLoggedEvent = true;
+    log.append(commit.transactionId, EventStatus.ACTIVE, payload);
+  }
+
+  byte[] encodeCommitRecord() {
+    return Payload.encodeCommit(
+        Payload.COMMIT, logged, changes.subList(logged.getCount(), changes.size()));
+  }
+
+  private @Nullable Version findBefore(RowEntry entry, int endIndex) {
+    for (Version version = entry.newest; version != null && isOwn(version); ) {
+      if (version.index < endIndex) {
+        return version;
+      }
+      version = version.older;
+    }
+    return null;
+  }
+
+  private NavigableMap<byte[], RowEntry> updateIndex() {
+    if (index == null) {
+      index = new TreeMap<>(Arrays::compareUnsigned);
+    }
+    for (; indexedCount < exposedCount; indexedCount++) {
+      if (changes.get(indexedCount) instanceof Version version) {
+        index.put(version.key(), version.entry);
+      }
+    }
+    return index;
+  }
+
+  private static long getHeapSize(Change change) {
+    byte[] value = change.value();
+    return VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+  }
+}

@@ -12,7 +12,7 @@ public final class Parser {
 
   /** Parses statements that are separated by semicolons. Empty statements are omitted. */
   public static List<ParsedStatement> parseScript(String sql) {
-    return  refuse(sql);
+    return refuse(sql);
   }
 
   /** Parses exactly one query, such as the stored definition of a view. */

@@ -1,0 +1,17 @@
+package dev.quorate.sql.function;
+
+import org.jspecify.annotations.Nullable;
+
+/** The state of one aggregate for one group. */
+public interface Accumulator {
+  /** Adds one row. It handles null arguments itself, and does not retain the array. */
+  void add(Object[] arguments);
+
+  /** Returns the result for the rows so far. More rows may be added afterwards. */
+  @Nullable Object getResult();
+
+  /** Returns the approximate heap size of this state, in constant time. */
+  default long estimateBytes() {
+    return 48;
+  }
+}

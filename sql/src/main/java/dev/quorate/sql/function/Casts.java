@@ -1,0 +1,165 @@
+package dev.quorate.sql.function;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The conversions between types, and the choice of a common type for several expressions. */
+public final class Casts {
+  private Casts() {}
+
+  /**
+   * Returns the cast to {@code target} and its modifier, or null if {@code context} allows none.
+   */
+  public static @Nullable Cast find(DataType source, DataType target, CastContext context) {
+    Cast conversion = findConversion(source, target.withoutTypmod(), context);
+    if (conversion == null || target.getTypmod() < 0 || source.equals(target)) {
+      return conversion;
+    }
+    boolean isExplicit = context == CastContext.EXPLICIT;
+    // An interval's qualifier also gives the unit of a bare number, so it is needed while parsing.
+    Implementation.Unary convert =
+        source.is(Types.UNKNOWN) && target.is(Types.INTERVAL)
+            ? createTextCast(source, target).function()
+            : conversion.function();
+    return new Cast(
+        (functionContext, value) -> {
+          Object converted = convert.call(functionContext, value);
+          return converted == null ? null : target.applyTypmod(converted, isExplicit);
+        },
+        conversion.volatility(),
+        false);
+  }
+
+  /** As {@link #find}, but throws 42846 if there is no such cast. */
+  public static Cast resolve(DataType source, DataType target, CastContext context) {
+    Cast cast = find(source, target, context);
+    if (cast == null) {
+      throw new SqlException(
+          SqlState.CANNOT_COERCE,
+          "cannot cast type " + source.getDisplayName() + " to " + target.getDisplayName());
+    }
+    return cast;
+  }
+
+  /**
+   * Returns the type to which the branches of a {@code construct} such as CASE or UNION are cast.
+   * It keeps a modifier that all {@code types} share.
+   */
+  public static DataType selectCommonType(List<DataType> types, String construct) {
+    DataType common = selectCandidate(types);
+    for (DataType type : types) {
+      if (!type.is(Types.UNKNOWN) && type.getCategory() != common.getCategory()) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            construct
+                + " types "
+                + common.getDisplayName()
+                + " and "
+                + type.getDisplayName()
+                + " cannot be matched");
+      }
+      if (!isImplicit(type, common)) {
+        throw new SqlException(
+            SqlState.CANNOT_COERCE,
+            construct
+                + " could not convert type "
+                + type.getDisplayName()
+                + " to "
+                + common.getDisplayName());
+      }
+    }
+    return types.stream().allMatch(common::equals) ? common : common.withoutTypmod();
+  }
+
+  /** Returns the common type of {@code types} without a modifier, or null if there is none. */
+  static @Nullable DataType findCommonType(List<DataType> types) {
+    DataType common = selectCandidate(types).withoutTypmod();
+    return types.stream()
+            .allMatch(type ->
+                type.is(Types.UNKNOWN)
+                    || (type.getCategory() == common.getCategory() && isImplicit(type, common)))
+        ? common
+        : null;
+  }
+
+  static boolean isImplicit(DataType source, DataType target) {
+    return source.is(Types.UNKNOWN) || findConversion(source, target, CastContext.IMPLICIT) != null;
+  }
+
+  private static DataType selectCandidate(List<DataType> types) {
+    DataType candidate = Types.UNKNOWN;
+    for (DataType type : types) {
+      if (candidate.is(Types.UNKNOWN)
+          || (type.getCategory() == candidate.getCategory()
+              && !candidate.isPreferred()
+              && isImplicit(candidate, type)
+              && !isImplicit(type, candidate))) {
+        candidate = type;
+      }
+    }
+    return candidate.is(Types.UNKNOWN) ? Types.TEXT : candidate;
+  }
+
+  private static @Nullable Cast findConversion(
+      DataType source, DataType target, CastContext context) {
+    if (source.is(target)) {
+      return Cast.IDENTITY;
+    }
+    if (source.is(Types.UNKNOWN)) {
+      return target.is(Types.TEXT) || target.is(Types.VARCHAR)
+          ? Cast.IDENTITY
+          : createTextCast(source, target);
+    }
+    CastTable.Entry entry = CastTable.findEntry(source, target);
+    if (entry != null) {
+      return context.compareTo(entry.context()) >= 0 ? entry.cast() : null;
+    }
+    if (source.isArray()
+        && target.isArray()
+        && !target.is(Types.INT2VECTOR)
+        && !target.is(Types.OIDVECTOR)) {
+      Cast element = findConversion(source.getElementType(), target.getElementType(), context);
+      if (element == null || element.isIdentity()) {
+        return element;
+      }
+      return new Cast(
+          (functionContext, value) ->
+              ((ArrayValue) value)
+                  .mapElements(item -> element.function().call(functionContext, item)),
+          element.volatility(),
+          false);
+    }
+    boolean isThroughText =
+        (target.getCategory() == TypeCategory.STRING && context != CastContext.IMPLICIT)
+            || (source.getCategory() == TypeCategory.STRING && context == CastContext.EXPLICIT);
+    return isThroughText ? createTextCast(source, target) : null;
+  }
+
+  private static Cast createTextCast(DataType source, DataType target) {
+    Volatility volatility =
+        hasSessionFormat(source) || hasSessionFormat(target)
+            ? Volatility.STABLE
+            : Volatility.IMMUTABLE;
+    return new Cast(
+        (context, value) -> target.parseText(source.formatText(value, context), context),
+        volatility,
+        false);
+  }
+
+  /**
+   * Returns whether the text form of {@code type} depends on settings, the clock or the catalog.
+   */
+  private static boolean hasSessionFormat(DataType type) {
+    return type.isArray()
+        ? hasSessionFormat(type.getElementType())
+        : type.getCategory() == TypeCategory.DATETIME
+            || type.is(Types.RECORD)
+            || Types.isOidAlias(type);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.quorate.sql.function;
+
+import dev.quorate.sql.type.TypeContext;
+
+/**
+ * The state of the running statement that built-in functions read. Functions registered by other
+ * packages cast it to their own subtype.
+ */
+public interface FunctionContext extends TypeContext {
+  /** Returns {@code statement_timestamp()}, in microseconds since 2000-01-01 UTC. */
+  long getStatementTimestamp();
+
+  /**
+   * Accounts for {@code units} of computation, each about the cost of reading one row. Functions
+   * whose time is not linear in their input call it periodically. It throws to cancel the statement
+   * or to move it off the event loop.
+   */
+  void chargeWork(int units);
+}

@@ -1,0 +1,109 @@
+package dev.quorate.sql.function;
+
+import dev.quorate.sql.function.FunctionDefinition.Kind;
+import dev.quorate.sql.type.DataType;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An overload under construction. It is strict and immutable unless marked otherwise, and one of
+ * the {@code as} methods registers it. Type parameters stand for the Java classes of the SQL
+ * parameters.
+ */
+@SuppressWarnings("unchecked") // The signature fixes each argument's class; the lambda checks it.
+public final class FunctionDeclaration {
+  /** A scalar function of one argument. */
+  @FunctionalInterface
+  public interface Body1<A> {
+    @Nullable Object apply(A first);
+  }
+
+  /** A scalar function of two arguments. */
+  @FunctionalInterface
+  public interface Body2<A, B> {
+    @Nullable Object apply(A first, B second);
+  }
+
+  /** A scalar function of three arguments. */
+  @FunctionalInterface
+  public interface Body3<A, B, C> {
+    @Nullable Object apply(A first, B second, C third);
+  }
+
+  private final Signature signature;
+  private final Consumer<FunctionDefinition> registry;
+  private Volatility volatility = Volatility.IMMUTABLE;
+  private boolean isStrict = true;
+  private @Nullable Comparison comparison;
+
+  FunctionDeclaration(Signature signature, Consumer<FunctionDefinition> registry) {
+    this.signature = signature;
+    this.registry = registry;
+  }
+
+  public FunctionDeclaration withVolatility(Volatility newVolatility) {
+    volatility = newVolatility;
+    return this;
+  }
+
+  public FunctionDeclaration markStable() {
+    return withVolatility(Volatility.STABLE);
+  }
+
+  public FunctionDeclaration markVolatile() {
+    return withVolatility(Volatility.VOLATILE);
+  }
+
+  /** Makes the function receive null arguments. It must take them as an array. */
+  public FunctionDeclaration acceptNulls() {
+    isStrict = false;
+    return this;
+  }
+
+  /** Tells the planner that this operator is {@code newComparison} in index key order. */
+  public FunctionDeclaration markComparison(Comparison newComparison) {
+    comparison = newComparison;
+    return this;
+  }
+
+  public <A> void as(Body1<A> body) {
+    asUnary((_, argument) -> body.apply((A) argument));
+  }
+
+  public <A, B> void as(Body2<A, B> body) {
+    asBinary((_, left, right) -> body.apply((A) left, (B) right));
+  }
+
+  public <A, B, C> void as(Body3<A, B, C> body) {
+    asNary((_, arguments) -> body.apply((A) arguments[0], (B) arguments[1], (C) arguments[2]));
+  }
+
+  public void asUnary(Implementation.Unary body) {
+    asPolymorphic(Kind.SCALAR, _ -> body);
+  }
+
+  public void asBinary(Implementation.Binary body) {
+    asPolymorphic(Kind.SCALAR, _ -> body);
+  }
+
+  public void asNary(Implementation.Nary body) {
+    asPolymorphic(Kind.SCALAR, _ -> body);
+  }
+
+  public void asSetReturning(Implementation.SetReturning body) {
+    asPolymorphic(Kind.SET_RETURNING, _ -> body);
+  }
+
+  public void asAggregate(Implementation.Aggregate body) {
+    asPolymorphic(Kind.AGGREGATE, _ -> body);
+  }
+
+  /** Registers a function whose code depends on the resolved parameter types. */
+  public void asPolymorphic(Kind kind, Function<List<DataType>, ? extends Implementation> factory) {
+    registry.accept(
+        new FunctionDefinition(
+            signature, kind, volatility, isStrict && kind != Kind.AGGREGATE, comparison, factory));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.quorate.sql.function;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types that one call binds to the two polymorphic families.
+ *
+ * @param elementType the type of anyelement, anynonarray and anyenum, or unknown
+ * @param compatibleType the type of anycompatible
+ */
+record PolymorphicTypes(DataType elementType, DataType compatibleType) {
+  /** Returns the bindings, or null if {@code parameters} do not accept {@code arguments}. */
+  static @Nullable PolymorphicTypes match(List<DataType> parameters, List<DataType> arguments) {
+    DataType elementType = Types.UNKNOWN;
+    List<DataType> compatibleTypes = new ArrayList<>();
+    for (int index = 0; index < parameters.size(); index++) {
+      DataType parameter = parameters.get(index);
+      DataType argument = arguments.get(index);
+      if (argument.is(Types.UNKNOWN) || parameter.is(Types.ANY)) {
+        continue;
+      }
+      boolean needsArray = parameter.is(Types.ANYARRAY) || parameter.is(Types.ANYCOMPATIBLEARRAY);
+      if (needsArray
+          ? !argument.isArray()
+          : parameter.is(Types.ANYNONARRAY) && argument.isArray()) {
+        return null;
+      }
+      DataType bound = needsArray ? argument.getElementType() : argument;
+      if (parameter.is(Types.ANYCOMPATIBLE) || parameter.is(Types.ANYCOMPATIBLEARRAY)) {
+        compatibleTypes.add(bound);
+      } else if (needsArray || isElementFamily(parameter)) {
+        if (!elementType.is(Types.UNKNOWN) && !elementType.is(bound)) {
+          return null;
+        }
+        elementType = bound.withoutTypmod();
+      } else if (!Casts.isImplicit(argument, parameter)) {
+        return null;
+      }
+    }
+    if (parameters.contains(Types.ANYENUM) && elementType.getCategory() != TypeCategory.ENUM) {
+      return null;
+    }
+    DataType compatibleType =
+        compatibleTypes.isEmpty() ? Types.TEXT : Casts.findCommonType(compatibleTypes);
+    return compatibleType == null ? null : new PolymorphicTypes(elementType, compatibleType);
+  }
+
+  /** Returns the type to which {@code argument} is cast for the declared {@code parameter}. */
+  DataType resolveParameter(DataType parameter, DataType argument) {
+    if (parameter.is(Types.ANY)) {
+      return argument.is(Types.UNKNOWN) ? Types.TEXT : argument;
+    }
+    return parameter.is(Types.RECORD) && argument.is(Types.RECORD)
+        ? argument
+        : resolveResult(parameter);
+  }
+
+  /** Returns {@code declared} with every polymorphic type replaced. */
+  DataType resolveResult(DataType declared) {
+    if (declared.is(Types.ANYCOMPATIBLE)) {
+      return compatibleType;
+    }
+    if (declared.is(Types.ANYCOMPATIBLEARRAY)) {
+      return compatibleType.getArrayType();
+    }
+    if (declared.is(Types.ANYARRAY) || isElementFamily(declared)) {
+      if (elementType.is(Types.UNKNOWN)) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "could not determine polymorphic type because input has type unknown");
+      }
+      return declared.is(Types.ANYARRAY) ? elementType.getArrayType() : elementType;
+    }
+    if (!declared.getFields().isEmpty()) {
+      return DataType.createRecord(
+          declared.getFields().stream()
+              .map(field -> new DataType.Field(field.name(), resolveResult(field.type())))
+              .toList());
+    }
+    return declared;
+  }
+
+  private static boolean isElementFamily(DataType type) {
+    return type.is(Types.ANYELEMENT) || type.is(Types.ANYNONARRAY) || type.is(Types.ANYENUM);
+  }
+}

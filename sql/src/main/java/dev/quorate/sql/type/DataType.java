@@ -1,0 +1,289 @@
+package dev.quorate.sql.type;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable SQL type together with its type modifier, such as {@code varchar(10)}. Use {@link
+ * #is} to compare types regardless of modifier. Methods that take a value require a non-null one.
+ */
+public final class DataType {
+  public static final int NO_TYPMOD = -1;
+
+  /** A field of a record type. */
+  public record Field(String name, DataType type) {}
+
+  /** What all modifications of one type share. {@code length} is -1 for a variable length. */
+  record Definition(
+      int oid,
+      int arrayOid,
+      String name,
+      String displayName,
+      TypeCategory category,
+      int length,
+      Representation representation,
+      TypeFormat format) {}
+
+  private final Definition definition;
+  private final Representation representation;
+  private final int typmod;
+  private final @Nullable DataType elementType;
+
+  DataType(Definition definition, int typmod, @Nullable DataType elementType) {
+    this.definition = definition;
+    this.representation = definition.representation();
+    this.typmod = typmod;
+    this.elementType = elementType;
+  }
+
+  /** Returns an enum type. Create a new instance with the same OIDs when its labels change. */
+  public static DataType createEnum(int oid, int arrayOid, String name, List<EnumLabel> labels) {
+    return new DataType(
+        new Definition(
+            oid,
+            arrayOid,
+            name,
+            name,
+            TypeCategory.ENUM,
+            4,
+            Representation.ENUM,
+            new EnumFormat(name, labels)),
+        NO_TYPMOD,
+        null);
+  }
+
+  /** Returns the type {@code record} with known {@code fields}. */
+  public static DataType createRecord(List<Field> fields) {
+    return new DataType(
+        new Definition(
+            2249,
+            2287,
+            "record",
+            "record",
+            TypeCategory.PSEUDO,
+            -1,
+            Representation.RECORD,
+            new RecordFormat(List.copyOf(fields))),
+        NO_TYPMOD,
+        null);
+  }
+
+  public int getOid() {
+    return definition.oid();
+  }
+
+  /** Returns the OID of the array type, or 0 if there is none. */
+  public int getArrayOid() {
+    return definition.arrayOid();
+  }
+
+  /** Returns pg_type.typname, such as {@code int4} or {@code _text}. */
+  public String getName() {
+    return definition.name();
+  }
+
+  /** Returns the SQL name without the modifier, such as {@code character varying[]}. */
+  public String getDisplayName() {
+    return definition.displayName();
+  }
+
+  public TypeCategory getCategory() {
+    return definition.category();
+  }
+
+  /** Returns pg_type.typlen, which RowDescription also reports. */
+  public int getLength() {
+    return definition.length();
+  }
+
+  public Representation getRepresentation() {
+    return representation;
+  }
+
+  /** Returns the modifier in PostgreSQL's encoding, or {@link #NO_TYPMOD}. */
+  public int getTypmod() {
+    return typmod;
+  }
+
+  /** Returns whether overload resolution favors this type within its category. */
+  public boolean isPreferred() {
+    return is(Types.TEXT)
+        || is(Types.FLOAT8)
+        || is(Types.OID)
+        || is(Types.BOOL)
+        || is(Types.TIMESTAMPTZ)
+        || is(Types.INTERVAL);
+  }
+
+  /** Returns whether {@code other} is the same type, ignoring modifiers. */
+  public boolean is(DataType other) {
+    return definition.oid() == other.definition.oid();
+  }
+
+  /** Returns whether values are arrays. This includes int2vector and oidvector. */
+  public boolean isArray() {
+    return elementType != null;
+  }
+
+  /** Returns whether this is smallint, integer or bigint. */
+  public boolean isInteger() {
+    return is(Types.INT4) || is(Types.INT8) || is(Types.INT2);
+  }
+
+  /** Returns whether values can be sorted, grouped and indexed. Those of json cannot. */
+  public boolean isComparable() {
+    return elementType != null
+        ? elementType.isComparable()
+        : !is(Types.JSON)
+            && !is(Types.VOID)
+            && getFields().stream().allMatch(field -> field.type().isComparable());
+  }
+
+  /** Returns the element type of an array type. */
+  public DataType getElementType() {
+    return requireNonNull(elementType, "elementType");
+  }
+
+  /** Returns the type of arrays of this type, or this type if it is an array type. */
+  public DataType getArrayType() {
+    if (isArray()) {
+      return this;
+    }
+    if (definition.arrayOid() == 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "could not find array type for data type " + getDisplayName());
+    }
+    return new DataType(
+        new Definition(
+            definition.arrayOid(),
+            0,
+            "_" + getName(),
+            getDisplayName() + "[]",
+            TypeCategory.ARRAY,
+            -1,
+            Representation.ARRAY,
+            new ArrayFormat(withoutTypmod())),
+        typmod,
+        this);
+  }
+
+  /** Returns the fields of a record type; empty for other types and where they are unknown. */
+  public List<Field> getFields() {
+    return definition.format() instanceof RecordFormat format ? format.fields() : List.of();
+  }
+
+  /** Returns the labels of an enum type in sort order; empty for other types. */
+  public List<EnumLabel> getEnumLabels() {
+    return definition.format() instanceof EnumFormat format ? format.getLabels() : List.of();
+  }
+
+  /** Returns this type with {@code newTypmod}, in PostgreSQL's encoding. */
+  public DataType withTypmod(int newTypmod) {
+    return newTypmod == typmod
+        ? this
+        : new DataType(
+            definition, newTypmod, elementType == null ? null : elementType.withTypmod(newTypmod));
+  }
+
+  public DataType withoutTypmod() {
+    return withTypmod(NO_TYPMOD);
+  }
+
+  /**
+   * Returns this type with the {@code modifiers} written after its name, such as [10, 2] for {@code
+   * numeric(10, 2)}. For interval, see {@link Types#createInterval}.
+   */
+  public DataType withModifiers(List<Integer> modifiers) {
+    if (modifiers.isEmpty()) {
+      return this;
+    }
+    DataType scalar = elementType == null ? this : elementType;
+    return withTypmod(scalar.definition.format().encodeTypmod(getName(), modifiers));
+  }
+
+  /** Parses the text format and applies the modifier as an assignment does. */
+  public Object parseText(String text, TypeContext context) {
+    return applyTypmod(definition.format().parseText(text, typmod, context), false);
+  }
+
+  public String formatText(Object value, TypeContext context) {
+    return definition.format().formatText(value, context);
+  }
+
+  /** Parses all remaining bytes of the big-endian {@code input} and applies the modifier. */
+  public Object parseBinary(ByteBuffer input, TypeContext context) {
+    Object value;
+    try {
+      value = definition.format().parseBinary(input, context);
+    } catch (BufferUnderflowException e) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
+    }
+    if (input.hasRemaining()) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "incorrect binary data format for type " + getDisplayName());
+    }
+    return applyTypmod(value, false);
+  }
+
+  public byte[] formatBinary(Object value) {
+    return definition.format().formatBinary(value);
+  }
+
+  /** Rounds, pads or checks {@code value}. Only an explicit cast truncates a string. */
+  public Object applyTypmod(Object value, boolean isExplicitCast) {
+    if (typmod < 0) {
+      return value;
+    }
+    DataType element = elementType;
+    return element == null
+        ? definition.format().applyTypmod(value, typmod, isExplicitCast)
+        : ((ArrayValue) value).mapElements(item -> element.applyTypmod(item, isExplicitCast));
+  }
+
+  /** Compares two values in ORDER BY order. */
+  public int compare(Object left, Object right) {
+    return representation == Representation.LONG
+        ? Long.compare((Long) left, (Long) right)
+        : Values.compare(this, left, right);
+  }
+
+  /** Returns a hash code that is equal for values that {@link #compare} equal. */
+  public int hash(Object value) {
+    return representation == Representation.LONG
+        ? Long.hashCode((Long) value)
+        : Values.hash(this, value);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DataType type
+        && is(type)
+        && typmod == type.typmod
+        && getFields().equals(type.getFields())
+        && Objects.equals(elementType, type.elementType);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * getOid() + typmod;
+  }
+
+  /** Returns the SQL name with the modifier, as {@code format_type} does. */
+  @Override
+  public String toString() {
+    if (typmod < 0) {
+      return getDisplayName();
+    }
+    return elementType != null
+        ? elementType + "[]"
+        : definition.format().formatTypmod(getDisplayName(), typmod);
+  }
+}

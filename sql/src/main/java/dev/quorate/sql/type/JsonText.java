@@ -1,0 +1,240 @@
+package dev.quorate.sql.type;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes JSON text. The writer enforces the reader's limits, so its output is readable.
+ */
+public final class JsonText {
+  public static final int MAX_DEPTH = 500;
+
+  /** An element of an array, with a null {@code key}, or a member of an object, as written. */
+  public record Child(@Nullable String key, String text) {}
+
+  private interface Reader<T> {
+    T read(JsonParser parser) throws IOException;
+  }
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  private JsonText() {}
+
+  /** Throws 22P02 unless {@code text} is one JSON value. */
+  public static void validate(String text) {
+    readDocument(text, JsonParser::skipChildren);
+  }
+
+  public static Jsonb parse(String text) {
+    return readDocument(text, JsonText::readNode);
+  }
+
+  /** Returns the kind of the valid JSON {@code text}. */
+  public static Jsonb.Kind getKind(String text) {
+    return switch (text.stripLeading().charAt(0)) {
+      case '{' -> Jsonb.Kind.OBJECT;
+      case '[' -> Jsonb.Kind.ARRAY;
+      case '"' -> Jsonb.Kind.STRING;
+      case 't', 'f' -> Jsonb.Kind.BOOLEAN;
+      case 'n' -> Jsonb.Kind.NULL;
+      default -> Jsonb.Kind.NUMBER;
+    };
+  }
+
+  /** Splits an array or object one level deep, keeping order, duplicates and inner white space. */
+  public static List<Child> listChildren(String text) {
+    return readDocument(
+        text,
+        parser -> {
+          List<Child> children = new ArrayList<>();
+          while (!parser.nextToken().isStructEnd()) {
+            String key = null;
+            if (parser.hasToken(JsonToken.FIELD_NAME)) {
+              key = checkString(parser.currentName());
+              parser.nextToken();
+            }
+            int start = (int) parser.currentTokenLocation().getCharOffset();
+            parser.skipChildren().finishToken();
+            int end =
+                parser.currentToken().isNumeric()
+                    ? start + parser.getTextLength()
+                    : (int) parser.currentLocation().getCharOffset();
+            children.add(new Child(key, text.substring(start, end)));
+          }
+          return children;
+        });
+  }
+
+  public static String format(Jsonb json) {
+    return appendNode(new StringBuilder(), json, 0, false).toString();
+  }
+
+  /** Formats {@code json} with one indented line for each element and member. */
+  public static String formatIndented(Jsonb json) {
+    return appendNode(new StringBuilder(), json, 0, true).toString();
+  }
+
+  /** Appends {@code text} as a JSON string. */
+  public static StringBuilder appendQuoted(StringBuilder output, String text) {
+    output.append('"');
+    int start = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next < ' ' || next == '"' || next == '\\') {
+        output.append(text, start, index).append('\\');
+        int escape = "\"\\\b\f\n\r\t".indexOf(next);
+        output.append(
+            escape >= 0
+                ? "\"\\bfnrt".substring(escape, escape + 1)
+                : "u" + HexFormat.of().toHexDigits(next));
+        start = index + 1;
+      }
+    }
+    return output.append(text, start, text.length()).append('"');
+  }
+
+  /** Returns the 54001 error for a value that is nested deeper than {@link #MAX_DEPTH}. */
+  public static SqlException createDepthError() {
+    return new SqlException(
+        SqlState.STATEMENT_TOO_COMPLEX, "JSON nesting exceeds the maximum depth " + MAX_DEPTH);
+  }
+
+  private static StringBuilder appendNode(
+      StringBuilder output, Jsonb json, int depth, boolean isIndented) {
+    switch (json) {
+      case Jsonb.NullNode _ -> output.append("null");
+      case Jsonb.StringNode string -> appendQuoted(output, string.value());
+      case Jsonb.NumberNode number -> output.append(number.value().toPlainString());
+      case Jsonb.BooleanNode bool -> output.append(bool.value());
+      case Jsonb.ArrayNode _, Jsonb.ObjectNode _ ->
+          appendContainer(output, json, depth, isIndented);
+    }
+    Texts.checkLength(output.length());
+    return output;
+  }
+
+  private static void appendContainer(
+      StringBuilder output, Jsonb json, int depth, boolean isIndented) {
+    if (depth >= MAX_DEPTH) {
+      throw createDepthError();
+    }
+    Iterator<String> keys =
+        json instanceof Jsonb.ObjectNode object ? object.members().keySet().iterator() : null;
+    output.append(keys == null ? '[' : '{');
+    String separator = "";
+    for (Jsonb child : json.getChildren()) {
+      output.append(separator);
+      separator = isIndented ? "," : ", ";
+      if (isIndented) {
+        output.append('\n').repeat(' ', 4 * (depth + 1));
+      }
+      if (keys != null) {
+        appendQuoted(output, keys.next()).append(": ");
+      }
+      appendNode(output, child, depth + 1, isIndented);
+    }
+    if (isIndented) {
+      output.append('\n').repeat(' ', 4 * depth);
+    }
+    output.append(keys == null ? ']' : '}');
+  }
+
+  private static <T> T readDocument(String text, Reader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(text.toCharArray())) {
+      if (parser.nextToken() == null) {
+        throw new JsonParseException(parser, "The input string ended unexpectedly.");
+      }
+      T result = reader.read(parser);
+      if (parser.nextToken() != null) {
+        throw new JsonParseException(parser, "Expected end of input.");
+      }
+      return result;
+    } catch (StreamConstraintsException e) {
+      throw createDepthError();
+    } catch (JsonProcessingException e) {
+      throw createSyntaxError(
+          "The text is malformed at line "
+              + e.getLocation().getLineNr()
+              + ", column "
+              + e.getLocation().getColumnNr()
+              + ".");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Jsonb readNode(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        SortedMap<String, Jsonb> members = Jsonb.createMembers();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          parser.nextToken();
+          members.put(checkString(key), readNode(parser));
+        }
+        yield new Jsonb.ObjectNode(members);
+      }
+      case START_ARRAY -> {
+        List<Jsonb> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readNode(parser));
+        }
+        yield new Jsonb.ArrayNode(elements);
+      }
+      case VALUE_STRING -> new Jsonb.StringNode(checkString(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          new Jsonb.NumberNode((BigDecimal) Numerics.parse(parser.getText()));
+      case VALUE_TRUE, VALUE_FALSE -> new Jsonb.BooleanNode(parser.getBooleanValue());
+      default -> new Jsonb.NullNode();
+    };
+  }
+
+  /** Rejects the escapes that JSON allows and the type text cannot hold. */
+  private static String checkString(String text) {
+    int index = 0;
+    while (index < text.length()) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint == 0) {
+        throw new SqlException(
+                SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
+            .with(SqlException.Field.DETAIL, "\\u0000 cannot be converted to text.");
+      }
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw createSyntaxError("A Unicode surrogate must be part of a pair.");
+      }
+      index += Character.charCount(codePoint);
+    }
+    return text;
+  }
+
+  private static SqlException createSyntaxError(String detail) {
+    return new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+        .with(SqlException.Field.DETAIL, detail);
+  }
+}

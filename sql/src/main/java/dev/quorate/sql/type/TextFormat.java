@@ -1,0 +1,98 @@
+package dev.quorate.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** The string types. The modifier of varchar and char is the length plus 4. */
+enum TextFormat implements TypeFormat {
+  TEXT,
+  VARCHAR,
+  BPCHAR,
+  NAME,
+  CHAR;
+
+  private static final int TYPMOD_OFFSET = 4;
+  private static final int MAX_DECLARED_LENGTH = 10_485_760;
+  private static final int MAX_NAME_BYTES = 63;
+
+  @Override
+  public Object parseText(String text, TypeContext context) {
+    return switch (this) {
+      case TEXT, VARCHAR, BPCHAR -> text;
+      case NAME -> truncateName(text);
+      case CHAR -> text.substring(0, Texts.findOffset(text, 1));
+    };
+  }
+
+  @Override
+  public String formatText(Object value, TypeContext context) {
+    return (String) value;
+  }
+
+  @Override
+  public Object parseBinary(ByteBuffer input, TypeContext context) {
+    if (this == CHAR) {
+      int code = input.get() & 0xff;
+      return code == 0 ? "" : Character.toString(code);
+    }
+    return parseText(Texts.decodeUtf8(input), context);
+  }
+
+  @Override
+  public byte[] formatBinary(Object value) {
+    byte[] bytes = ((String) value).getBytes(UTF_8);
+    return this == CHAR ? Arrays.copyOf(bytes, 1) : bytes;
+  }
+
+  @Override
+  public int encodeTypmod(String typeName, List<Integer> modifiers) {
+    if (this != VARCHAR && this != BPCHAR) {
+      return TypeFormat.super.encodeTypmod(typeName, modifiers);
+    }
+    int length = modifiers.getFirst();
+    if (modifiers.size() != 1 || length < 1 || length > MAX_DECLARED_LENGTH) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "length for type "
+              + (this == VARCHAR ? "varchar" : "char")
+              + " must be one number between 1 and "
+              + MAX_DECLARED_LENGTH);
+    }
+    return length + TYPMOD_OFFSET;
+  }
+
+  @Override
+  public String formatTypmod(String displayName, int typmod) {
+    return displayName + "(" + (typmod - TYPMOD_OFFSET) + ")";
+  }
+
+  @Override
+  public Object applyTypmod(Object value, int typmod, boolean isExplicitCast) {
+    String text = (String) value;
+    int maxLength = typmod - TYPMOD_OFFSET;
+    int length = Texts.countCharacters(text);
+    if (length <= maxLength) {
+      return this == BPCHAR && length < maxLength ? text + " ".repeat(maxLength - length) : text;
+    }
+    int end = Texts.findOffset(text, maxLength);
+    if (!isExplicitCast && Texts.stripPadding(text).length() > end) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION,
+          "value too long for type "
+              + formatTypmod(this == VARCHAR ? "character varying" : "character", typmod));
+    }
+    return text.substring(0, end);
+  }
+
+  private static String truncateName(String text) {
+    CharBuffer input = CharBuffer.wrap(text);
+    UTF_8.newEncoder().encode(input, ByteBuffer.allocate(MAX_NAME_BYTES), true);
+    return text.substring(0, input.position());
+  }
+}

@@ -1,0 +1,115 @@
+package dev.quorate.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** Operations on text values. Lengths and positions count code points, as SQL does. */
+public final class Texts {
+  /** The greatest size that a function may give a text or bytea result. */
+  public static final int MAX_LENGTH = 1 << 26;
+
+  private Texts() {}
+
+  /** Decodes the rest of {@code input}. Throws 22021 for a zero byte or malformed UTF-8. */
+  public static String decodeUtf8(ByteBuffer input) {
+    byte[] bytes = new byte[input.remaining()];
+    input.get(bytes);
+    String text = new String(bytes, UTF_8);
+    // The lenient decoder is intrinsic and marks each malformed sequence with U+FFFD.
+    if (text.indexOf(0) >= 0
+        || (text.indexOf(0xfffd) >= 0 && !Arrays.equals(text.getBytes(UTF_8), bytes))) {
+      int offset =
+          text.indexOf(0) >= 0
+              ? -1
+              : Math.min(Arrays.mismatch(text.getBytes(UTF_8), bytes), bytes.length - 1);
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": 0x"
+              + HexFormat.of().toHexDigits(offset < 0 ? 0 : bytes[offset]));
+    }
+    return text;
+  }
+
+  /** Returns {@code length}, or throws 54000 if it exceeds {@link #MAX_LENGTH}. */
+  public static int checkLength(long length) {
+    if (length > MAX_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length " + length + " exceeds the maximum " + MAX_LENGTH);
+    }
+    return (int) length;
+  }
+
+  public static int countCharacters(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  public static int countUtf8Bytes(String text) {
+    int count = text.length();
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      count += next < 0x80 ? 0 : next < 0x800 || Character.isSurrogate(next) ? 1 : 2;
+    }
+    return count;
+  }
+
+  /** Returns the string index after {@code characterCount} characters, clamped to the string. */
+  public static int findOffset(String text, long characterCount) {
+    int total = countCharacters(text);
+    int count = Math.clamp(characterCount, 0, total);
+    return total == text.length() ? count : text.offsetByCodePoints(0, count);
+  }
+
+  /** Removes trailing spaces, which are insignificant in {@code char(n)}. */
+  public static String stripPadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+
+  /** Returns whether input functions ignore {@code character} around a value. */
+  public static boolean isSpace(int character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
+  }
+
+  public static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  /** Removes the leading and trailing characters that satisfy {@link #isSpace}. */
+  public static String stripSpace(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (end > start && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  /** Appends a non-negative {@code value} with leading zeros up to {@code width} digits. */
+  public static StringBuilder appendPadded(StringBuilder output, long value, int width) {
+    long bound = 10;
+    for (int digitCount = 1; digitCount < width; digitCount++, bound *= 10) {
+      if (value < bound) {
+        output.append('0');
+      }
+    }
+    return output.append(value);
+  }
+
+  static SqlException createSyntaxError(String typeName, String text) {
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type " + typeName + ": \"" + text + "\"");
+  }
+}

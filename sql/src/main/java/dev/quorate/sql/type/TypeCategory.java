@@ -1,0 +1,26 @@
+package dev.quorate.sql.type;
+
+/** The groups within which overload resolution converts implicitly: pg_type.typcategory. */
+public enum TypeCategory {
+  ARRAY('A'),
+  BOOLEAN('B'),
+  DATETIME('D'),
+  ENUM('E'),
+  NUMERIC('N'),
+  PSEUDO('P'),
+  STRING('S'),
+  TIMESPAN('T'),
+  USER('U'),
+  UNKNOWN('X'),
+  INTERNAL('Z');
+
+  private final char code;
+
+  TypeCategory(char code) {
+    this.code = code;
+  }
+
+  public char getCode() {
+    return code;
+  }
+}

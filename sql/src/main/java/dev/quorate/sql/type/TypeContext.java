@@ -1,0 +1,45 @@
+package dev.quorate.sql.type;
+
+import dev.quorate.sql.error.SqlException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/** The session state that text input and output depend on. */
+public interface TypeContext {
+  /** UTC, the system clock and no catalog: for values that belong to no session. */
+  TypeContext DEFAULT =
+      new TypeContext() {
+        @Override
+        public ZoneId getTimeZone() {
+          return ZoneOffset.UTC;
+        }
+
+        @Override
+        public long getTransactionTimestamp() {
+          return DateTimes.readClock();
+        }
+      };
+
+  ZoneId getTimeZone();
+
+  /** Returns the value of {@code now()}, in microseconds since 2000-01-01 UTC. */
+  long getTransactionTimestamp();
+
+  /** Returns the {@code extra_float_digits} setting. A positive value selects exact output. */
+  default int getExtraFloatDigits() {
+    return 1;
+  }
+
+  /**
+   * Returns the OID that {@code name} denotes as an {@code aliasType} such as regclass, or throws.
+   */
+  default long resolveObjectName(DataType aliasType, String name) {
+    throw SqlException.unsupported(aliasType.getName() + " input outside a session");
+  }
+
+  /** Returns the name of {@code oid} as an {@code aliasType}, or null if no such object exists. */
+  default @Nullable String findObjectName(DataType aliasType, long oid) {
+    return null;
+  }
+}

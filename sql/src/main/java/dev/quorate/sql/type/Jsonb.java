@@ -97,7 +97,7 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
   }
 
   default long estimateBytes() {
-    long bytes = 64 + (this instanceof StringNode string ? string.value().length() : 0);
+    long bytes = 64L + (this instanceof StringNode string ? string.value().length() : 0);
     for (Jsonb child : getChildren()) {
       bytes += child.estimateBytes() + (this instanceof ObjectNode ? 96 : 4);
     }

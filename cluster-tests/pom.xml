@@ -11,6 +11,11 @@
   <artifactId>quorate-cluster-tests</artifactId>
   <description>Black-box tests on real processes.</description>
 
+  <properties>
+    <!-- A fork runs a five-node cluster: one fork for every eight cores, and at least one. -->
+    <cluster.forkCount>0.125C</cluster.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.quorate</groupId>
@@ -18,5 +23,52 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
+      <version>7.1.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+          <forkCount>${cluster.forkCount}</forkCount>
+          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <systemPropertyVariables>
+            <quorate.home>${project.basedir}/..</quorate.home>
+            <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <QUORATE_SKIP_BUILD>1</QUORATE_SKIP_BUILD>
+          </environmentVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -11,10 +11,21 @@
   <artifactId>quorate-jdbc</artifactId>
   <description>Failover-aware wrapper around pgjdbc.</description>
 
+  <properties>
+    <!-- Applications load this jar, so it must not require the JDK of the server. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
+    </dependency>
+    <!-- pgjdbc's classes carry these annotations, which javac warns about if it cannot load them. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
     </dependency>
   </dependencies>
 </project>

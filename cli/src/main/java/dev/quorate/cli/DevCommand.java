@@ -1,0 +1,86 @@
+package dev.quorate.cli;
+
+import dev.quorate.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a local cluster in the foreground. */
+@Command(
+    name = "dev",
+    showDefaultValues = true,
+    description = {
+      "Runs a cluster on this machine, one process per node, until SIGINT or SIGTERM.",
+      "Node N listens on sql-port + N - 1 for SQL, 100 above that for peers and 200 above for HTTP."
+    })
+final class DevCommand implements Callable<Integer> {
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds all data and logs.")
+  Path dataDirectory = Path.of("data");
+
+  @Option(names = "--sql-port", paramLabel = "PORT", description = "SQL port of node 1.")
+  int sqlPort = LocalCluster.DEFAULT_SQL_PORT;
+
+  @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
+  int nodeCount = 5;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory of each node, such as 2g. Default: 15%% of the machine's.")
+  @Nullable String memory;
+
+  @Parameters(paramLabel = "SERVER_OPTION", description = "After --: options for every node.")
+  List<String> serverArguments = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster =
+        LocalCluster.builder(dataDirectory)
+            .nodeCount(nodeCount)
+            .sqlPort(sqlPort)
+            .memory(memory)
+            .serverArguments(_ -> serverArguments)
+            .start();
+    int coordinatorId = cluster.waitForCoordinator();
+    for (int nodeId : cluster.getNodeIds()) {
+      System.out.printf(
+          "node %d  pid %d  SQL %d  HTTP %d  log %s%n",
+          nodeId,
+          cluster.getProcess(nodeId).pid(),
+          cluster.getSqlPort(nodeId),
+          cluster.getHttpPort(nodeId),
+          cluster.getLogFile(nodeId));
+    }
+    System.out.printf(
+        "Ready. Node %d is the coordinator. Connect to any node, and stop with Ctrl-C:%n"
+            + "  psql -h 127.0.0.1 -p %d -U quorate%n",
+        coordinatorId, sqlPort);
+
+    // The others keep running when a node exits, so that a user can try a failover by hand.
+    CompletableFuture.allOf(
+            cluster.getNodeIds().stream()
+                .map(nodeId -> reportExit(cluster, nodeId))
+                .toArray(CompletableFuture[]::new))
+        .join();
+    return 1;
+  }
+
+  private static CompletableFuture<Void> reportExit(LocalCluster cluster, int nodeId) {
+    return cluster
+        .getProcess(nodeId)
+        .onExit()
+        .thenAccept(process -> {
+          if (!cluster.isClosed()) {
+            System.out.printf(
+                "node %d exited with code %d. To restart it:%n  %s%n",
+                nodeId, process.exitValue(), String.join(" ", cluster.getServerCommand(nodeId)));
+          }
+        });
+  }
+}

@@ -1,0 +1,61 @@
+package dev.quorate.cli;
+
+import dev.quorate.cli.bench.BenchCommand;
+import dev.quorate.cli.bench.DemoCommand;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.sql.SQLException;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/quorate}. */
+@Command(
+    name = "quorate",
+    description = "A replicated SQL database that speaks the PostgreSQL protocol.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    versionProvider = QuorateCommand.class,
+    subcommands = {
+      DemoCommand.class,
+      DevCommand.class,
+      StatusCommand.class,
+      BenchCommand.class,
+    })
+public final class QuorateCommand implements IVersionProvider {
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new QuorateCommand())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(QuorateCommand::reportFailure);
+  }
+
+  @Override
+  public String[] getVersion() {
+    return new String[] {"quorate " + getClass().getPackage().getImplementationVersion()};
+  }
+
+  /** Prints one line for a failure that the user can act on, and a stack trace for a defect. */
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    String message =
+        switch (failure) {
+          case SQLException e -> e.getMessage() + " (SQLSTATE " + e.getSQLState() + ")";
+          case FileSystemException e -> e.getClass().getSimpleName() + ": " + e.getMessage();
+          case IOException _, TimeoutException _, IllegalArgumentException _ ->
+              failure.getMessage();
+          default -> throw failure;
+        };
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    return 1;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.quorate.cli;
+
+import dev.quorate.cli.local.StatusClient;
+import dev.quorate.server.NodeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the nodes' statuses for {@code quorate status}. */
+final class StatusTable {
+  private static final String ROW = "%-5s %-22s %-12s %5s %12s %12s %10s %10s";
+
+  private StatusTable() {}
+
+  /** Returns the coordinator of the highest term; a deposed one may not know it yet. */
+  static Optional<NodeStatus> findCoordinator(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(StatusClient::isCoordinator)
+        .max(Comparator.comparingLong(NodeStatus::term));
+  }
+
+  static String format(List<NodeStatus> statuses) {
+    Optional<NodeStatus> coordinator = findCoordinator(statuses);
+    NodeStatus reference =
+        coordinator.orElseGet(() ->
+            statuses.stream().max(Comparator.comparingLong(NodeStatus::commitLsn)).orElseThrow());
+    Map<Integer, NodeStatus.Member> members = new TreeMap<>();
+    reference.members().forEach(member -> members.put(member.nodeId(), member));
+    Map<Integer, NodeStatus> answers = new TreeMap<>();
+    statuses.forEach(status -> answers.put(status.nodeId(), status));
+    TreeSet<Integer> nodeIds = new TreeSet<>(members.keySet());
+    nodeIds.addAll(answers.keySet());
+
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        ROW.formatted(
+            "NODE",
+            "PEER ADDRESS",
+            "ROLE",
+            "TERM",
+            "COMMIT LSN",
+            "APPLIED LSN",
+            "LOG LAG",
+            "IN FLIGHT"));
+    for (int nodeId : nodeIds) {
+      lines.add(formatRow(nodeId, members.get(nodeId), answers.get(nodeId)));
+    }
+    lines.add("");
+    long voterCount = members.values().stream().filter(NodeStatus.Member::voter).count();
+    lines.add(
+        coordinator.isEmpty()
+            ? "No coordinator answers."
+            : "Replica margin: %d of %d voters are current, and a commit needs %d."
+                .formatted(reference.replicaMargin(), voterCount, voterCount / 2 + 1));
+    if (reference.lastTakeover() != null) {
+      lines.add("Last takeover: " + reference.lastTakeover());
+    }
+    for (NodeStatus status : statuses) {
+      if (status.waitingReason() != null) {
+        lines.add("Node " + status.nodeId() + " is not ready: " + status.waitingReason());
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String formatRow(
+      int nodeId, NodeStatus.@Nullable Member member, @Nullable NodeStatus status) {
+    String address = member == null ? "(not a member)" : member.peerAddress();
+    Object lag = member == null || member.lagEvents() == null ? "-" : member.lagEvents();
+    if (status == null) {
+      return ROW.formatted(nodeId, address, "unreachable", "-", "-", "-", lag, "-");
+    }
+    boolean learner = member != null && !member.voter() && status.role().equals("follower");
+    return ROW.formatted(
+        nodeId,
+        address,
+        learner ? "learner" : status.role(),
+        status.term(),
+        status.commitLsn(),
+        status.appliedLsn(),
+        lag,
+        status.inFlightTransactions());
+  }
+}

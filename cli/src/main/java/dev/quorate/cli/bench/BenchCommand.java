@@ -1,0 +1,114 @@
+package dev.quorate.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code quorate bench} and its subcommands. */
+@Command(
+    name = "bench",
+    description =
+        "Runs the ledger workload against Quorate or PostgreSQL, and verifies the result.",
+    subcommands = {
+      BenchCommand.Load.class,
+      BenchCommand.Run.class,
+      BenchCommand.Check.class,
+      FailoverCommand.class
+    })
+public final class BenchCommand {
+  @Command(
+      name = "load",
+      showDefaultValues = true,
+      description = "Creates and fills the ledger's tables.")
+  static final class Load implements Callable<Integer> {
+    @Mixin Target target = new Target();
+
+    @Option(names = "--shipments", paramLabel = "COUNT", description = "A million are 0.45 GB.")
+    int shipmentCount = 1_000_000;
+
+    @Option(names = "--jobs", paramLabel = "COUNT", description = "Parallel connections.")
+    int jobCount = LedgerLoader.DEFAULT_JOB_COUNT;
+
+    @Override
+    public Integer call() throws SQLException, IOException, InterruptedException {
+      LedgerLoader.load(target, shipmentCount, jobCount, System.err);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "run",
+      showDefaultValues = true,
+      description = "Runs the workload on a loaded ledger.")
+  static final class Run implements Callable<Integer> {
+    @Mixin Target target = new Target();
+    @Mixin Workload workload = new Workload();
+
+    @Option(names = "--seconds", paramLabel = "SECONDS", description = "Measured duration.")
+    int seconds = 30;
+
+    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before measuring.")
+    int warmupSeconds = 5;
+
+    @Option(names = "--timeline", paramLabel = "FILE", description = "Write a CSV row per 100 ms.")
+    @Nullable Path timelineFile;
+
+    @Option(
+        names = "--shared",
+        description = "Other processes write too, so do not compare the total of stored rows.")
+    boolean shared;
+
+    @Option(
+        names = "--skip-invariants",
+        description = "Do not scan all tables for the invariants; bench check does so later.")
+    boolean skipInvariants;
+
+    @Override
+    public Integer call() throws SQLException, IOException, InterruptedException {
+      LedgerRun run =
+          new LedgerRun(
+              target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
+      LedgerVerifier verifier = new LedgerVerifier(target);
+      long initialCount = shared ? 0 : verifier.countStoredRows();
+      RunResult result = run.run(System.err, () -> {});
+      result.print(System.out);
+      if (timelineFile != null) {
+        result.timeline().writeCsv(timelineFile);
+      }
+      verifier.checkAcknowledged(result);
+      if (!shared) {
+        verifier.checkStoredRowCount(initialCount, result.history());
+      }
+      if (!skipInvariants) {
+        verifier.checkInvariants();
+      }
+      String invariants = skipInvariants ? "." : ", and the invariants hold.";
+      if (!verifier.report("Every acknowledged transaction is stored" + invariants)) {
+        return 1;
+      }
+      System.out.println(result.formatSummary());
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "check",
+      showDefaultValues = true,
+      description = "Checks the ledger's invariants.")
+  static final class Check implements Callable<Integer> {
+    @Mixin Target target = new Target();
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+      LedgerVerifier verifier = new LedgerVerifier(target);
+      verifier.checkInvariants();
+      return verifier.report("The invariants hold.") ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.quorate.cli.bench;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's retry loop: it reconnects, and resolves an uncertain commit by its ID. */
+final class LedgerClient implements AutoCloseable {
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_BACKOFF_MILLIS = 20;
+
+  private final Target target;
+  private final Workload workload;
+  private final Measurements measurements;
+  private final CommitHistory history = new CommitHistory();
+  private int hostIndex;
+  private @Nullable StatementPipeline pipeline;
+
+  LedgerClient(Target target, Workload workload, Measurements measurements, int hostIndex) {
+    this.target = target;
+    this.workload = workload;
+    this.measurements = measurements;
+    this.hostIndex = hostIndex;
+  }
+
+  CommitHistory getHistory() {
+    return history;
+  }
+
+  /** Opens the first connection, trying each host once. */
+  void connectInitially() throws SQLException {
+    for (int attempt = 1; pipeline == null; attempt++) {
+      try {
+        connect();
+      } catch (SQLException e) {
+        if (attempt == target.hosts.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Runs a transaction until it commits, and returns false if it fails for good. */
+  boolean run(LedgerTransaction transaction) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
+      backOff(attempt);
+      StatementPipeline current = null;
+      Consumer<CommitHistory> recordCommit = null;
+      try {
+        current = connect();
+        recordCommit = transaction.execute(current);
+        if (!(transaction instanceof LedgerTransaction.Track)) {
+          current.commit();
+        }
+        recordCommit.accept(history);
+        return true;
+      } catch (SQLException e) {
+        measurements.recordError(e, current != null);
+        recover(e);
+        long id = current == null ? 0 : current.getTransactionId();
+        if (recordCommit != null && !isRollback(e)) {
+          Boolean committed = resolveOutcome(id);
+          if (committed == null) {
+            return false;
+          }
+          if (committed) {
+            history.interruptedTransactions.put(id, true);
+            recordCommit.accept(history);
+            return true;
+          }
+        }
+        if (id != 0) {
+          history.interruptedTransactions.put(id, false);
+        }
+        if (!isTransient(e)) {
+          return false;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the transaction committed, or null if no node tells before the timeout. */
+  private @Nullable Boolean resolveOutcome(long transactionId) throws InterruptedException {
+    history.uncertainCommitCount++;
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
+      backOff(attempt);
+      try {
+        String outcome = connect().queryOutcome(transactionId);
+        if (outcome.equals("committed") || outcome.equals("aborted")) {
+          return outcome.equals("committed");
+        }
+      } catch (SQLException e) {
+        measurements.recordError(e, false);
+        recover(e);
+      }
+    }
+    history.unresolvedCommitCount++;
+    return null;
+  }
+
+  private static void backOff(int attempt) throws InterruptedException {
+    if (attempt > 1) {
+      Thread.sleep(
+          ThreadLocalRandom.current().nextInt(1, Math.min(attempt, MAX_BACKOFF_MILLIS) + 1));
+    }
+  }
+
+  private StatementPipeline connect() throws SQLException {
+    if (pipeline == null) {
+      pipeline =
+          new StatementPipeline(
+              target.connectClient(hostIndex++, workload),
+              workload.protocol == Workload.Protocol.PIPELINED);
+    }
+    return pipeline;
+  }
+
+  /** Ends the failed transaction, and drops the connection unless its node is usable. */
+  private void recover(SQLException failure) {
+    if (pipeline == null) {
+      return;
+    }
+    try {
+      pipeline.rollback();
+      if (!isConnectionFailure(failure)) {
+        return;
+      }
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
+    }
+    close();
+  }
+
+  private static String getState(SQLException failure) {
+    return Objects.requireNonNullElse(failure.getSQLState(), "");
+  }
+
+  private static boolean isRollback(SQLException failure) {
+    return getState(failure).equals("40001") || getState(failure).equals("40P01");
+  }
+
+  private static boolean isConnectionFailure(SQLException failure) {
+    return getState(failure).startsWith("08") || getState(failure).startsWith("57P");
+  }
+
+  /** Whether a failover, contention or overload explains the error, so that a retry may succeed. */
+  static boolean isTransient(SQLException failure) {
+    return isRollback(failure)
+        || isConnectionFailure(failure)
+        || getState(failure).startsWith("53")
+        || getState(failure).equals("55P03");
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (pipeline != null) {
+        pipeline.close();
+      }
+    } catch (SQLException e) {
+      measurements.recordError(e, false);
+    }
+    pipeline = null;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.quorate.cli.bench;
+
+import static dev.quorate.cli.bench.Timeline.INTERVAL_NANOS;
+import static dev.quorate.cli.bench.Timeline.getPercentileMillis;
+
+import dev.quorate.cli.bench.Measurements.Sample;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** One run of the workload: a thread for each client, while the calling thread takes samples. */
+final class LedgerRun {
+  /** Above this many clients, each has a virtual thread. */
+  private static final int MAX_PLATFORM_THREADS = 1_024;
+
+  private static final int CONNECT_PARALLELISM = 32;
+
+  /** Arrivals that are still queued this long after the end count as failures. */
+  private static final long DRAIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Worker(
+      LedgerClient client,
+      ArrivalSchedule schedule,
+      Function<CommitHistory, LedgerTransaction> source) {}
+
+  private final Target target;
+  private final Workload workload;
+  private final long warmupNanos;
+  private final long endNanos;
+  private final Measurements measurements = new Measurements();
+  private final List<Worker> workers = new ArrayList<>();
+  private volatile long originNanos;
+  private Runnable batchListener = () -> {};
+
+  LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
+    workload.validate();
+    if (warmup.isNegative() || !duration.isPositive()) {
+      throw new IllegalArgumentException("--seconds must be positive and --warmup not negative");
+    }
+    this.target = target;
+    this.workload = workload;
+    this.warmupNanos = warmup.toNanos();
+    this.endNanos = warmup.plus(duration).toNanos();
+  }
+
+  /** Sets what the batch client runs between each 5,000-row update and its commit. */
+  void setBatchListener(Runnable batchListener) {
+    this.batchListener = batchListener;
+  }
+
+  long getElapsedNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  /**
+   * Runs the workload, with a line of {@code progress} every second. {@code onWarmedUp} runs on the
+   * sampling thread, so it must not block.
+   */
+  RunResult run(PrintStream progress, Runnable onWarmedUp)
+      throws SQLException, IOException, InterruptedException {
+    TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
+    addWorkers(
+        workload.clientCount, new ArrivalSchedule(workload.rate, true), mix::drawTransaction);
+    if (workload.readRate > 0) {
+      ArrivalSchedule schedule = new ArrivalSchedule(workload.readRate, true);
+      addWorkers(workload.readClientCount, schedule, _ -> mix.drawTrack());
+    }
+    if (workload.batchRate > 0) {
+      addWorkers(
+          1, new ArrivalSchedule(workload.batchRate, false), _ -> mix.drawBatch(batchListener));
+    }
+    try {
+      ParallelTasks.runAll(
+          workers, CONNECT_PARALLELISM, worker -> worker.client().connectInitially());
+      return sampleUntilDone(startWorkers(), progress, onWarmedUp);
+    } finally {
+      workers.forEach(worker -> worker.client().close());
+    }
+  }
+
+  private void addWorkers(
+      int count, ArrivalSchedule schedule, Function<CommitHistory, LedgerTransaction> source) {
+    for (int index = 0; index < count; index++) {
+      workers.add(
+          new Worker(
+              new LedgerClient(target, workload, measurements, workers.size()), schedule, source));
+    }
+  }
+
+  private CompletableFuture<Void> startWorkers() {
+    Thread.Builder threads =
+        workers.size() > MAX_PLATFORM_THREADS ? Thread.ofVirtual() : Thread.ofPlatform().daemon();
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<?>[] futures =
+        workers.stream()
+            .map(worker ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      started.join();
+                      runWorker(worker);
+                    },
+                    threads::start))
+            .toArray(CompletableFuture[]::new);
+    originNanos = System.nanoTime();
+    started.complete(null);
+    return CompletableFuture.allOf(futures);
+  }
+
+  private void runWorker(Worker worker) {
+    try {
+      long arrivalNanos;
+      while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
+        long startNanos = sleepUntil(arrivalNanos);
+        if (startNanos > endNanos + DRAIN_NANOS) {
+          measurements.recordDropped();
+          continue;
+        }
+        LedgerTransaction transaction = worker.source().apply(worker.client().getHistory());
+        boolean committed = worker.client().run(transaction);
+        measurements.recordTransaction(
+            transaction, committed, arrivalNanos, startNanos, getElapsedNanos());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private long sleepUntil(long elapsedNanos) {
+    long nowNanos;
+    while ((nowNanos = getElapsedNanos()) < elapsedNanos) {
+      LockSupport.parkNanos(elapsedNanos - nowNanos);
+    }
+    return nowNanos;
+  }
+
+  private RunResult sampleUntilDone(
+      CompletableFuture<Void> workersDone, PrintStream progress, Runnable onWarmedUp)
+      throws IOException {
+    CompletableFuture<Long> finishNanos = workersDone.handle((_, _) -> getElapsedNanos());
+    Timeline timeline = new Timeline();
+    Sample total = Sample.createEmpty();
+    Sample second = Sample.createEmpty();
+    CpuTimes startTimes = CpuTimes.read();
+    boolean finished = false;
+    for (long tickNanos = 0; !finished; ) {
+      if (tickNanos == warmupNanos) {
+        startTimes = CpuTimes.read();
+        onWarmedUp.run();
+      }
+      tickNanos += INTERVAL_NANOS;
+      long nowNanos = sleepUntil(tickNanos);
+      finished = finishNanos.isDone();
+      if (finished) {
+        measurements.recordWriteGap(finishNanos.join());
+      }
+      Sample sample = measurements.takeSample();
+      timeline.add(nowNanos, sample);
+      total = tickNanos > warmupNanos ? total.absorb(sample) : total;
+      second = second.absorb(sample);
+      if (tickNanos % (10 * INTERVAL_NANOS) == 0) {
+        printProgress(progress, tickNanos, second);
+        second = Sample.createEmpty();
+      }
+    }
+    workersDone.join();
+    CommitHistory history = new CommitHistory();
+    workers.forEach(worker -> history.addAll(worker.client().getHistory()));
+    return new RunResult(
+        total,
+        (Math.max(finishNanos.join(), endNanos) - warmupNanos) / 1e9,
+        CpuTimes.read().getStealPercentSince(startTimes),
+        timeline,
+        history,
+        measurements.getErrors());
+  }
+
+  private void printProgress(PrintStream progress, long elapsedNanos, Sample second) {
+    progress.printf(
+        "%4d s %7d writes %7d reads   p50 %7.2f ms   p99 %7.2f ms%s%s%s%n",
+        elapsedNanos / 1_000_000_000,
+        second.writes().getTotalCount(),
+        second.reads().getTotalCount(),
+        getPercentileMillis(second.writes(), 50),
+        getPercentileMillis(second.writes(), 99),
+        second.interruptedCount() == 0 ? "" : "   " + second.interruptedCount() + " interrupted",
+        second.failedCount() == 0 ? "" : "   " + second.failedCount() + " failed",
+        elapsedNanos <= warmupNanos ? "   (warm-up)" : "");
+  }
+}

@@ -1,0 +1,126 @@
+package dev.quorate.cli.bench;
+
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Collects what all clients observe. Times are nanoseconds from the start of the run. */
+final class Measurements {
+  private static final long MAX_LATENCY_MICROS = 3_600_000_000L;
+
+  /** The errors with one SQLSTATE. */
+  record ErrorGroup(SQLException first, LongAdder count) {}
+
+  /**
+   * What was observed in some period. Histograms hold microseconds.
+   *
+   * @param interruptedCount attempts that met an error on an open connection, retried or not
+   * @param failedCount transactions that never committed
+   * @param longestGapNanos the longest time between two write acknowledgments
+   * @param longestWaitNanos the longest time that one client spent on one write or read
+   */
+  record Sample(
+      Histogram writes,
+      Histogram reads,
+      Histogram batches,
+      long interruptedCount,
+      long failedCount,
+      long longestGapNanos,
+      long longestWaitNanos) {
+
+    static Sample createEmpty() {
+      return new Sample(new Histogram(3), new Histogram(3), new Histogram(3), 0, 0, 0, 0);
+    }
+
+    /** Returns the sum of both samples, reusing the histograms of this one. */
+    Sample absorb(Sample other) {
+      writes.add(other.writes);
+      reads.add(other.reads);
+      batches.add(other.batches);
+      return new Sample(
+          writes,
+          reads,
+          batches,
+          interruptedCount + other.interruptedCount,
+          failedCount + other.failedCount,
+          Math.max(longestGapNanos, other.longestGapNanos),
+          Math.max(longestWaitNanos, other.longestWaitNanos));
+    }
+  }
+
+  private final Recorder writes = new Recorder(MAX_LATENCY_MICROS, 3);
+  private final Recorder reads = new Recorder(MAX_LATENCY_MICROS, 3);
+  private final Recorder batches = new Recorder(MAX_LATENCY_MICROS, 3);
+  private final LongAdder interruptedCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+  private final AtomicLong lastWriteNanos = new AtomicLong();
+  private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
+  private final Map<String, ErrorGroup> errors = new ConcurrentSkipListMap<>();
+
+  void recordTransaction(
+      LedgerTransaction transaction,
+      boolean committed,
+      long arrivalNanos,
+      long startNanos,
+      long endNanos) {
+    boolean batch = transaction instanceof LedgerTransaction.Batch;
+    if (!batch) {
+      longestWaitNanos.accumulate(endNanos - startNanos);
+    }
+    long latencyMicros = Math.min((endNanos - arrivalNanos) / 1_000, MAX_LATENCY_MICROS);
+    if (!committed) {
+      failedCount.increment();
+    } else if (batch) {
+      batches.recordValue(latencyMicros);
+    } else if (transaction instanceof LedgerTransaction.Track) {
+      reads.recordValue(latencyMicros);
+    } else {
+      writes.recordValue(latencyMicros);
+      recordWriteGap(endNanos);
+    }
+  }
+
+  /** Ends the current gap between write acknowledgments. */
+  void recordWriteGap(long nowNanos) {
+    longestGapNanos.accumulate(nowNanos - lastWriteNanos.getAndAccumulate(nowNanos, Math::max));
+  }
+
+  /** Counts a transaction that arrived during the run and was never started. */
+  void recordDropped() {
+    failedCount.increment();
+  }
+
+  void recordError(SQLException error, boolean interruptedTransaction) {
+    if (interruptedTransaction) {
+      interruptedCount.increment();
+    }
+    errors
+        .computeIfAbsent(
+            String.valueOf(error.getSQLState()), _ -> new ErrorGroup(error, new LongAdder()))
+        .count()
+        .increment();
+  }
+
+  /** Returns the errors of the whole run by SQLSTATE. */
+  Map<String, ErrorGroup> getErrors() {
+    return errors;
+  }
+
+  /** Returns what was observed since the previous call. */
+  Sample takeSample() {
+    return new Sample(
+        writes.getIntervalHistogram(),
+        reads.getIntervalHistogram(),
+        batches.getIntervalHistogram(),
+        interruptedCount.sumThenReset(),
+        failedCount.sumThenReset(),
+        longestGapNanos.getThenReset(),
+        longestWaitNanos.getThenReset());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.quorate.cli.bench;
+
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The shape of the offered load. */
+final class Workload {
+  enum Protocol {
+    /** Prepared statements, one to a round trip. */
+    PREPARED,
+    /** Prepared statements, with a round trip only where a statement needs an earlier result. */
+    PIPELINED,
+    /** The simple protocol with literals, one statement to a round trip. */
+    SIMPLE
+  }
+
+  @Option(
+      names = "--clients",
+      paramLabel = "COUNT",
+      description = "Connections. At a fixed rate they take turns, so most of many are idle.")
+  int clientCount = 64;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "PER_SECOND",
+      description = {
+        "Poisson arrival rate; 0 is a closed loop. One transaction in five is a tracking read,"
+            + " unless there is a --read-rate."
+      })
+  double rate;
+
+  @Option(
+      names = "--read-rate",
+      paramLabel = "PER_SECOND",
+      description = "Run tracking reads at this rate on their own connections.")
+  double readRate;
+
+  @Option(
+      names = "--read-clients",
+      paramLabel = "COUNT",
+      description = "Connections for --read-rate.")
+  int readClientCount = 32;
+
+  @Option(
+      names = "--batch-rate",
+      paramLabel = "PER_SECOND",
+      description = "Rate of 5,000-row batches.")
+  double batchRate = 1;
+
+  @Option(
+      names = "--hot-percent",
+      paramLabel = "PERCENT",
+      description = "Share of keys that are drawn from a Zipf distribution.")
+  int hotPercent = 20;
+
+  @Option(
+      names = "--single-hot-row",
+      description = "Make every write a dispatch that credits the same service account.")
+  boolean singleHotRow;
+
+  @Option(names = "--protocol", paramLabel = "MODE", description = "${COMPLETION-CANDIDATES}.")
+  Protocol protocol = Protocol.PREPARED;
+
+  @Option(
+      names = "--retain-shipments",
+      paramLabel = "COUNT",
+      description = {
+        "Keep this many of the run's shipments; 0 keeps all. Past that, a purge transaction, which"
+            + " counts as a write, deletes the oldest and reverses its stock and ledger entries."
+      })
+  long retainedShipmentCount;
+
+  @Option(names = "--wrapper", description = "Connect through quorate-jdbc, not stock pgjdbc.")
+  boolean useWrapper;
+
+  @Option(
+      names = {"-p", "--property"},
+      paramLabel = "NAME=VALUE",
+      showDefaultValue = Visibility.NEVER,
+      description = "A driver property, such as sslmode=require or socketTimeout=2.")
+  Map<String, String> driverProperties = new HashMap<>();
+
+  void validate() {
+    if (clientCount < 1 || readClientCount < 1) {
+      throw new IllegalArgumentException("--clients and --read-clients must be positive");
+    }
+    if (!(rate >= 0 && readRate >= 0 && batchRate >= 0 && retainedShipmentCount >= 0)) {
+      throw new IllegalArgumentException("rates and --retain-shipments must not be negative");
+    }
+    if (hotPercent < 0 || hotPercent > 100) {
+      throw new IllegalArgumentException("--hot-percent " + hotPercent + " is not from 0 to 100");
+    }
+  }
+}

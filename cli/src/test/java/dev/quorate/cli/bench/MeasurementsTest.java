@@ -1,0 +1,63 @@
+package dev.quorate.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.quorate.cli.bench.Measurements.Sample;
+import org.junit.jupiter.api.Test;
+
+class MeasurementsTest {
+  private static final long MILLIS = 1_000_000;
+  private static final LedgerTransaction WRITE = new LedgerTransaction.Move(1, 1);
+
+  private final Measurements measurements = new Measurements();
+
+  @Test
+  void latencyIncludesQueueingAndWaitDoesNot() {
+    measurements.recordTransaction(WRITE, true, 0, 90 * MILLIS, 100 * MILLIS);
+
+    Sample sample = measurements.takeSample();
+    assertThat(Timeline.getPercentileMillis(sample.writes(), 50))
+        .isCloseTo(100, withinPercentage(1));
+    assertThat(sample.longestWaitNanos()).isEqualTo(10 * MILLIS);
+  }
+
+  @Test
+  void onlyAcknowledgedWritesEndAnOutage() {
+    measurements.recordTransaction(WRITE, true, 0, 0, 10 * MILLIS);
+    measurements.takeSample();
+    measurements.recordTransaction(new LedgerTransaction.Track(1), true, 0, 0, 200 * MILLIS);
+    measurements.recordTransaction(WRITE, false, 0, 0, 300 * MILLIS);
+    measurements.recordTransaction(WRITE, true, 0, 0, 510 * MILLIS);
+
+    assertThat(measurements.takeSample().longestGapNanos()).isEqualTo(500 * MILLIS);
+  }
+
+  @Test
+  void arrivalsIgnoreHowLateTheClientsAre() {
+    ArrivalSchedule schedule = new ArrivalSchedule(1_000, true);
+    long arrivalNanos = 0;
+    for (int count = 0; count < 100_000; count++) {
+      arrivalNanos = schedule.takeArrival(Long.MAX_VALUE);
+    }
+
+    assertThat(arrivalNanos).isCloseTo(100_000 * MILLIS, withinPercentage(3));
+  }
+
+  @Test
+  void latencyRecoversAtTheFirstGoodSecondAfterTheOutage() {
+    Timeline timeline = new Timeline();
+    for (long endMillis = 100; endMillis <= 5_000; endMillis += 100) {
+      boolean outage = endMillis > 1_000 && endMillis <= 1_300;
+      long latencyMillis = endMillis == 1_400 || endMillis == 2_000 ? 300 : 5;
+      if (!outage) {
+        long endNanos = endMillis * MILLIS;
+        measurements.recordTransaction(WRITE, true, endNanos - latencyMillis * MILLIS, 0, endNanos);
+      }
+      timeline.add(endMillis * MILLIS, measurements.takeSample());
+    }
+
+    assertThat(timeline.findRecoveryNanos(1_000 * MILLIS, 25)).isEqualTo(2_000 * MILLIS);
+    assertThat(timeline.findRecoveryNanos(1_000 * MILLIS, 1)).isEqualTo(-1);
+  }
+}

@@ -1,0 +1,339 @@
+package dev.quorate.jdbc;
+
+import dev.quorate.jdbc.NodeConnector.NodeConnection;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
+/**
+ * A connection that outlives its physical connections. As with pgjdbc, one thread uses it at a
+ * time, though any may close or abort it.
+ */
+final class ConnectionHandler implements Invocation.Handler {
+  private final NodeConnector connector;
+  private final Connection proxy = Invocation.createProxy(Connection.class, this);
+
+  /** The latest call of each setter, to repeat on the next physical connection. */
+  private final Map<String, Invocation> settings = new LinkedHashMap<>();
+
+  private final AtomicInteger openStatementCount = new AtomicInteger();
+  private volatile @Nullable NodeConnection node;
+  private volatile boolean closed;
+  private boolean autoCommit = true;
+
+  /** The open transaction was lost with its node. Nothing runs until the application ends it. */
+  private boolean transactionLost;
+
+  /** SQL text has left state in the session that {@link #settings} would not restore. */
+  private boolean hasSessionState;
+
+  private ConnectionHandler(NodeConnector connector) {
+    this.connector = connector;
+  }
+
+  static Connection open(NodeConnector connector) throws SQLException {
+    ConnectionHandler handler = new ConnectionHandler(connector);
+    handler.getPhysical();
+    return handler.proxy;
+  }
+
+  Connection getProxy() {
+    return proxy;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public @Nullable Object handle(Invocation call) throws SQLException {
+    switch (call.getName()) {
+      case "close", "abort" -> close(call);
+      case "isClosed" -> {
+        return closed;
+      }
+      case "isValid" -> {
+        return isValid((int) Objects.requireNonNull(call.getFirstArgument()));
+      }
+      case "commit" -> commit();
+      case "rollback" -> rollback(call);
+      case "setAutoCommit" -> setAutoCommit(Boolean.TRUE.equals(call.getFirstArgument()));
+      case "setNetworkTimeout" -> setNetworkTimeout(call);
+      case "createStatement", "prepareStatement", "prepareCall" -> {
+        leaveFailedNodeIfIdle();
+        Statement statement = StatementHandler.open(this, call);
+        openStatementCount.incrementAndGet();
+        return statement;
+      }
+      case "setSavepoint", "releaseSavepoint" -> {
+        checkTransactionNotLost();
+        return forward(call);
+      }
+      default -> {
+        return call.getName().startsWith("set") ? applySetting(call) : forward(call);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the physical connection, which it first opens if the previous one failed. */
+  BaseConnection getPhysical() throws SQLException {
+    detectClosedPhysical();
+    while (!closed) {
+      NodeConnection current = node;
+      if (current != null) {
+        return current.connection();
+      }
+      current = connector.connect();
+      try {
+        for (Invocation setting : settings.values()) {
+          setting.invokeOn(current.connection());
+        }
+        current.connection().setAutoCommit(autoCommit);
+      } catch (SQLException e) {
+        current.connection().close();
+        throw e;
+      }
+      node = current;
+      if (closed) {
+        current.connection().close();
+      }
+    }
+    throw new SQLException("the connection is closed", "08003");
+  }
+
+  private void close(Invocation call) throws SQLException {
+    closed = true;
+    NodeConnection current = node;
+    if (current != null) {
+      call.invokeOn(current.connection());
+    }
+  }
+
+  private boolean isValid(int timeoutSeconds) throws SQLException {
+    leaveFailedNodeIfIdle();
+    NodeConnection current = node;
+    if (closed || current == null) {
+      // The next use reconnects, which might take longer than timeoutSeconds here.
+      return !closed;
+    }
+    boolean valid = current.connection().isValid(timeoutSeconds);
+    if (!valid) {
+      NodeConnector.recordFailure(current.address());
+    }
+    return valid;
+  }
+
+  /** Spares a pooled connection the timeout that another connection has already met. */
+  private void leaveFailedNodeIfIdle() throws SQLException {
+    NodeConnection current = node;
+    if (current != null
+        && !hasSessionState
+        && openStatementCount.get() == 0
+        && !isInTransaction(current.connection())
+        && NodeConnector.hasFailedRecently(current.address())) {
+      node = null;
+      current.connection().abort(Runnable::run);
+    }
+  }
+
+  void onStatementClosed() {
+    openStatementCount.decrementAndGet();
+  }
+
+  private @Nullable Object applySetting(Invocation call) throws SQLException {
+    forward(call);
+    String key = call.getName() + (call.arguments().length == 2 ? call.getFirstArgument() : "");
+    settings.remove(key);
+    settings.put(key, call);
+    return null;
+  }
+
+  /** Pools raise the network timeout, which must not delay the detection of a silent node. */
+  private void setNetworkTimeout(Invocation call) throws SQLException {
+    int millis = (int) Objects.requireNonNull(call.arguments()[1]);
+    int limitMillis = connector.getSilenceTimeoutMillis();
+    if (limitMillis > 0 && (millis == 0 || millis > limitMillis)) {
+      millis = limitMillis;
+    }
+    applySetting(new Invocation(call.method(), new Object[] {null, millis}));
+  }
+
+  private void setAutoCommit(boolean enabled) throws SQLException {
+    if (enabled && !autoCommit) {
+      commit();
+    }
+    getPhysical().setAutoCommit(enabled);
+    autoCommit = enabled;
+  }
+
+  /** Makes a call that cannot commit. */
+  private @Nullable Object forward(Invocation call) throws SQLException {
+    return run(getPhysical(), call, getPhysical(), SqlKind.READ);
+  }
+
+  /** Makes one of a statement's {@code execute} calls. The statement is on {@code physical}. */
+  @Nullable Object execute(
+      BaseConnection physical, Invocation call, Statement statement, SqlKind kind)
+      throws SQLException {
+    checkTransactionNotLost();
+    hasSessionState |= kind == SqlKind.SESSION;
+    if (autoCommit && kind == SqlKind.WRITE && !isInTransaction(physical)) {
+      return executeInOwnTransaction(physical, call, statement);
+    }
+    return run(physical, call, statement, kind);
+  }
+
+  /** Gives an autocommit write an explicit commit, so that its outcome can be resolved by ID. */
+  private @Nullable Object executeInOwnTransaction(
+      BaseConnection physical, Invocation call, Statement statement) throws SQLException {
+    // In a transaction block a fetch size opens a cursor, which the commit would close.
+    statement.setFetchSize(0);
+    physical.setAutoCommit(false);
+    try {
+      Object result = run(physical, call, statement, SqlKind.WRITE);
+      commit();
+      return result;
+    } finally {
+      if (!physical.isClosed()) {
+        rollbackPhysical(physical);
+      }
+      if (!physical.isClosed()) {
+        physical.setAutoCommit(true);
+      }
+    }
+  }
+
+  private @Nullable Object run(
+      BaseConnection physical, Invocation call, Object target, SqlKind kind) throws SQLException {
+    boolean inTransaction = isInTransaction(physical);
+    try {
+      return call.invokeOn(target);
+    } catch (SQLException e) {
+      if (closed || !SqlErrors.isNodeFailure(e)) {
+        throw e;
+      }
+      abandonTransaction(inTransaction || !autoCommit);
+      throw kind.compareTo(SqlKind.CONTROL) < 0
+          ? SqlErrors.createRolledBack(e)
+          : SqlErrors.createOutcomeUnknown("the statement", e);
+    }
+  }
+
+  private void commit() throws SQLException {
+    detectClosedPhysical();
+    if (transactionLost) {
+      transactionLost = false;
+      throw SqlErrors.createRolledBack(null);
+    }
+    BaseConnection physical = getPhysical();
+    String transactionId = null;
+    try {
+      if (physical.getTransactionState() == TransactionState.OPEN) {
+        transactionId = readTransactionId(physical);
+      }
+      physical.commit();
+    } catch (SQLException e) {
+      if (closed || !SqlErrors.isNodeFailure(e)) {
+        throw e;
+      }
+      disconnect();
+      // With no ID, either COMMIT was not sent or the transaction wrote nothing.
+      if (transactionId == null || !connector.resolveOutcome(transactionId, e)) {
+        throw SqlErrors.createRolledBack(e);
+      }
+    }
+  }
+
+  private static @Nullable String readTransactionId(BaseConnection physical) throws SQLException {
+    try (PreparedStatement query =
+            physical.prepareStatement("SELECT pg_current_xact_id_if_assigned()");
+        ResultSet rows = query.executeQuery()) {
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+
+  private void rollback(Invocation call) throws SQLException {
+    detectClosedPhysical();
+    if (call.arguments().length > 0) {
+      checkTransactionNotLost();
+      forward(call);
+    } else if (transactionLost) {
+      transactionLost = false;
+    } else if (node != null || closed || autoCommit) {
+      rollbackPhysical(getPhysical());
+    }
+  }
+
+  /** Succeeds if the node has failed, because the cluster then aborts the transaction itself. */
+  private void rollbackPhysical(BaseConnection physical) throws SQLException {
+    try {
+      physical.rollback();
+    } catch (SQLException e) {
+      if (!SqlErrors.isNodeFailure(e)) {
+        throw e;
+      }
+      disconnect();
+    }
+  }
+
+  /** Fails the open transaction, of which a statement's batch was lost with a failed node. */
+  SQLException failTransaction() throws SQLException {
+    if (!autoCommit) {
+      rollbackPhysical(getPhysical());
+      transactionLost = true;
+    }
+    return SqlErrors.createRolledBack(null);
+  }
+
+  private void checkTransactionNotLost() throws SQLException {
+    detectClosedPhysical();
+    if (transactionLost) {
+      throw SqlErrors.createRolledBack(null);
+    }
+  }
+
+  /** Notices a failure that pgjdbc met outside this class, as in a result set's next fetch. */
+  private void detectClosedPhysical() throws SQLException {
+    NodeConnection current = node;
+    if (current != null && !closed && current.connection().isClosed()) {
+      abandonTransaction(isInTransaction(current.connection()));
+    }
+  }
+
+  private void abandonTransaction(boolean inTransaction) throws SQLException {
+    disconnect();
+    if (inTransaction && autoCommit) {
+      // A block that the SQL text BEGIN opened must not continue as separate transactions.
+      closed = true;
+    } else if (inTransaction) {
+      transactionLost = true;
+    }
+  }
+
+  private void disconnect() throws SQLException {
+    NodeConnection current = node;
+    node = null;
+    if (hasSessionState) {
+      closed = true;
+    }
+    if (current != null) {
+      NodeConnector.recordFailure(current.address());
+      current.connection().abort(Runnable::run);
+    }
+  }
+
+  private static boolean isInTransaction(BaseConnection physical) {
+    return physical.getTransactionState() != TransactionState.IDLE;
+  }
+}

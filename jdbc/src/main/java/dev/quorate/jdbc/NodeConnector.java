@@ -1,0 +1,183 @@
+package dev.quorate.jdbc;
+
+import java.net.SocketTimeoutException;
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.postgresql.core.BaseConnection;
+
+/** Opens physical connections, in turn on each node that has not failed recently. */
+final class NodeConnector {
+  private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int RETRY_DELAY_MILLIS = 50;
+  private static final String TOO_MANY_CONNECTIONS = "53300";
+
+  /** Shared by the JVM's connections, so that one timeout warns all of them. */
+  private static final Map<String, Long> LAST_FAILURE_NANOS = new ConcurrentHashMap<>();
+
+  /** Starts at random, so that many processes with one connection each spread too. */
+  private static final AtomicInteger NEXT_NODE_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  /** A pgjdbc connection and the HOST:PORT that it is on. */
+  record NodeConnection(BaseConnection connection, String address) {}
+
+  private final Driver pgjdbc;
+  private final Properties properties = new Properties();
+  private final List<String> addresses = new ArrayList<>();
+  private final int silenceTimeoutSeconds;
+  private final long failoverTimeoutNanos;
+
+  /** {@code parsed} is the result of {@link org.postgresql.Driver#parseURL}. */
+  NodeConnector(Driver pgjdbc, Properties parsed) throws SQLException {
+    this.pgjdbc = pgjdbc;
+    parsed.stringPropertyNames().forEach(name -> properties.put(name, parsed.getProperty(name)));
+    String[] hosts = parsed.getProperty("PGHOST").split(",");
+    String[] ports = parsed.getProperty("PGPORT").split(",");
+    for (int index = 0; index < hosts.length; index++) {
+      addresses.add(hosts[index] + ":" + ports[index]);
+    }
+    silenceTimeoutSeconds = readSeconds("socketTimeout", "1");
+    failoverTimeoutNanos = TimeUnit.SECONDS.toNanos(readSeconds("failoverTimeout", "10"));
+  }
+
+  private int readSeconds(String name, String defaultValue) throws SQLException {
+    String value = properties.getProperty(name, defaultValue);
+    if (!value.matches("[0-9]{1,5}")) {
+      throw new SQLException(name + "=" + value + " is not a number of seconds", "22023");
+    }
+    return Integer.parseInt(value);
+  }
+
+  /** Returns how long a node may send nothing during a call; 0 is no limit. */
+  int getSilenceTimeoutMillis() {
+    return silenceTimeoutSeconds * 1_000;
+  }
+
+  static void recordFailure(String address) {
+    LAST_FAILURE_NANOS.put(address, System.nanoTime());
+  }
+
+  static boolean hasFailedRecently(String address) {
+    Long failureNanos = LAST_FAILURE_NANOS.get(address);
+    return failureNanos != null && System.nanoTime() - failureNanos < AVOID_NANOS;
+  }
+
+  /** Connects to some node, trying them all repeatedly until the failover timeout. */
+  NodeConnection connect() throws SQLException {
+    return connect(System.nanoTime() + failoverTimeoutNanos);
+  }
+
+  private NodeConnection connect(long deadlineNanos) throws SQLException {
+    int timeoutSeconds = silenceTimeoutSeconds;
+    while (true) {
+      SQLException failure = new SQLException("no node is available at " + addresses, "08001");
+      boolean timedOut = false;
+      for (String address : orderAddresses()) {
+        try {
+          return new NodeConnection(connect(address, timeoutSeconds), address);
+        } catch (SQLException e) {
+          if (!SqlErrors.isNodeFailure(e) && !TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
+            throw e;
+          }
+          recordFailure(address);
+          timedOut |= e.getCause() instanceof SocketTimeoutException;
+          failure.addSuppressed(e);
+        }
+      }
+      // When thousands of clients reconnect at once, handshakes queue; a fixed timeout would
+      // livelock.
+      timeoutSeconds += timedOut ? 1 : 0;
+      sleepBeforeRetry(deadlineNanos, failure);
+    }
+  }
+
+  private List<String> orderAddresses() {
+    List<String> healthy = new ArrayList<>();
+    List<String> failed = new ArrayList<>();
+    addresses.forEach(address -> (hasFailedRecently(address) ? failed : healthy).add(address));
+    int rotation = NEXT_NODE_INDEX.getAndIncrement();
+    Collections.rotate(healthy, rotation);
+    Collections.rotate(failed, rotation);
+    healthy.addAll(failed);
+    return healthy;
+  }
+
+  private BaseConnection connect(String address, int timeoutSeconds) throws SQLException {
+    Properties attempt = new Properties();
+    attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
+    attempt.putAll(properties);
+    attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
+    BaseConnection connection =
+        pgjdbc.connect("jdbc:postgresql://" + address + "/", attempt).unwrap(BaseConnection.class);
+    connection.setNetworkTimeout(Runnable::run, getSilenceTimeoutMillis());
+    return connection;
+  }
+
+  /**
+   * Returns whether a transaction committed, asking any node until the outcome is final.
+   *
+   * @throws SQLException 08007 if no node tells within the failover timeout
+   */
+  boolean resolveOutcome(String transactionId, SQLException commitFailure) throws SQLException {
+    long deadlineNanos = System.nanoTime() + failoverTimeoutNanos;
+    while (true) {
+      try {
+        return pollOutcome(connect(deadlineNanos), transactionId, deadlineNanos);
+      } catch (SQLException e) {
+        // Whatever this error is, the caller must not take it for the transaction's own.
+        SQLException unknown =
+            SqlErrors.createOutcomeUnknown("transaction " + transactionId, commitFailure);
+        unknown.addSuppressed(e);
+        sleepBeforeRetry(deadlineNanos, unknown);
+      }
+    }
+  }
+
+  private static boolean pollOutcome(NodeConnection node, String transactionId, long deadlineNanos)
+      throws SQLException {
+    try (Connection connection = node.connection();
+        PreparedStatement query = connection.prepareStatement("SELECT pg_xact_status(?::xid8)")) {
+      query.setString(1, transactionId);
+      while (true) {
+        ResultSet rows = query.executeQuery();
+        rows.next();
+        String status = rows.getString(1);
+        if ("committed".equals(status) || "aborted".equals(status)) {
+          return "committed".equals(status);
+        }
+        sleepBeforeRetry(deadlineNanos, new SQLException("pg_xact_status returned " + status));
+      }
+    } catch (SQLException e) {
+      if (SqlErrors.isNodeFailure(e)) {
+        recordFailure(node.address());
+      }
+      throw e;
+    }
+  }
+
+  /** Throws {@code failure} if the deadline has passed or the thread is interrupted. */
+  private static void sleepBeforeRetry(long deadlineNanos, SQLException failure)
+      throws SQLException {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw failure;
+    }
+    try {
+      Thread.sleep(RETRY_DELAY_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw failure;
+    }
+  }
+}

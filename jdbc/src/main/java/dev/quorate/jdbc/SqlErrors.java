@@ -1,0 +1,35 @@
+package dev.quorate.jdbc;
+
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies pgjdbc's errors, and creates the driver's own. */
+final class SqlErrors {
+  private static final String PROTOCOL_VIOLATION = "08P01";
+
+  private SqlErrors() {}
+
+  /** Whether the node is unreachable, silent, stopping or without a quorum. */
+  static boolean isNodeFailure(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    return (state.startsWith("08") && !state.equals(PROTOCOL_VIOLATION))
+        || state.equals("57P01")
+        || state.equals("57P02")
+        || state.equals("57P03");
+  }
+
+  static SQLException createRolledBack(@Nullable SQLException cause) {
+    return new SQLTransactionRollbackException(
+        "the connection's node failed; the transaction did not and will not commit, so retry it",
+        "40001",
+        cause);
+  }
+
+  static SQLException createOutcomeUnknown(String subject, SQLException cause) {
+    return new SQLException(
+        "the connection's node failed, and the outcome of " + subject + " is unknown",
+        "08007",
+        cause);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.quorate.jdbc;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.temporal.Temporal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+
+/**
+ * A statement that is created again, with its options and parameters, on its connection's next
+ * physical connection. Results stay readable on the old one until the statement is next changed.
+ */
+final class StatementHandler implements Invocation.Handler {
+  private final ConnectionHandler connection;
+  private final Invocation creation;
+  private final SqlKind preparedKind;
+  private final Map<String, Invocation> options = new HashMap<>();
+  private final Map<Object, Invocation> parameters = new HashMap<>();
+  private BaseConnection physical;
+  private volatile Statement delegate;
+  private boolean closed;
+
+  /** What the batch may do, or null if it is empty. */
+  private @Nullable SqlKind batchKind;
+
+  private StatementHandler(ConnectionHandler connection, Invocation creation) throws SQLException {
+    this.connection = connection;
+    this.creation = creation;
+    preparedKind = classify(creation, SqlKind.READ);
+    physical = connection.getPhysical();
+    delegate = createDelegate(creation, physical);
+  }
+
+  static Statement open(ConnectionHandler connection, Invocation creation) throws SQLException {
+    return Invocation.createProxy(
+        creation.method().getReturnType().asSubclass(Statement.class),
+        new StatementHandler(connection, creation));
+  }
+
+  private static Statement createDelegate(Invocation creation, BaseConnection physical)
+      throws SQLException {
+    return (Statement) Objects.requireNonNull(creation.invokeOn(physical));
+  }
+
+  private static SqlKind classify(Invocation call, SqlKind defaultKind) throws SQLException {
+    return call.getFirstArgument() instanceof String sql ? SqlKind.classify(sql) : defaultKind;
+  }
+
+  @Override
+  public @Nullable Object handle(Invocation call) throws SQLException {
+    String name = call.getName();
+    switch (name) {
+      case "getConnection" -> {
+        return connection.getProxy();
+      }
+      case "isClosed" -> {
+        return closed || connection.isClosed() || delegate.isClosed();
+      }
+      case "close" -> {
+        if (!closed) {
+          closed = true;
+          connection.onStatementClosed();
+        }
+      }
+      case "clearBatch" -> batchKind = null;
+      case "clearParameters" -> parameters.clear();
+      case "addBatch" -> {
+        followConnection();
+        SqlKind kind = classify(call, preparedKind);
+        batchKind = batchKind == null ? kind : batchKind.combine(kind);
+      }
+      default -> {
+        if (name.startsWith("execute")) {
+          return execute(call);
+        }
+        if (name.startsWith("set") || name.equals("registerOutParameter")) {
+          followConnection();
+          call.invokeOn(delegate);
+          rememberSetter(call);
+          return null;
+        }
+      }
+    }
+    return call.invokeOn(delegate);
+  }
+
+  private @Nullable Object execute(Invocation call) throws SQLException {
+    followConnection();
+    SqlKind kind = classify(call, preparedKind);
+    if (call.getName().endsWith("Batch")) {
+      kind = batchKind == null ? SqlKind.READ : batchKind;
+      batchKind = null;
+    }
+    return connection.execute(physical, call, delegate, kind);
+  }
+
+  private void rememberSetter(Invocation call) {
+    if (call.arguments().length == 1 || !call.getName().startsWith("set")) {
+      options.put(
+          call.getName() + (call.arguments().length > 1 ? call.getFirstArgument() : ""), call);
+    } else if (isImmutable(call.arguments()[1])) {
+      parameters.put(Objects.requireNonNull(call.getFirstArgument()), call);
+    } else {
+      // A stream is consumed and an array may change: an unset parameter fails, a stale one would
+      // not.
+      parameters.remove(call.getFirstArgument());
+    }
+  }
+
+  private static boolean isImmutable(@Nullable Object value) {
+    return value == null
+        || value instanceof String
+        || value instanceof Number
+        || value instanceof Boolean
+        || value instanceof UUID
+        || value instanceof Temporal;
+  }
+
+  /** Moves to the connection's current physical connection. */
+  private void followConnection() throws SQLException {
+    BaseConnection current = connection.getPhysical();
+    if (closed || current.equals(physical)) {
+      return;
+    }
+    Statement replacement = createDelegate(creation, current);
+    for (Invocation option : options.values()) {
+      option.invokeOn(replacement);
+    }
+    for (Invocation parameter : parameters.values()) {
+      parameter.invokeOn(replacement);
+    }
+    physical = current;
+    delegate = replacement;
+    if (batchKind != null) {
+      batchKind = null;
+      throw connection.failTransaction();
+    }
+  }
+}

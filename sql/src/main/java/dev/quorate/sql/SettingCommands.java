@@ -1,0 +1,122 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.settings.SettingDefinition;
+import dev.quorate.sql.settings.SettingDefinitions;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** SET, RESET and SHOW. */
+final class SettingCommands {
+  private SettingCommands() {}
+
+  /** Returns whether a value of the setting {@code name} must be checked against the catalog. */
+  static boolean isRoleSetting(String name) {
+    return name.equals("role") || name.equals("session_authorization");
+  }
+
+  static @Nullable List<ResultColumn> getColumns(Statement statement) {
+    if (!(statement instanceof SessionStatement.Show show)) {
+      return null;
+    }
+    if (show.name() == null) {
+      return Stream.of("name", "setting", "description")
+          .map(name -> ResultColumn.of(name, Types.TEXT))
+          .toList();
+    }
+    SettingDefinition definition = SettingDefinitions.find(show.name());
+    return List.of(
+        ResultColumn.of(definition == null ? show.name() : definition.name(), Types.TEXT));
+  }
+
+  static CommandResult execute(Statement statement, SessionState session, ResultSink sink) {
+    SessionSettings settings = session.getSessionSettings();
+    switch (statement) {
+      case SessionStatement.SetVariable set -> {
+        if (set.local() && !session.isInTransactionBlock()) {
+          sink.addNotice(
+              new Notice(
+                  Notice.Severity.WARNING,
+                  SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                  "SET LOCAL can only be used in transaction blocks"));
+        }
+        session.setSessionSettings(settings.set(set.name(), joinValues(set), set.local()));
+        return CommandResult.of("SET");
+      }
+      case SessionStatement.SetSessionCharacteristics set -> {
+        session.setSessionSettings(applyDefaultModes(settings, set.modes()));
+        return CommandResult.of("SET");
+      }
+      case SessionStatement.Reset reset -> {
+        session.setSessionSettings(
+            reset.name() == null ? settings.resetAll() : settings.set(reset.name(), null, false));
+        return CommandResult.of("RESET");
+      }
+      case SessionStatement.Show show -> {
+        List<Object[]> rows = getRows(show, session);
+        sink.startRows(Objects.requireNonNull(getColumns(show)), session);
+        rows.forEach(sink::addRow);
+        return CommandResult.of("SHOW");
+      }
+      default -> throw new IllegalArgumentException("not a setting statement: " + statement);
+    }
+  }
+
+  private static List<Object[]> getRows(SessionStatement.Show show, SessionState session) {
+    if (show.name() == null) {
+      return SettingDefinitions.listAll().stream()
+          .map(definition ->
+              new Object[] {definition.name(), session.findSetting(definition.name()), ""})
+          .toList();
+    }
+    String value = session.findSetting(show.name());
+    if (value == null) {
+      throw Settings.createUnknownNameError(show.name());
+    }
+    return List.<Object[]>of(new Object[] {value});
+  }
+
+  private static @Nullable String joinValues(SessionStatement.SetVariable set) {
+    if (set.values().isEmpty()) {
+      return null;
+    }
+    boolean isIdentifierList = set.name().equals("search_path");
+    return set.values().stream()
+        .map(value -> isIdentifierList ? "\"" + value + "\"" : value)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static SessionSettings applyDefaultModes(
+      SessionSettings settings, TransactionStatement.Modes modes) {
+    SessionSettings result = settings;
+    if (modes.isolation() != null) {
+      result =
+          result.set(
+              "default_transaction_isolation",
+              modes.isolation().name().replace('_', ' ').toLowerCase(Locale.ROOT),
+              false);
+    }
+    if (modes.readOnly() != null) {
+      result = result.set("default_transaction_read_only", modes.readOnly().toString(), false);
+    }
+    if (modes.deferrable() != null) {
+      result = result.set("default_transaction_deferrable", modes.deferrable().toString(), false);
+    }
+    return result;
+  }
+}

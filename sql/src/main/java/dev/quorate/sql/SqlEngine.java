@@ -1,0 +1,206 @@
+package dev.quorate.sql;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.parser.ParsedStatement;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.EngineEnvironment;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL engine of one node. It is thread-safe. A method that takes a {@link Transaction} is one
+ * attempt at a statement: call it inside {@link Transaction#runStatement}.
+ */
+public final class SqlEngine {
+  public static final Object[] NO_PARAMETERS = {};
+
+  private static final int[] NO_TYPES = {};
+
+  /** The statement cache holds this many characters; a plan takes about 50 bytes for each. */
+  private static final int MAX_CACHED_LENGTH = 2 << 20;
+
+  private static final int MIN_CACHE_WEIGHT = 128;
+
+  private record CacheKey(String sql, List<Integer> typeOids) {}
+
+  private final EngineEnvironment environment;
+  private final CatalogStore catalogStore;
+  private final StatementClassifier classifier;
+  private final StatementCompiler compiler;
+  private final Cache<CacheKey, List<SqlStatement>> statementCache =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_LENGTH)
+          .<CacheKey, List<SqlStatement>>weigher(
+              (key, _) -> MIN_CACHE_WEIGHT + key.sql().length() + key.typeOids().size())
+          .build();
+
+  /** The first two parameters are those of {@link EngineEnvironment}. */
+  public SqlEngine(
+      Path temporaryDirectory,
+      Supplier<Transaction> transactionFactory,
+      List<Extension> extensions) {
+    FunctionRegistry.Builder functions = FunctionRegistry.createBuilder();
+    Set<String> writingFunctionNames = new HashSet<>();
+    List<Relation> relations = new ArrayList<>();
+    for (Extension extension : BuiltInExtensions.prependTo(extensions)) {
+      extension.defineFunctions(functions);
+      writingFunctionNames.addAll(extension.getWritingFunctionNames());
+      relations.addAll(extension.getRelations());
+    }
+    environment =
+        new EngineEnvironment(
+            functions.build(),
+            BuiltInExtensions.OBJECT_NAMES,
+            temporaryDirectory,
+            transactionFactory);
+    catalogStore = new CatalogStore(relations);
+    classifier = new StatementClassifier(writingFunctionNames);
+    compiler = new StatementCompiler(catalogStore);
+  }
+
+  /** Parses the text of a simple query into zero or more statements without parameters. */
+  public List<SqlStatement> parse(String sql) {
+    return parseCached(sql, NO_TYPES);
+  }
+
+  /**
+   * Parses one statement with parameters, or returns null if {@code sql} has no statement.
+   *
+   * @param parameterTypeOids the types of the leading parameters; 0 leaves one to be inferred. An
+   *     inferred type can change with the schema, so prepare again with the types that {@link
+   *     #describe} gave before executing.
+   */
+  public @Nullable SqlStatement prepare(String sql, int[] parameterTypeOids) {
+    List<SqlStatement> statements = parseCached(sql, parameterTypeOids);
+    if (statements.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    return statements.isEmpty() ? null : statements.getFirst();
+  }
+
+  /** Returns the catalog as {@code transaction} sees it, for roles and types. */
+  public Catalog getCatalog(Transaction transaction) {
+    return catalogStore.getCatalog(transaction);
+  }
+
+  /** Returns a context in which to resolve names, and to parse and format values. */
+  public ExecutionContext createContext(SessionState session, Transaction transaction) {
+    return new ExecutionContext(
+        environment, getCatalog(transaction), session, transaction, NO_PARAMETERS);
+  }
+
+  /** Plans a {@code READ} or {@code WRITE} statement, which a read-only transaction can do. */
+  public StatementDescription describe(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    return getPlan(statement, createContext(session, transaction)).description();
+  }
+
+  /** Describes a {@link StatementKind#SETTING} statement. */
+  public StatementDescription describeSetting(SqlStatement statement) {
+    return new StatementDescription(
+        List.of(), SettingCommands.getColumns(statement.getSyntaxTree()));
+  }
+
+  /** Executes a {@link StatementKind#SETTING} statement. */
+  public CommandResult executeSetting(
+      SqlStatement statement, SessionState session, ResultSink sink) {
+    return SettingCommands.execute(statement.getSyntaxTree(), session, sink);
+  }
+
+  /**
+   * Executes a {@code READ} or {@code WRITE} statement.
+   *
+   * @param parameters a value of its type, or null, for each parameter
+   */
+  public CommandResult execute(
+      SqlStatement statement,
+      SessionState session,
+      Transaction transaction,
+      Object[] parameters,
+      ResultSink sink) {
+    ExecutionContext context =
+        new ExecutionContext(
+            environment, getCatalog(transaction), session, transaction, parameters);
+    CompiledStatement compiled = getPlan(statement, context);
+    int parameterCount = compiled.description().parameterTypes().size();
+    if (parameters.length < parameterCount) {
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
+    }
+    for (int tableOid : compiled.tableOids()) {
+      transaction.lockTable(tableOid, TableLockMode.READ);
+    }
+    SessionSettings settingsBefore = session.getSessionSettings();
+    CommandResult result = null;
+    try {
+      result = compiled.plan().execute(context, sink);
+      context.flushNotices(sink);
+      return result;
+    } finally {
+      if (result == null) {
+        session.setSessionSettings(settingsBefore);
+      }
+      context.close();
+    }
+  }
+
+  /**
+   * Returns whether {@link #finishTransaction} must run before the session's transaction commits.
+   */
+  public boolean hasDeferredWork(SessionState session) {
+    return false;
+  }
+
+  /** Checks deferred constraints. If it throws, the transaction must be rolled back. */
+  public void finishTransaction(SessionState session, Transaction transaction) {}
+
+  private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
+    CompiledStatement plan =
+        statement.findPlan(
+            context.getCatalog(), context.getSession().getSettings().getEnvironment());
+    if (plan == null) {
+      plan = compiler.compile(statement, context);
+      statement.addPlan(plan);
+    }
+    return plan;
+  }
+
+  private List<SqlStatement> parseCached(String sql, int[] typeOids) {
+    CacheKey key =
+        new CacheKey(
+            sql, typeOids.length == 0 ? List.of() : Arrays.stream(typeOids).boxed().toList());
+    List<SqlStatement> statements = statementCache.getIfPresent(key);
+    if (statements == null) {
+      List<SqlStatement> created = new ArrayList<>();
+      for (ParsedStatement parsed : Parser.parseScript(sql)) {
+        created.add(
+            new SqlStatement(parsed, classifier.classify(parsed.statement()), typeOids.clone()));
+      }
+      statements = List.copyOf(created);
+      statementCache.put(key, statements);
+    }
+    return statements;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.parser.ParsedStatement;
+import dev.quorate.sql.settings.Settings;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement with its declared parameter types and its plans. It is thread-safe. */
+public final class SqlStatement {
+  /** The number of role, search path and time zone combinations whose plans are kept. */
+  private static final int MAX_PLAN_COUNT = 16;
+
+  private static final CompiledStatement[] NO_PLANS = {};
+
+  private final ParsedStatement parsed;
+  private final StatementKind kind;
+  private final int[] declaredTypeOids;
+
+  /** Newest first, and all for one catalog. A lost update costs only a replan. */
+  private volatile CompiledStatement[] plans = NO_PLANS;
+
+  SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
+    this.parsed = parsed;
+    this.kind = kind;
+    this.declaredTypeOids = declaredTypeOids;
+  }
+
+  /** Returns the source of this statement alone. */
+  public String getText() {
+    return parsed.text();
+  }
+
+  public Statement getSyntaxTree() {
+    return parsed.statement();
+  }
+
+  public StatementKind getKind() {
+    return kind;
+  }
+
+  public int getParameterCount() {
+    return Math.max(parsed.parameterCount(), declaredTypeOids.length);
+  }
+
+  /** Returns the index of {@link #getText} in the script that it came from. */
+  public int getOffset() {
+    return parsed.offset();
+  }
+
+  /** Returns the types that {@link SqlEngine#prepare} was given. Do not modify the array. */
+  public int[] getDeclaredTypeOids() {
+    return declaredTypeOids;
+  }
+
+  @Nullable CompiledStatement findPlan(Catalog catalog, Settings.Environment environment) {
+    for (CompiledStatement plan : plans) {
+      if (plan.catalog() == catalog && plan.environment() == environment) {
+        return plan;
+      }
+    }
+    return null;
+  }
+
+  void addPlan(CompiledStatement plan) {
+    CompiledStatement[] old = plans;
+    int keptCount =
+        old.length > 0 && old[0].catalog() == plan.catalog()
+            ? Math.min(old.length, MAX_PLAN_COUNT - 1)
+            : 0;
+    CompiledStatement[] updated = new CompiledStatement[keptCount + 1];
+    updated[0] = plan;
+    System.arraycopy(old, 0, updated, 1, keptCount);
+    plans = updated;
+  }
+}

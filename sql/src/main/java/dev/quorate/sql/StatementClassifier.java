@@ -1,0 +1,66 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.UtilityStatement;
+import java.util.Set;
+
+/** Finds the {@link StatementKind} of a syntax tree. */
+final class StatementClassifier {
+  private final Set<String> writingFunctionNames;
+
+  StatementClassifier(Set<String> writingFunctionNames) {
+    this.writingFunctionNames = Set.copyOf(writingFunctionNames);
+  }
+
+  StatementKind classify(Statement statement) {
+    return switch (statement) {
+      case TransactionStatement _ -> StatementKind.TRANSACTION_CONTROL;
+      case SessionStatement.SetVariable set
+          when SettingCommands.isRoleSetting(set.name()) && !set.values().isEmpty() ->
+          StatementKind.READ;
+      case SessionStatement.SetVariable _,
+          SessionStatement.SetSessionCharacteristics _,
+          SessionStatement.Reset _,
+          SessionStatement.Show _ ->
+          StatementKind.SETTING;
+      case SessionStatement _ -> StatementKind.SESSION_CONTROL;
+      case Query query -> isWriting(query) ? StatementKind.WRITE : StatementKind.READ;
+      case DataStatement _, DdlStatement _ -> StatementKind.WRITE;
+      case UtilityStatement.CopyTableTo _, UtilityStatement.SetConstraints _ -> StatementKind.READ;
+      case UtilityStatement.CopyQueryTo copy -> classify(copy.query());
+      case UtilityStatement.Explain explain ->
+          classify(explain.statement()) == StatementKind.WRITE
+              ? StatementKind.WRITE
+              : StatementKind.READ;
+      case UtilityStatement.LockTables lock
+          when lock.level() == UtilityStatement.LockLevel.ACCESS_SHARE ->
+          StatementKind.READ;
+      case UtilityStatement _ -> StatementKind.WRITE;
+    };
+  }
+
+  private boolean isWriting(Query query) {
+    for (Object node : query.locking()) {
+      boolean isWriting =
+          switch (node) {
+            case Query.Locking _,
+                DataStatement.Insert _,
+                DataStatement.Update _,
+                DataStatement.Delete _ ->
+                true;
+            case Expr.FunctionCall call -> writingFunctionNames.contains(call.name().name());
+            default -> false;
+          };
+      if (isWriting) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

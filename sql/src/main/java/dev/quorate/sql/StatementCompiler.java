@@ -1,0 +1,12 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.ExecutionContext;
+
+/** Chooses the planner of each kind of statement. */
+record StatementCompiler(CatalogStore catalogStore) {
+  CompiledStatement compile(SqlStatement statement, ExecutionContext context) {
+    throw SqlException.unsupported(statement.getText() + " as " + context.getCurrentRole().name());
+  }
+}

@@ -1,0 +1,140 @@
+package dev.quorate.sql.builtin;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.table.SideTransactions;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.Transaction;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The advisory locks of one session, as row locks on keys that are never written.
+ *
+ * <p>Each session-level lock is held by a transaction of its own, which ends when the lock is
+ * released. It therefore ends with the coordinator's term too. That transaction would conflict with
+ * the session's, so one key cannot be locked at both levels at once.
+ */
+public final class AdvisoryLocks implements SessionState.Resource {
+  private static final int MAX_SESSION_LOCK_COUNT = 10_000;
+
+  /** The one-argument and two-argument functions have separate keys. */
+  record Key(long value, int argumentCount) {
+    byte[] encode() {
+      return ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Long.BYTES)
+          .put(KeySpace.ADVISORY_LOCK.getPrefix(argumentCount))
+          .putLong(value)
+          .array();
+    }
+  }
+
+  record Request(Key key, LockMode mode) {}
+
+  private final Map<Key, Transaction> holders = new HashMap<>();
+  private final Map<Request, Integer> holdCounts = new HashMap<>();
+  private final Set<Key> transactionKeys = new HashSet<>();
+
+  /** Returns whether {@code session} holds a session-level lock, which a failover would lose. */
+  public static boolean isHoldingSessionLocks(SessionState session) {
+    AdvisoryLocks locks = session.findResource(AdvisoryLocks.class);
+    return locks != null && !locks.holders.isEmpty();
+  }
+
+  boolean lockForTransaction(ExecutionContext context, Request request, boolean isWaiting) {
+    refuseBothLevels(holders.containsKey(request.key()));
+    Transaction transaction = context.getTransaction();
+    if (!acquire(transaction, request, isWaiting)) {
+      return false;
+    }
+    if (isWaiting) {
+      // The caller is about to read what the previous holder wrote.
+      transaction.refreshSnapshot();
+    }
+    transactionKeys.add(request.key());
+    return true;
+  }
+
+  boolean lockForSession(ExecutionContext context, Request request, boolean isWaiting) {
+    Key key = request.key();
+    refuseBothLevels(transactionKeys.contains(key));
+    context.getTransaction().forbidRerun();
+    if (!holders.containsKey(key) && holders.size() >= MAX_SESSION_LOCK_COUNT) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "a session cannot hold more than " + MAX_SESSION_LOCK_COUNT + " advisory locks");
+    }
+    Transaction holder =
+        holders.computeIfAbsent(key, _ -> context.getEnvironment().transactionFactory().get());
+    try {
+      boolean isHeld =
+          SideTransactions.runStatement(context, holder, () -> acquire(holder, request, isWaiting));
+      if (isHeld) {
+        holdCounts.merge(request, 1, Integer::sum);
+      }
+      return isHeld;
+    } finally {
+      releaseIfUnused(key);
+    }
+  }
+
+  boolean unlock(ExecutionContext context, Request request) {
+    context.getTransaction().forbidRerun();
+    if (!holdCounts.containsKey(request)) {
+      String modeName = request.mode() == LockMode.SHARE ? "ShareLock" : "ExclusiveLock";
+      context.addNotice(
+          new Notice(
+              Notice.Severity.WARNING,
+              SqlState.WARNING,
+              "you don't own a lock of type " + modeName));
+      return false;
+    }
+    holdCounts.computeIfPresent(request, (_, count) -> count == 1 ? null : count - 1);
+    releaseIfUnused(request.key());
+    return true;
+  }
+
+  @Override
+  public void resetTransactionState() {
+    transactionKeys.clear();
+  }
+
+  @Override
+  public void close() {
+    holders.values().forEach(SideTransactions::abandon);
+    holders.clear();
+    holdCounts.clear();
+  }
+
+  private void releaseIfUnused(Key key) {
+    if (!holdCounts.containsKey(new Request(key, LockMode.SHARE))
+        && !holdCounts.containsKey(new Request(key, LockMode.EXCLUSIVE))) {
+      Transaction holder = holders.remove(key);
+      if (holder != null) {
+        SideTransactions.abandon(holder);
+      }
+    }
+  }
+
+  private static boolean acquire(Transaction transaction, Request request, boolean isWaiting) {
+    if (!isWaiting) {
+      return transaction.tryLock(request.key().encode(), request.mode());
+    }
+    transaction.getForUpdate(request.key().encode(), request.mode(), ColumnMasks.NONE);
+    return true;
+  }
+
+  private static void refuseBothLevels(boolean isHeldAtOtherLevel) {
+    if (isHeldAtOtherLevel) {
+      throw SqlException.unsupported(
+          "holding one advisory lock at both session and transaction level");
+    }
+  }
+}

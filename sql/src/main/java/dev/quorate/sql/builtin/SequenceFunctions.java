@@ -1,0 +1,149 @@
+package dev.quorate.sql.builtin;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.transaction.SequenceRange;
+import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.TransactionException;
+import java.util.Set;
+
+/** {@code nextval}, {@code currval}, {@code lastval} and {@code setval}. */
+public final class SequenceFunctions implements Extension {
+  @Override
+  public void defineFunctions(FunctionRegistry.Builder builder) {
+    builder
+        .define("nextval(regclass) int8")
+        .markVolatile()
+        .asUnary((context, oid) -> getNextValue(ExecutionContext.from(context), (Long) oid));
+    builder
+        .define("currval(regclass) int8")
+        .markVolatile()
+        .asUnary((context, oid) -> getCurrentValue(ExecutionContext.from(context), (Long) oid));
+    builder
+        .define("lastval() int8")
+        .markVolatile()
+        .asNary((context, _) -> getLastValue(ExecutionContext.from(context)));
+    builder
+        .define("setval(regclass, int8) int8")
+        .markVolatile()
+        .asBinary((context, oid, value) ->
+            setValue(ExecutionContext.from(context), (Long) oid, (Long) value, true));
+    builder
+        .define("setval(regclass, int8, bool) int8")
+        .markVolatile()
+        .asNary((context, arguments) ->
+            setValue(
+                ExecutionContext.from(context),
+                (Long) arguments[0],
+                (Long) arguments[1],
+                (Boolean) arguments[2]));
+  }
+
+  @Override
+  public Set<String> getWritingFunctionNames() {
+    return Set.of("nextval", "setval");
+  }
+
+  /** Advances {@code sequence} without checking privileges, as an identity column does. */
+  public static long advance(ExecutionContext context, Sequence sequence) {
+    long value;
+    try {
+      value =
+          context
+              .getTransaction()
+              .nextSequenceValue(sequence.storageId(), sequence.toStorageRange());
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.SEQUENCE_EXHAUSTED) {
+        throw e;
+      }
+      SequenceRange range = sequence.range();
+      boolean isAscending = range.increment() > 0;
+      throw new SqlException(
+          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+          "nextval: reached %s value of sequence \"%s\" (%d)"
+              .formatted(
+                  isAscending ? "maximum" : "minimum",
+                  sequence.name(),
+                  isAscending ? range.maximum() : range.minimum()));
+    }
+    context.getSession().getSequenceValues().record(sequence.oid(), value, true);
+    return value;
+  }
+
+  private static long getNextValue(ExecutionContext context, long oid) {
+    context.requireWritable("nextval()");
+    return advance(context, resolveSequence(context, oid, Privilege.USAGE, Privilege.UPDATE));
+  }
+
+  private static long getCurrentValue(ExecutionContext context, long oid) {
+    Sequence sequence = resolveSequence(context, oid, Privilege.USAGE, Privilege.SELECT);
+    return context
+        .getSession()
+        .getSequenceValues()
+        .findCurrentValue(sequence.oid())
+        .orElseThrow(
+            () -> createUndefinedValueError("currval of sequence \"" + sequence.name() + "\""));
+  }
+
+  private static long getLastValue(ExecutionContext context) {
+    return context
+        .getSession()
+        .getSequenceValues()
+        .findLastValue()
+        .orElseThrow(() -> createUndefinedValueError("lastval"));
+  }
+
+  private static long setValue(ExecutionContext context, long oid, long value, boolean isCalled) {
+    context.requireWritable("setval()");
+    Sequence sequence = resolveSequence(context, oid, Privilege.UPDATE, Privilege.UPDATE);
+    SequenceRange range = sequence.range();
+    if (value < range.minimum() || value > range.maximum()) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
+              .formatted(value, sequence.name(), range.minimum(), range.maximum()));
+    }
+    context
+        .getTransaction()
+        .setSequenceState(sequence.storageId(), new SequenceState(value, isCalled));
+    if (isCalled) {
+      context.getSession().getSequenceValues().record(sequence.oid(), value, false);
+    }
+    return value;
+  }
+
+  /** Returns the sequence {@code oid}, on which the current role must hold either privilege. */
+  private static Sequence resolveSequence(
+      ExecutionContext context, long oid, Privilege first, Privilege second) {
+    Catalog catalog = context.getCatalog();
+    Relation relation = catalog.find(Relation.class, (int) oid);
+    if (relation == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation with OID " + oid + " does not exist");
+    }
+    if (!(relation instanceof Sequence sequence)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + relation.name() + "\" is not a sequence");
+    }
+    Role role = context.getCurrentRole();
+    if (!catalog.hasPrivilege(role, sequence.acl(), first)
+        && !catalog.hasPrivilege(role, sequence.acl(), second)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for sequence " + sequence.name());
+    }
+    return sequence;
+  }
+
+  private static SqlException createUndefinedValueError(String subject) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, subject + " is not yet defined in this session");
+  }
+}

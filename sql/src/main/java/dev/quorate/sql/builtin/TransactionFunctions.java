@@ -1,0 +1,62 @@
+package dev.quorate.sql.builtin;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.transaction.Transaction;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Transaction IDs and the outcome query. */
+public final class TransactionFunctions implements Extension {
+  @Override
+  public void defineFunctions(FunctionRegistry.Builder builder) {
+    defineFamily(builder, "xid8", "pg_current_xact_id", "pg_xact_status");
+    defineFamily(builder, "int8", "txid_current", "txid_status");
+  }
+
+  @Override
+  public Set<String> getWritingFunctionNames() {
+    return Set.of("pg_current_xact_id", "txid_current");
+  }
+
+  private static void defineFamily(
+      FunctionRegistry.Builder builder, String idType, String currentName, String statusName) {
+    builder
+        .define(currentName + "() " + idType)
+        .markVolatile()
+        .asNary((context, _) -> getTransaction(context).revealId());
+    builder
+        .define(currentName + "_if_assigned() " + idType)
+        .markVolatile()
+        .asNary((context, _) -> findAssignedId(getTransaction(context)));
+    builder
+        .define(statusName + "(" + idType + ") text")
+        .markVolatile()
+        .asUnary((context, id) -> getStatus(getTransaction(context), (Long) id));
+  }
+
+  private static Transaction getTransaction(FunctionContext context) {
+    return ExecutionContext.from(context).getTransaction();
+  }
+
+  private static @Nullable Long findAssignedId(Transaction transaction) {
+    return transaction.hasEffects() ? transaction.revealId() : null;
+  }
+
+  private static @Nullable String getStatus(Transaction transaction, long transactionId) {
+    return switch (transaction.getOutcome(transactionId)) {
+      case COMMITTED -> "committed";
+      case ABORTED -> "aborted";
+      case IN_PROGRESS -> "in progress";
+      case EXPIRED -> null;
+      case FUTURE ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "transaction ID " + Long.toUnsignedString(transactionId) + " is in the future");
+    };
+  }
+}

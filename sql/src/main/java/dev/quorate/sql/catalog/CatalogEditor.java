@@ -1,0 +1,91 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Transaction;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the catalog within one statement, under the schema lock. */
+public final class CatalogEditor {
+  private final CatalogStore store;
+  private final Transaction transaction;
+  private Catalog catalog;
+  private boolean hasChanges;
+  private boolean hasStaleColumnTypes;
+
+  CatalogEditor(CatalogStore store, Transaction transaction, Catalog catalog) {
+    this.store = store;
+    this.transaction = transaction;
+    this.catalog = catalog;
+  }
+
+  /** Returns the catalog with the changes so far. */
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns a new OID or storage ID. */
+  public int allocateId() {
+    return Math.toIntExact(transaction.allocateObjectId());
+  }
+
+  /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
+  public void put(CatalogObject object) {
+    hasStaleColumnTypes |= object instanceof EnumType && catalog.findType(object.oid()) != null;
+    transaction.put(
+        KeySpace.CATALOG.getPrefix(object.oid()), CatalogCodec.encode(object), ColumnMasks.ALL);
+    catalog = catalog.withObject(object.oid(), object);
+    hasChanges = true;
+  }
+
+  /** Removes the object {@code oid} and its comments. */
+  public void remove(int oid) {
+    transaction.delete(KeySpace.CATALOG.getPrefix(oid));
+    catalog = catalog.withObject(oid, null);
+    hasChanges = true;
+    replaceComments(oid, List.of());
+  }
+
+  /** Sets a comment, or removes it if {@code text} is null. */
+  public void setComment(int objectOid, int columnNumber, @Nullable String text) {
+    List<Comment> comments = new ArrayList<>(catalog.getComments(objectOid));
+    comments.removeIf(comment -> comment.columnNumber() == columnNumber);
+    if (text != null) {
+      comments.add(new Comment(objectOid, columnNumber, text));
+    }
+    replaceComments(objectOid, List.copyOf(comments));
+  }
+
+  /** Makes the changes visible to the transaction's later reads. */
+  public void publish() {
+    if (hasChanges) {
+      String stamp = UUID.randomUUID().toString();
+      transaction.put(
+          CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
+      transaction.markSchemaChanged();
+      // Columns hold their enum's labels, so a changed enum takes a reload.
+      if (!hasStaleColumnTypes) {
+        store.cache(stamp, catalog);
+      }
+      hasChanges = false;
+    }
+  }
+
+  private void replaceComments(int objectOid, List<Comment> comments) {
+    if (comments.equals(catalog.getComments(objectOid))) {
+      return;
+    }
+    byte[] key = KeySpace.COMMENT.getPrefix(objectOid);
+    if (comments.isEmpty()) {
+      transaction.delete(key);
+    } else {
+      transaction.put(key, CatalogCodec.encode(comments.toArray(Comment[]::new)), ColumnMasks.ALL);
+    }
+    catalog = catalog.withComments(objectOid, comments);
+    hasChanges = true;
+  }
+}

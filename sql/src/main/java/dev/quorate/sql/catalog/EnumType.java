@@ -1,0 +1,14 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.EnumLabel;
+import java.util.List;
+
+/** A type made by {@code CREATE TYPE ... AS ENUM}; {@code labels} are in sort order. */
+public record EnumType(
+    int oid, int arrayOid, int schemaOid, String name, int ownerOid, List<EnumLabel> labels)
+    implements CatalogObject {
+  public DataType toDataType() {
+    return DataType.createEnum(oid, arrayOid, name, labels);
+  }
+}

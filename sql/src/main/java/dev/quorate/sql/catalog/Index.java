@@ -1,0 +1,122 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index of a table. The primary key's index is the table itself, and has its storage ID.
+ *
+ * @param includedColumns the positions of the INCLUDE columns, which are recorded but not stored
+ * @param predicate the SQL text of a partial index's condition
+ * @param valid false while a concurrent build runs: writers maintain the index, readers ignore it
+ */
+public record Index(
+    int oid,
+    int schemaOid,
+    String name,
+    int tableOid,
+    int storageId,
+    Kind kind,
+    List<Key> keys,
+    List<Integer> includedColumns,
+    @Nullable String predicate,
+    boolean valid)
+    implements Relation {
+
+  public enum Kind {
+    PRIMARY,
+    UNIQUE,
+    UNIQUE_NULLS_NOT_DISTINCT,
+    NON_UNIQUE
+  }
+
+  /**
+   * One part of an index's key.
+   *
+   * @param position the table column, or -1 if the part is an expression
+   * @param expression the SQL text of the expression, or null if the part is a column
+   */
+  public record Key(
+      int position,
+      @Nullable String expression,
+      String name,
+      DataType type,
+      boolean descending,
+      boolean nullsFirst) {}
+
+  public boolean isPrimary() {
+    return kind == Kind.PRIMARY;
+  }
+
+  public boolean isUnique() {
+    return kind != Kind.NON_UNIQUE;
+  }
+
+  /** An index has no privileges of its own; its table's owner controls it. */
+  @Override
+  public Acl acl() {
+    return Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID);
+  }
+
+  @Override
+  public List<Column> columns() {
+    return keys.stream().map(key -> Column.of(key.name(), key.type())).toList();
+  }
+
+  public Index withName(int newSchemaOid, String newName) {
+    return new Index(
+        oid,
+        newSchemaOid,
+        newName,
+        tableOid,
+        storageId,
+        kind,
+        keys,
+        includedColumns,
+        predicate,
+        valid);
+  }
+
+  public Index withStorageId(int newStorageId) {
+    return new Index(
+        oid,
+        schemaOid,
+        name,
+        tableOid,
+        newStorageId,
+        kind,
+        keys,
+        includedColumns,
+        predicate,
+        valid);
+  }
+
+  public Index withDefinition(List<Key> newKeys, @Nullable String newPredicate) {
+    return new Index(
+        oid,
+        schemaOid,
+        name,
+        tableOid,
+        storageId,
+        kind,
+        newKeys,
+        includedColumns,
+        newPredicate,
+        valid);
+  }
+
+  public Index withValid(boolean newValid) {
+    return new Index(
+        oid,
+        schemaOid,
+        name,
+        tableOid,
+        storageId,
+        kind,
+        keys,
+        includedColumns,
+        predicate,
+        newValid);
+  }
+}

@@ -1,0 +1,284 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names of one statement for one role and search path, checks privileges, and records
+ * what was resolved. It is not thread-safe.
+ */
+public final class NameResolver {
+  private final Catalog catalog;
+  private final Role role;
+  private final List<String> searchPath;
+  private final List<Schema> pathSchemas = new ArrayList<>();
+  private final List<View.Reference> viewReferences;
+  private final Set<Integer> usedTableOids;
+  private final Map<List<String>, Relation> relationsByWrittenName = new LinkedHashMap<>();
+
+  /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
+  public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
+    this(catalog, role, searchPath, List.of(), new LinkedHashSet<>());
+  }
+
+  private NameResolver(
+      Catalog catalog,
+      Role role,
+      List<String> searchPath,
+      List<View.Reference> viewReferences,
+      Set<Integer> usedTableOids) {
+    this.catalog = catalog;
+    this.role = role;
+    this.searchPath = searchPath;
+    this.viewReferences = viewReferences;
+    this.usedTableOids = usedTableOids;
+    for (String name : searchPath) {
+      Schema schema = catalog.findSchema(name.equals("$user") ? role.name() : name);
+      if (schema != null
+          && !pathSchemas.contains(schema)
+          && catalog.hasPrivilege(role, schema.acl(), Privilege.USAGE)) {
+        pathSchemas.add(schema);
+      }
+    }
+  }
+
+  /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
+  public NameResolver forView(View view) {
+    Role owner = catalog.get(Role.class, view.acl().ownerOid());
+    return new NameResolver(catalog, owner, view.searchPath(), view.references(), usedTableOids);
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  public List<String> getSearchPath() {
+    return searchPath;
+  }
+
+  /** Returns the schemas searched, as {@code current_schemas(includeImplicit)} does. */
+  public List<Schema> getPathSchemas(boolean includeImplicit) {
+    List<Schema> schemas = new ArrayList<>(pathSchemas);
+    Schema systemSchema = catalog.get(Schema.class, Catalog.PG_CATALOG_OID);
+    if (includeImplicit && !schemas.contains(systemSchema)) {
+      schemas.addFirst(systemSchema);
+    }
+    return schemas;
+  }
+
+  /** Returns the OIDs of the tables resolved so far, through views too. */
+  public Set<Integer> getUsedTableOids() {
+    return usedTableOids;
+  }
+
+  /** Returns the relations resolved so far, but not through views, by their names as written. */
+  public Map<List<String>, Relation> getResolvedRelations() {
+    return relationsByWrittenName;
+  }
+
+  public Schema resolveSchema(String name) {
+    Schema schema = catalog.findSchema(name);
+    if (schema == null) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+    }
+    return schema;
+  }
+
+  /** Returns the schema in which an object called {@code name} is to be created. */
+  public Schema resolveCreationSchema(QualifiedName name) {
+    if (name.schema() == null && pathSchemas.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+    }
+    Schema schema = name.schema() == null ? pathSchemas.getFirst() : resolveSchema(name.schema());
+    boolean isSystemSchema =
+        schema.oid() == Catalog.PG_CATALOG_OID || schema.oid() == Catalog.INFORMATION_SCHEMA_OID;
+    requirePermission(
+        !isSystemSchema && catalog.hasPrivilege(role, schema.acl(), Privilege.CREATE),
+        "schema",
+        schema.name());
+    return schema;
+  }
+
+  /** Returns the relation called {@code name}, without checking its privileges. */
+  public @Nullable Relation findRelation(QualifiedName name) {
+    List<String> writtenName =
+        name.schema() == null ? List.of(name.name()) : List.of(name.schema(), name.name());
+    Relation relation = lookUpRelation(name, writtenName);
+    if (relation != null) {
+      relationsByWrittenName.put(writtenName, relation);
+      if (relation instanceof Table) {
+        usedTableOids.add(relation.oid());
+      }
+    }
+    return relation;
+  }
+
+  /** Is {@link #findRelation}, but throws 42P01 if there is none. */
+  public Relation resolveRelation(QualifiedName name) {
+    Relation relation = findRelation(name);
+    if (relation == null) {
+      throw name.position()
+          .attachTo(
+              new SqlException(
+                  SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    }
+    return relation;
+  }
+
+  /** Returns a relation of a FROM clause: one that has rows and on which the role holds SELECT. */
+  public Relation resolveReadableRelation(QualifiedName name) {
+    Relation relation = resolveRelation(name);
+    if (relation instanceof Index) {
+      throw name.position()
+          .attachTo(
+              new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is an index"));
+    }
+    requirePrivilege(relation, Privilege.SELECT);
+    return relation;
+  }
+
+  /** Returns the stored table called {@code name}, without checking its privileges. */
+  public Table resolveTable(QualifiedName name) {
+    if (resolveRelation(name) instanceof Table table) {
+      return table;
+    }
+    throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a table");
+  }
+
+  public void requirePrivilege(Relation relation, Privilege privilege) {
+    requirePermission(
+        catalog.hasPrivilege(role, relation.acl(), privilege),
+        getKindName(relation),
+        relation.name());
+  }
+
+  /** Returns the word for the kind of {@code relation} in messages. */
+  public static String getKindName(Relation relation) {
+    return switch (relation) {
+      case Index _ -> "index";
+      case View _ -> "view";
+      case Sequence _ -> "sequence";
+      default -> "table";
+    };
+  }
+
+  public @Nullable EnumType findEnum(QualifiedName name) {
+    for (Schema schema : getCandidateSchemas(name)) {
+      EnumType type = catalog.findEnum(schema.oid(), name.name());
+      if (type != null) {
+        return type;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the type called {@code name}, with no modifier. */
+  public @Nullable DataType findType(QualifiedName name) {
+    if (name.schema() == null || name.schema().equals("pg_catalog")) {
+      DataType builtIn = Types.findByName(name.name());
+      if (builtIn != null) {
+        return builtIn;
+      }
+    }
+    EnumType type = findEnum(name);
+    if (type != null) {
+      return catalog.findType(type.oid());
+    }
+    if (name.name().startsWith("_")) {
+      EnumType element = findEnum(QualifiedName.of(name.schema(), name.name().substring(1)));
+      return element == null ? null : catalog.findType(element.arrayOid());
+    }
+    return null;
+  }
+
+  public DataType resolveType(TypeName typeName) {
+    QualifiedName name = typeName.name();
+    try {
+      DataType type = findType(name);
+      if (type == null) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "type \"" + name + (typeName.isArray() ? "[]" : "") + "\" does not exist");
+      }
+      type = type.withModifiers(typeName.modifiers());
+      return typeName.isArray() ? type.getArrayType() : type;
+    } catch (SqlException e) {
+      throw name.position().attachTo(e);
+    }
+  }
+
+  /** Returns whether the unqualified name of {@code relation} resolves to it. */
+  public boolean isVisible(Relation relation) {
+    Relation found = lookUpRelation(QualifiedName.of(relation.name()), List.of());
+    return found != null && found.oid() == relation.oid();
+  }
+
+  private @Nullable Relation lookUpRelation(QualifiedName name, List<String> writtenName) {
+    for (View.Reference reference : viewReferences) {
+      if (reference.writtenName().equals(writtenName)) {
+        return restoreColumnNames(catalog.get(Relation.class, reference.oid()), reference);
+      }
+    }
+    for (Schema schema : getCandidateSchemas(name)) {
+      Relation relation = catalog.findRelation(schema.oid(), name.name());
+      if (relation != null) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  /** Gives columns the names that they had when the view was created, and hides later ones. */
+  private static Relation restoreColumnNames(Relation relation, View.Reference reference) {
+    List<Column> columns = new ArrayList<>();
+    for (Column column : relation.columns()) {
+      int position = columns.size();
+      columns.add(
+          position < reference.columnNames().size()
+              ? column.withName(reference.columnNames().get(position))
+              : column.asDropped());
+    }
+    return switch (relation) {
+      case Table table -> table.withColumns(columns);
+      case View view -> view.withColumns(columns);
+      default -> relation;
+    };
+  }
+
+  private List<Schema> getCandidateSchemas(QualifiedName name) {
+    if (name.schema() == null) {
+      return getPathSchemas(true);
+    }
+    Schema schema = catalog.findSchema(name.schema());
+    if (schema == null) {
+      return List.of();
+    }
+    requirePermission(
+        catalog.hasPrivilege(role, schema.acl(), Privilege.USAGE), "schema", schema.name());
+    return List.of(schema);
+  }
+
+  private static void requirePermission(boolean isPermitted, String kind, String name) {
+    if (!isPermitted) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + kind + " " + name);
+    }
+  }
+}

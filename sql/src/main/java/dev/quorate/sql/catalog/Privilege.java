@@ -1,0 +1,24 @@
+package dev.quorate.sql.catalog;
+
+/** The privileges on relations and schemas, in the order in which an {@code aclitem} lists them. */
+public enum Privilege {
+  INSERT('a'),
+  SELECT('r'),
+  UPDATE('w'),
+  DELETE('d'),
+  TRUNCATE('D'),
+  REFERENCES('x'),
+  TRIGGER('t'),
+  USAGE('U'),
+  CREATE('C');
+
+  private final char code;
+
+  Privilege(char code) {
+    this.code = code;
+  }
+
+  public char getCode() {
+    return code;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.quorate.sql.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored table, clustered by its primary key, or by a hidden row ID if it has none.
+ *
+ * @param storageId the prefix of its keys; TRUNCATE and a rewrite replace it
+ * @param indexes every index, the primary key's included
+ * @param estimatedRowCount what the last ANALYZE found, or -1
+ */
+public record Table(
+    int oid,
+    int schemaOid,
+    String name,
+    Acl acl,
+    int storageId,
+    List<Column> columns,
+    List<Index> indexes,
+    List<Constraint> constraints,
+    long estimatedRowCount)
+    implements Relation {
+
+  public @Nullable Index findPrimaryKey() {
+    for (Index index : indexes) {
+      if (index.isPrimary()) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  public Index getIndex(int indexOid) {
+    for (Index index : indexes) {
+      if (index.oid() == indexOid) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException("table " + name + " has no index with OID " + indexOid);
+  }
+
+  public @Nullable Constraint findConstraint(String constraintName) {
+    for (Constraint constraint : constraints) {
+      if (constraint.name().equals(constraintName)) {
+        return constraint;
+      }
+    }
+    return null;
+  }
+
+  public <T extends Constraint> List<T> getConstraints(Class<T> kind) {
+    return constraints.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  public Table withName(int newSchemaOid, String newName) {
+    return new Table(
+        oid,
+        newSchemaOid,
+        newName,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount);
+  }
+
+  public Table withAcl(Acl newAcl) {
+    return new Table(
+        oid, schemaOid, name, newAcl, storageId, columns, indexes, constraints, estimatedRowCount);
+  }
+
+  public Table withStorageId(int newStorageId) {
+    return new Table(
+        oid, schemaOid, name, acl, newStorageId, columns, indexes, constraints, estimatedRowCount);
+  }
+
+  public Table withColumns(List<Column> newColumns) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        List.copyOf(newColumns),
+        indexes,
+        constraints,
+        estimatedRowCount);
+  }
+
+  public Table withIndexes(List<Index> newIndexes) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        List.copyOf(newIndexes),
+        constraints,
+        estimatedRowCount);
+  }
+
+  public Table withConstraints(List<Constraint> newConstraints) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        List.copyOf(newConstraints),
+        estimatedRowCount);
+  }
+
+  public Table withEstimatedRowCount(long rowCount) {
+    return new Table(oid, schemaOid, name, acl, storageId, columns, indexes, constraints, rowCount);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.quorate.sql.catalog;
+
+import java.util.List;
+
+/**
+ * A stored query. Bind it with {@link NameResolver#forView}, which keeps its meaning when the
+ * relations that it reads are renamed or gain columns.
+ *
+ * @param query the SQL text
+ * @param searchPath the search path in force at creation
+ * @param references the relations that the text names; empty for a built-in view
+ */
+public record View(
+    int oid,
+    int schemaOid,
+    String name,
+    Acl acl,
+    List<Column> columns,
+    String query,
+    List<String> searchPath,
+    List<Reference> references)
+    implements Relation {
+
+  /**
+   * A relation as it was when the view was created.
+   *
+   * @param writtenName the parts of its name in the query text
+   * @param columnNames its columns' names by position
+   * @param usedColumns the positions that the view reads
+   */
+  public record Reference(
+      List<String> writtenName, int oid, List<String> columnNames, List<Integer> usedColumns) {}
+
+  /** Returns a built-in view that every role may read. */
+  public static View ofSystem(
+      int oid, int schemaOid, String name, List<Column> columns, String query) {
+    return new View(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), List.of());
+  }
+
+  public View withName(int newSchemaOid, String newName) {
+    return new View(oid, newSchemaOid, newName, acl, columns, query, searchPath, references);
+  }
+
+  public View withAcl(Acl newAcl) {
+    return new View(oid, schemaOid, name, newAcl, columns, query, searchPath, references);
+  }
+
+  public View withColumns(List<Column> newColumns) {
+    return new View(
+        oid, schemaOid, name, acl, List.copyOf(newColumns), query, searchPath, references);
+  }
+}

@@ -1,0 +1,14 @@
+/**
+ * The schema: immutable records, name resolution, and their storage in the transaction's key space.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A {@link dev.quorate.sql.catalog.Catalog} never changes; DDL derives a new one.
+ *   <li>A column keeps its position for ever: a dropped column stays in the list, hidden.
+ *   <li>OIDs and storage IDs are never reused.
+ *   <li>Expressions and view queries are stored as SQL text and compiled with the plans that use
+ *       them.
+ * </ul>
+ */
+package dev.quorate.sql.catalog;

@@ -1,0 +1,19 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.transaction.Transaction;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+
+/**
+ * What all statements of one engine share.
+ *
+ * @param temporaryDirectory where sorts and aggregations spill
+ * @param transactionFactory begins a READ COMMITTED transaction on this node's coordinator, for
+ *     work that is independent of the statement's own transaction
+ */
+public record EngineEnvironment(
+    FunctionRegistry functions,
+    ObjectNames objectNames,
+    Path temporaryDirectory,
+    Supplier<Transaction> transactionFactory) {}

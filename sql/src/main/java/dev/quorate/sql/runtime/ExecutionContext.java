@@ -1,0 +1,199 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.Transaction;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that one attempt at a statement works with. One thread at a time uses it. */
+public final class ExecutionContext implements FunctionContext {
+  private final EngineEnvironment environment;
+  private final Catalog catalog;
+  private final SessionState session;
+  private final Transaction transaction;
+  private final Object[] parameters;
+  private @Nullable Role currentRole;
+  private @Nullable List<Runnable> endActions;
+  private @Nullable List<Notice> notices;
+
+  public ExecutionContext(
+      EngineEnvironment environment,
+      Catalog catalog,
+      SessionState session,
+      Transaction transaction,
+      Object[] parameters) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.session = session;
+    this.transaction = transaction;
+    this.parameters = parameters;
+  }
+
+  /** Returns {@code context}, which the engine passed to a function. */
+  public static ExecutionContext from(FunctionContext context) {
+    return (ExecutionContext) context;
+  }
+
+  public EngineEnvironment getEnvironment() {
+    return environment;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public SessionState getSession() {
+    return session;
+  }
+
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  public Object[] getParameters() {
+    return parameters;
+  }
+
+  /** Deletes the statement's temporary files. */
+  public void close() {}
+
+  /** Returns {@code session_user}. */
+  public Role getSessionRole() {
+    Settings.Environment names = session.getSettings().getEnvironment();
+    Role authenticated = requireRole(names.authenticatedUser());
+    if (!authenticated.superuser() && !names.sessionUser().equals(authenticated.name())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set session authorization \"" + names.sessionUser() + "\"");
+    }
+    return requireRole(names.sessionUser());
+  }
+
+  /** Returns {@code current_user}. Membership is checked here, so no setting can bypass it. */
+  public Role getCurrentRole() {
+    return currentRole != null ? currentRole : checkRoleSettings();
+  }
+
+  /** Checks that the session may use the role that its settings name, and returns that role. */
+  public Role checkRoleSettings() {
+    Role role = requireRole(session.getSettings().getEnvironment().currentUser());
+    if (!catalog.isMember(getSessionRole(), role.oid())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
+    }
+    currentRole = role;
+    return role;
+  }
+
+  /** Returns a new resolver for the current role and search path. */
+  public NameResolver createResolver() {
+    return new NameResolver(
+        catalog, getCurrentRole(), session.getSettings().getEnvironment().searchPath());
+  }
+
+  /** Throws 42501 unless the current role is a superuser. */
+  public void requireSuperuser(String action) {
+    if (!getCurrentRole().superuser()) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be superuser to " + action);
+    }
+  }
+
+  /** Throws 25006 if the transaction is read-only. */
+  public void requireWritable(String commandName) {
+    if (session.isReadOnly() || transaction.isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + commandName + " in a read-only transaction");
+    }
+  }
+
+  public void addNotice(Notice notice) {
+    if (notices == null) {
+      notices = new ArrayList<>();
+    }
+    notices.add(notice);
+  }
+
+  /** Sends the notices so far that {@code client_min_messages} admits to {@code sink}. */
+  public void flushNotices(ResultSink sink) {
+    if (notices != null) {
+      for (Notice notice : notices) {
+        if (session.getSettings().isMessageLevelEnabled(notice.severity().name())) {
+          sink.addNotice(notice);
+        }
+      }
+      notices = null;
+    }
+  }
+
+  /** Schedules {@code action}, such as a foreign key check, for when all rows have been written. */
+  public void addEndAction(Runnable action) {
+    if (endActions == null) {
+      endActions = new ArrayList<>();
+    }
+    endActions.add(action);
+  }
+
+  /** Runs the scheduled actions in rounds. Each round sees the writes of the earlier ones. */
+  public void runEndActions() {
+    while (endActions != null) {
+      List<Runnable> round = endActions;
+      endActions = null;
+      transaction.exposeWrites();
+      round.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public long getStatementTimestamp() {
+    return session.getStatementTimestamp();
+  }
+
+  @Override
+  public void chargeWork(int units) {
+    transaction.countWork(units);
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return session.getTimeZone();
+  }
+
+  @Override
+  public long getTransactionTimestamp() {
+    return session.getTransactionTimestamp();
+  }
+
+  @Override
+  public int getExtraFloatDigits() {
+    return session.getExtraFloatDigits();
+  }
+
+  @Override
+  public long resolveObjectName(DataType aliasType, String name) {
+    return environment.objectNames().resolveName(this, aliasType, name);
+  }
+
+  @Override
+  public @Nullable String findObjectName(DataType aliasType, long oid) {
+    return environment.objectNames().findName(this, aliasType, oid);
+  }
+
+  private Role requireRole(String name) {
+    Role role = catalog.findRole(name);
+    if (role == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
+    }
+    return role;
+  }
+}

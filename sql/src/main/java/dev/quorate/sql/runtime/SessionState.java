@@ -1,0 +1,157 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.TypeContext;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one session that statements read and change. One thread at a time uses it. */
+public final class SessionState implements TypeContext {
+  /** State that lasts as long as a session on the node where its statement ran. */
+  public interface Resource {
+    /** Is called when a transaction of the session begins. */
+    default void resetTransactionState() {}
+
+    /** Releases what the resource holds, without blocking. */
+    default void close() {}
+  }
+
+  private final String databaseName;
+  private final int processId;
+  private final SequenceValues sequenceValues = new SequenceValues();
+  private final List<Resource> resources = new ArrayList<>();
+  private SessionSettings settings;
+  private String isolationName;
+  private boolean readOnly;
+  private boolean inTransactionBlock;
+  private long transactionTimestamp = DateTimes.readClock();
+  private long statementTimestamp = transactionTimestamp;
+
+  public SessionState(String databaseName, int processId, SessionSettings settings) {
+    this.databaseName = databaseName;
+    this.processId = processId;
+    this.settings = settings;
+    this.isolationName = settings.current().getDefaultIsolationName();
+  }
+
+  public String getDatabaseName() {
+    return databaseName;
+  }
+
+  public int getProcessId() {
+    return processId;
+  }
+
+  /** Returns the settings in force. */
+  public Settings getSettings() {
+    return settings.current();
+  }
+
+  /** Returns a value to keep for a rollback, or to send to another node when it has changed. */
+  public SessionSettings getSessionSettings() {
+    return settings;
+  }
+
+  public void setSessionSettings(SessionSettings newSettings) {
+    settings = newSettings;
+  }
+
+  public SequenceValues getSequenceValues() {
+    return sequenceValues;
+  }
+
+  /** Starts a transaction, explicit or not, in which {@code now()} is {@code timestamp}. */
+  public void beginTransaction(long timestamp) {
+    transactionTimestamp = timestamp;
+    statementTimestamp = timestamp;
+    for (int index = 0; index < resources.size(); index++) {
+      resources.get(index).resetTransactionState();
+    }
+  }
+
+  /**
+   * Describes the running transaction.
+   *
+   * @param newIsolationName the value of {@code transaction_isolation}
+   * @param newReadOnly whether the client asked for READ ONLY
+   * @param newInTransactionBlock whether other statements can share the transaction
+   */
+  public void setTransactionModes(
+      String newIsolationName, boolean newReadOnly, boolean newInTransactionBlock) {
+    isolationName = newIsolationName;
+    readOnly = newReadOnly;
+    inTransactionBlock = newInTransactionBlock;
+  }
+
+  public void setStatementTimestamp(long timestamp) {
+    statementTimestamp = timestamp;
+  }
+
+  public long getStatementTimestamp() {
+    return statementTimestamp;
+  }
+
+  public boolean isReadOnly() {
+    return readOnly;
+  }
+
+  public boolean isInTransactionBlock() {
+    return inTransactionBlock;
+  }
+
+  /** Returns the text that SHOW gives for {@code name}, or null if there is no such setting. */
+  public @Nullable String findSetting(String name) {
+    if (name.equalsIgnoreCase("transaction_isolation")) {
+      return isolationName;
+    }
+    if (name.equalsIgnoreCase("transaction_read_only")) {
+      return readOnly ? "on" : "off";
+    }
+    return settings.current().find(name);
+  }
+
+  public <T extends Resource> @Nullable T findResource(Class<T> kind) {
+    for (int index = 0; index < resources.size(); index++) {
+      if (kind.isInstance(resources.get(index))) {
+        return kind.cast(resources.get(index));
+      }
+    }
+    return null;
+  }
+
+  /** Returns this session's resource of class {@code kind}, which is created on first use. */
+  public <T extends Resource> T getResource(Class<T> kind, Supplier<T> factory) {
+    T resource = findResource(kind);
+    if (resource == null) {
+      resource = factory.get();
+      resources.add(resource);
+    }
+    return resource;
+  }
+
+  /** Releases session-level advisory locks and all other resources. The state stays usable. */
+  public void releaseResources() {
+    resources.forEach(Resource::close);
+    resources.clear();
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return settings.current().getTimeZone();
+  }
+
+  @Override
+  public long getTransactionTimestamp() {
+    return transactionTimestamp;
+  }
+
+  @Override
+  public int getExtraFloatDigits() {
+    return settings.current().getExtraFloatDigits();
+  }
+}

@@ -1,0 +1,232 @@
+package dev.quorate.sql.settings;
+
+import dev.quorate.sql.error.SqlException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in settings. */
+public final class SettingDefinitions {
+  static final List<String> MESSAGE_LEVELS =
+      List.of(
+          "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning",
+          "error");
+
+  private static final Set<String> REPORTED_NAMES =
+      Set.of(
+          "application_name",
+          "client_encoding",
+          "DateStyle",
+          "default_transaction_read_only",
+          "in_hot_standby",
+          "integer_datetimes",
+          "IntervalStyle",
+          "server_encoding",
+          "server_version",
+          "session_authorization",
+          "standard_conforming_strings",
+          "TimeZone");
+
+  private static final Map<String, SettingDefinition> BY_NAME =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  static {
+    defineConstants();
+    defineEffectiveSettings();
+    defineSingleValuedSettings();
+    defineIgnoredSettings();
+  }
+
+  private SettingDefinitions() {}
+
+  /** Returns the setting called {@code name}, in any case. */
+  public static @Nullable SettingDefinition find(String name) {
+    return BY_NAME.get(name);
+  }
+
+  /** Returns every setting, in name order. */
+  public static List<SettingDefinition> listAll() {
+    return List.copyOf(BY_NAME.values());
+  }
+
+  private static void defineConstants() {
+    define("server_version", "15.0 (Quorate)", "string", null);
+    define("server_version_num", "150000", "integer", null);
+    define("server_encoding", "UTF8", "string", null);
+    define("lc_collate", "C", "string", null);
+    define("lc_ctype", "C.UTF-8", "string", null);
+    define("integer_datetimes", "on", "bool", null);
+    define("in_hot_standby", "off", "bool", null);
+    define("fsync", "on", "bool", null);
+    define("max_identifier_length", "63", "integer", null);
+    define("max_index_keys", "32", "integer", null);
+    define("max_function_args", "100", "integer", null);
+    define("max_prepared_transactions", "0", "integer", null);
+    define("password_encryption", "scram-sha-256", "enum", choose("scram-sha-256"));
+  }
+
+  private static void defineEffectiveSettings() {
+    define(
+        "application_name",
+        "",
+        "string",
+        (_, value) -> SettingValues.normalizeApplicationName(value));
+    define("TimeZone", "UTC", "string", SettingValues::normalizeTimeZone);
+    define(
+        "search_path",
+        "\"$user\", public",
+        "string",
+        (name, value) -> {
+          SettingValues.splitIdentifiers(name, value);
+          return value;
+        });
+    defineText("role", "none");
+    defineText("session_authorization", "");
+    define(
+        "extra_float_digits",
+        "1",
+        "integer",
+        (name, value) -> SettingValues.normalizeInteger(name, value, -15, 3));
+    define("work_mem", "16MB", "integer", SettingValues::normalizeMemory);
+    define(
+        "client_min_messages",
+        "notice",
+        "enum",
+        (name, value) -> SettingValues.normalizeChoice(name, value, MESSAGE_LEVELS));
+    define("statement_timeout", "0", "integer", SettingValues::normalizeDuration);
+    define("lock_timeout", "0", "integer", SettingValues::normalizeDuration);
+    define(
+        "idle_in_transaction_session_timeout", "1min", "integer", SettingValues::normalizeDuration);
+    define(
+        "default_transaction_isolation",
+        "serializable",
+        "enum",
+        choose("serializable", "repeatable read", "read committed", "read uncommitted"));
+    defineBoolean("default_transaction_read_only", "off");
+    BinaryOperator<String> refuse =
+        (name, _) -> {
+          throw SqlException.unsupported("setting " + name + " by name")
+              .with(SqlException.Field.HINT, "Use SET TRANSACTION.");
+        };
+    define("transaction_isolation", "serializable", "enum", refuse);
+    define("transaction_read_only", "off", "bool", refuse);
+    define("transaction_deferrable", "off", "bool", refuse);
+  }
+
+  /** Defines the settings of which only the default is implemented. */
+  private static void defineSingleValuedSettings() {
+    define("client_encoding", "UTF8", "string", SettingValues::normalizeEncoding);
+    define("DateStyle", "ISO, MDY", "string", SettingValues::normalizeDateStyle);
+    defineSingleValued(
+        "IntervalStyle",
+        "postgres",
+        "enum",
+        choose("postgres", "postgres_verbose", "sql_standard", "iso_8601"));
+    defineSingleValued("bytea_output", "hex", "enum", choose("hex", "escape"));
+    defineSingleValued(
+        "standard_conforming_strings", "on", "bool", SettingValues::normalizeBoolean);
+    defineSingleValued("array_nulls", "on", "bool", SettingValues::normalizeBoolean);
+    defineSingleValued("transform_null_equals", "off", "bool", SettingValues::normalizeBoolean);
+    defineSingleValued("default_with_oids", "off", "bool", SettingValues::normalizeBoolean);
+    defineSingleValued(
+        "session_replication_role", "origin", "enum", choose("origin", "replica", "local"));
+    defineSingleValued("idle_session_timeout", "0", "integer", SettingValues::normalizeDuration);
+    defineSingleValued("transaction_timeout", "0", "integer", SettingValues::normalizeDuration);
+  }
+
+  /** Defines the settings that tools set, and that have no counterpart here. */
+  private static void defineIgnoredSettings() {
+    for (String name :
+        List.of(
+            "check_function_bodies",
+            "row_security",
+            "synchronize_seqscans",
+            "escape_string_warning",
+            "jit",
+            "enable_seqscan",
+            "enable_indexscan",
+            "enable_indexonlyscan",
+            "enable_bitmapscan",
+            "enable_hashjoin",
+            "enable_mergejoin",
+            "enable_nestloop",
+            "enable_hashagg",
+            "enable_sort",
+            "enable_material")) {
+      defineBoolean(name, "on");
+    }
+    defineBoolean("default_transaction_deferrable", "off");
+    define(
+        "synchronous_commit",
+        "on",
+        "enum",
+        choose("on", "off", "local", "remote_write", "remote_apply"));
+    define(
+        "plan_cache_mode",
+        "auto",
+        "enum",
+        choose("auto", "force_generic_plan", "force_custom_plan"));
+    define("xmloption", "content", "enum", choose("content", "document"));
+    define("maintenance_work_mem", "64MB", "integer", SettingValues::normalizeMemory);
+    define("deadlock_timeout", "1s", "integer", SettingValues::normalizeDuration);
+    for (String name :
+        List.of(
+            "max_parallel_workers_per_gather",
+            "tcp_keepalives_idle",
+            "tcp_keepalives_interval",
+            "tcp_keepalives_count",
+            "tcp_user_timeout")) {
+      define(
+          name,
+          "0",
+          "integer",
+          (setting, value) -> SettingValues.normalizeInteger(setting, value, 0, Integer.MAX_VALUE));
+    }
+    defineText("default_tablespace", "");
+    defineText("default_table_access_method", "heap");
+    defineText("default_toast_compression", "pglz");
+    for (String name : List.of("lc_messages", "lc_monetary", "lc_numeric", "lc_time")) {
+      defineText(name, "C");
+    }
+  }
+
+  private static BinaryOperator<String> choose(String... choices) {
+    return (name, value) -> SettingValues.normalizeChoice(name, value, List.of(choices));
+  }
+
+  private static void defineSingleValued(
+      String name, String onlyValue, String valueType, BinaryOperator<String> normalizer) {
+    define(
+        name,
+        onlyValue,
+        valueType,
+        (_, value) -> {
+          if (!normalizer.apply(name, value).equals(onlyValue)) {
+            throw SqlException.unsupported(name + " = " + value);
+          }
+          return onlyValue;
+        });
+  }
+
+  private static void defineText(String name, String defaultValue) {
+    define(name, defaultValue, "string", (_, value) -> value);
+  }
+
+  private static void defineBoolean(String name, String defaultValue) {
+    define(name, defaultValue, "bool", SettingValues::normalizeBoolean);
+  }
+
+  private static void define(
+      String name,
+      String defaultValue,
+      String valueType,
+      @Nullable BinaryOperator<String> normalizer) {
+    BY_NAME.put(
+        name,
+        new SettingDefinition(
+            name, defaultValue, valueType, REPORTED_NAMES.contains(name), normalizer));
+  }
+}

@@ -1,0 +1,201 @@
+package dev.quorate.sql.settings;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.TimeZones;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses the values of settings. Each method takes the setting's name for its errors. */
+final class SettingValues {
+  private record Unit(String suffix, double factor) {}
+
+  /** Units are in descending order, in milliseconds and in kibibytes. */
+  private static final List<Unit> DURATION_UNITS =
+      List.of(
+          new Unit("d", 86_400_000),
+          new Unit("h", 3_600_000),
+          new Unit("min", 60_000),
+          new Unit("s", 1000),
+          new Unit("ms", 1),
+          new Unit("us", 0.001));
+
+  private static final List<Unit> MEMORY_UNITS =
+      List.of(
+          new Unit("TB", 1 << 30),
+          new Unit("GB", 1 << 20),
+          new Unit("MB", 1 << 10),
+          new Unit("kB", 1),
+          new Unit("B", 1.0 / 1024));
+
+  private static final int MIN_MEMORY_KIBIBYTES = 64;
+  private static final int MAX_NAME_LENGTH = 63;
+  private static final Pattern QUANTITY =
+      Pattern.compile(
+          "\\s*+([-+]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20}))\\s*+([a-zA-Z]*+)\\s*+");
+  private static final Pattern HOUR_OFFSET = Pattern.compile("[-+]?\\d{1,2}(\\.\\d{1,6})?");
+  private static final Pattern LIST_ELEMENT =
+      Pattern.compile("\\s*+(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"][^\\s,]*+))\\s*+(,|$)");
+
+  private SettingValues() {}
+
+  static String normalizeBoolean(String name, String value) {
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "on", "true", "t", "yes", "y", "1" -> "on";
+      case "off", "false", "f", "no", "n", "0" -> "off";
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "parameter \"" + name + "\" requires a Boolean value");
+    };
+  }
+
+  static String normalizeChoice(String name, String value, List<String> choices) {
+    String choice = value.toLowerCase(Locale.ROOT);
+    if (!choices.contains(choice)) {
+      throw createInvalidValueError(name, value)
+          .with(SqlException.Field.HINT, "Available values: " + String.join(", ", choices) + ".");
+    }
+    return choice;
+  }
+
+  static String normalizeInteger(String name, String value, int minimum, int maximum) {
+    return Long.toString(parseQuantity(name, value, List.of(), minimum, maximum));
+  }
+
+  static String normalizeDuration(String name, String value) {
+    return formatQuantity(parseMillis(name, value), DURATION_UNITS);
+  }
+
+  static String normalizeMemory(String name, String value) {
+    return formatQuantity(parseKibibytes(name, value), MEMORY_UNITS);
+  }
+
+  static long parseMillis(String name, String value) {
+    return parseQuantity(name, value, DURATION_UNITS, 0, Integer.MAX_VALUE);
+  }
+
+  static long parseKibibytes(String name, String value) {
+    return parseQuantity(name, value, MEMORY_UNITS, MIN_MEMORY_KIBIBYTES, Integer.MAX_VALUE);
+  }
+
+  static String normalizeApplicationName(String value) {
+    return value.substring(0, Math.min(value.length(), MAX_NAME_LENGTH)).replaceAll("[^ -~]", "?");
+  }
+
+  /** SQL_ASCII asks for no conversion, so it is served as UTF8 is. */
+  static String normalizeEncoding(String name, String value) {
+    return switch (value.replaceAll("[^A-Za-z0-9]", "").toUpperCase(Locale.ROOT)) {
+      case "UTF8", "UNICODE" -> "UTF8";
+      case "SQLASCII" -> "SQL_ASCII";
+      default -> throw SqlException.unsupported(name + " = " + value);
+    };
+  }
+
+  static String normalizeDateStyle(String name, String value) {
+    for (String word : splitIdentifiers(name, value)) {
+      if (Set.of("sql", "postgres", "german", "dmy", "ymd", "euro", "european").contains(word)) {
+        throw SqlException.unsupported(name + " = " + value);
+      }
+      if (!Set.of("iso", "mdy", "us", "noneuro", "noneuropean", "default").contains(word)) {
+        throw createInvalidValueError(name, value);
+      }
+    }
+    return "ISO, MDY";
+  }
+
+  /** A number is hours east of Greenwich; it is shown in POSIX form, whose sign is the opposite. */
+  static String normalizeTimeZone(String name, String value) {
+    try {
+      if (HOUR_OFFSET.matcher(value).matches()) {
+        int seconds = new BigDecimal(value).multiply(BigDecimal.valueOf(3600)).intValue();
+        String posixName = "<" + formatOffset(seconds) + ">" + formatOffset(-seconds);
+        TimeZones.parse(posixName);
+        return posixName;
+      }
+      ZoneId zone = TimeZones.parse(value);
+      if (zone.getId().equalsIgnoreCase(value)) {
+        return zone.getId();
+      }
+      return zone instanceof ZoneOffset ? value.toUpperCase(Locale.ROOT) : value;
+    } catch (SqlException e) {
+      throw createInvalidValueError(name, value);
+    }
+  }
+
+  private static String formatOffset(int seconds) {
+    int minutes = Math.abs(seconds) / 60;
+    return (seconds < 0 ? "-" : "+")
+        + "%02d".formatted(minutes / 60)
+        + (minutes % 60 == 0 ? "" : ":%02d".formatted(minutes % 60));
+  }
+
+  /** Splits a comma-separated list of identifiers, and folds the unquoted ones to lower case. */
+  static List<String> splitIdentifiers(String name, String value) {
+    List<String> identifiers = new ArrayList<>();
+    Matcher matcher = LIST_ELEMENT.matcher(value);
+    boolean hasNext = !value.isBlank();
+    while (hasNext) {
+      if (!matcher.lookingAt()) {
+        throw createInvalidValueError(name, value)
+            .with(SqlException.Field.DETAIL, "List syntax is invalid.");
+      }
+      String quoted = matcher.group(1);
+      identifiers.add(
+          quoted != null
+              ? quoted.replace("\"\"", "\"")
+              : matcher.group(2).toLowerCase(Locale.ROOT));
+      hasNext = !matcher.group(3).isEmpty();
+      matcher.region(matcher.end(), value.length());
+    }
+    return List.copyOf(identifiers);
+  }
+
+  private static long parseQuantity(
+      String name, String value, List<Unit> units, int minimum, int maximum) {
+    Matcher matcher = QUANTITY.matcher(value);
+    if (!matcher.matches()) {
+      throw createInvalidValueError(name, value);
+    }
+    String suffix = matcher.group(2);
+    double factor =
+        suffix.isEmpty()
+            ? 1
+            : units.stream()
+                .filter(unit -> unit.suffix().equals(suffix))
+                .findFirst()
+                .orElseThrow(() -> createInvalidValueError(name, value))
+                .factor();
+    long quantity = Math.round(Double.parseDouble(matcher.group(1)) * factor);
+    if (quantity < minimum || quantity > maximum) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%d is outside the valid range for parameter \"%s\" (%d .. %d)"
+              .formatted(quantity, name, minimum, maximum));
+    }
+    return quantity;
+  }
+
+  private static String formatQuantity(long quantity, List<Unit> units) {
+    for (Unit unit : units) {
+      long factor = (long) unit.factor();
+      if (quantity != 0 && quantity % factor == 0) {
+        return quantity / factor + unit.suffix();
+      }
+    }
+    return "0";
+  }
+
+  private static SqlException createInvalidValueError(String name, String value) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid value for parameter \"" + name + "\": \"" + value + "\"");
+  }
+}

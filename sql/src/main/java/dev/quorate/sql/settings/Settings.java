@@ -1,0 +1,187 @@
+package dev.quorate.sql.settings;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.TimeZones;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable value for every setting. Those that statements need are parsed once. */
+public final class Settings {
+  /** The limit on the total length of a session's names and values. */
+  private static final int MAX_TOTAL_LENGTH = 1 << 20;
+
+  private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
+
+  /** The settings that a plan depends on. Equal environments are one instance. */
+  public record Environment(
+      String authenticatedUser,
+      String sessionUser,
+      String currentUser,
+      List<String> searchPath,
+      ZoneId timeZone) {}
+
+  private final Map<String, String> values;
+  private final Environment environment;
+  private final int extraFloatDigits;
+  private final long workMemoryBytes;
+  private final long statementTimeoutMillis;
+  private final long lockTimeoutMillis;
+  private final long idleInTransactionTimeoutMillis;
+  private final String defaultIsolationName;
+  private final boolean defaultReadOnly;
+
+  /** {@code values} holds the normalized values that were set, by their canonical names. */
+  Settings(String authenticatedUser, Map<String, String> values) {
+    this.values = Map.copyOf(values);
+    String sessionUser = values.getOrDefault("session_authorization", authenticatedUser);
+    String role = get("role");
+    environment =
+        ENVIRONMENTS.intern(
+            new Environment(
+                authenticatedUser,
+                sessionUser,
+                role.equals("none") ? sessionUser : role,
+                SettingValues.splitIdentifiers("search_path", get("search_path")),
+                TimeZones.parse(get("TimeZone"))));
+    extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
+    workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
+    statementTimeoutMillis = getMillis("statement_timeout");
+    lockTimeoutMillis = getMillis("lock_timeout");
+    idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
+    defaultIsolationName = get("default_transaction_isolation");
+    defaultReadOnly = get("default_transaction_read_only").equals("on");
+  }
+
+  /** Returns the value of {@code name}, in any case, or null if there is no such setting. */
+  public @Nullable String find(String name) {
+    SettingDefinition definition = SettingDefinitions.find(name);
+    if (definition == null) {
+      return values.get(name.toLowerCase(Locale.ROOT));
+    }
+    return definition.name().equals("session_authorization")
+        ? environment.sessionUser()
+        : values.getOrDefault(definition.name(), definition.defaultValue());
+  }
+
+  /** Returns the value of {@code name}, or throws 42704. */
+  public String get(String name) {
+    String value = find(name);
+    if (value == null) {
+      throw createUnknownNameError(name);
+    }
+    return value;
+  }
+
+  /** Returns the value of a duration setting. */
+  public long getMillis(String name) {
+    return SettingValues.parseMillis(name, get(name));
+  }
+
+  /** Returns the values that ParameterStatus messages carry, except {@code is_superuser}. */
+  public Map<String, String> getReportedValues() {
+    Map<String, String> reported = new LinkedHashMap<>();
+    for (SettingDefinition definition : SettingDefinitions.listAll()) {
+      if (definition.reported()) {
+        reported.put(definition.name(), get(definition.name()));
+      }
+    }
+    return reported;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public ZoneId getTimeZone() {
+    return environment.timeZone();
+  }
+
+  public int getExtraFloatDigits() {
+    return extraFloatDigits;
+  }
+
+  public long getWorkMemoryBytes() {
+    return workMemoryBytes;
+  }
+
+  public long getStatementTimeoutMillis() {
+    return statementTimeoutMillis;
+  }
+
+  public long getLockTimeoutMillis() {
+    return lockTimeoutMillis;
+  }
+
+  public long getIdleInTransactionTimeoutMillis() {
+    return idleInTransactionTimeoutMillis;
+  }
+
+  /** Returns {@code default_transaction_isolation}, such as {@code read committed}. */
+  public String getDefaultIsolationName() {
+    return defaultIsolationName;
+  }
+
+  public boolean isDefaultReadOnly() {
+    return defaultReadOnly;
+  }
+
+  /** Returns whether {@code client_min_messages} admits {@code level}, such as {@code NOTICE}. */
+  public boolean isMessageLevelEnabled(String level) {
+    List<String> levels = SettingDefinitions.MESSAGE_LEVELS;
+    return levels.indexOf(level.toLowerCase(Locale.ROOT))
+        >= levels.indexOf(get("client_min_messages"));
+  }
+
+  Map<String, String> getChangedValues() {
+    return values;
+  }
+
+  /** Returns these settings with {@code value} for {@code name}. A name with a dot is custom. */
+  Settings withValue(String name, String value) {
+    SettingDefinition definition = SettingDefinitions.find(name);
+    Map<String, String> changed = new HashMap<>(values);
+    if (definition == null) {
+      if (name.indexOf('.') <= 0) {
+        throw createUnknownNameError(name);
+      }
+      changed.put(name.toLowerCase(Locale.ROOT), value);
+    } else if (definition.normalizer() == null) {
+      throw new SqlException(
+          SqlState.CANT_CHANGE_RUNTIME_PARAM,
+          "parameter \"" + definition.name() + "\" cannot be changed");
+    } else {
+      changed.put(definition.name(), definition.normalizer().apply(definition.name(), value));
+      if (definition.name().equals("session_authorization")) {
+        changed.remove("role");
+      }
+    }
+    long totalLength =
+        changed.entrySet().stream()
+            .mapToLong(entry -> (long) entry.getKey().length() + entry.getValue().length())
+            .sum();
+    if (totalLength > MAX_TOTAL_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the settings of a session cannot exceed " + MAX_TOTAL_LENGTH + " characters");
+    }
+    return changed.equals(values) ? this : new Settings(environment.authenticatedUser(), changed);
+  }
+
+  /** Returns these settings with the value that {@code source} has for {@code name}. */
+  Settings withValueOf(String name, Settings source) {
+    return withValue(name, Objects.requireNonNullElse(source.find(name), ""));
+  }
+
+  public static SqlException createUnknownNameError(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+}

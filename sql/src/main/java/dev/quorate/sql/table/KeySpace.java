@@ -1,0 +1,40 @@
+package dev.quorate.sql.table;
+
+import java.nio.ByteBuffer;
+
+/** The regions of the key space. Every key starts with its region's byte and a 4-byte ID. */
+public enum KeySpace {
+  /** Rows and index entries, by storage ID. */
+  DATA(1),
+  /** Catalog objects, by OID. */
+  CATALOG(2),
+  /** Comments, by the OID of their object. */
+  COMMENT(3),
+  /** Storage IDs that a build is filling and no catalog refers to yet. */
+  PENDING_STORAGE(4),
+  /** Keys that are only ever locked. */
+  ADVISORY_LOCK(5),
+  IDEMPOTENCY(6);
+
+  public static final int PREFIX_LENGTH = 5;
+
+  private final byte marker;
+
+  KeySpace(int marker) {
+    this.marker = (byte) marker;
+  }
+
+  /** Returns the prefix of the keys of {@code id}. Those of {@code id + 1} follow them. */
+  public byte[] getPrefix(int id) {
+    return ByteBuffer.allocate(PREFIX_LENGTH).put(marker).putInt(id).array();
+  }
+
+  /** Returns the exclusive end of this region. */
+  public byte[] getEnd() {
+    return getPrefix(-1);
+  }
+
+  public static int getId(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.quorate.sql.table;
+
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.codec.KeyColumn;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.Arrays;
+import java.util.List;
+
+/** The codecs of one version of a table. It is immutable; a plan creates it once. */
+public final class TableLayout {
+  private final byte[] prefix;
+  private final byte[] endKey;
+  private final KeyCodec keyCodec;
+  private final RowCodec rowCodec;
+
+  public TableLayout(Table table) {
+    prefix = KeySpace.DATA.getPrefix(table.storageId());
+    endKey = KeySpace.DATA.getPrefix(table.storageId() + 1);
+    Index primaryKey = table.findPrimaryKey();
+    keyCodec =
+        primaryKey == null
+            ? new KeyCodec(prefix, List.of(KeyColumn.createAscending(Types.INT8)))
+            : createKeyCodec(primaryKey);
+    List<Column> columns = table.columns();
+    DataType[] types = new DataType[columns.size()];
+    Object[] missingValues = new Object[columns.size()];
+    for (int position = 0; position < types.length; position++) {
+      Column column = columns.get(position);
+      if (!column.dropped()) {
+        types[position] = column.type();
+        if (column.missingValue() != null) {
+          missingValues[position] =
+              new RowCodec(List.of(column.type())).decodeColumn(column.missingValue(), 0);
+        }
+      }
+    }
+    rowCodec = new RowCodec(types, missingValues);
+  }
+
+  /**
+   * Returns the codec of the leading part of {@code index}'s keys. The primary key's codec gives
+   * row keys. With no values, a codec gives the start of the index.
+   */
+  public static KeyCodec createKeyCodec(Index index) {
+    return new KeyCodec(
+        KeySpace.DATA.getPrefix(index.storageId()),
+        index.keys().stream()
+            .map(key -> new KeyColumn(key.type(), key.descending(), key.nullsFirst()))
+            .toList());
+  }
+
+  /** Returns {@code value} in the form of {@link Column#missingValue}. */
+  public static byte[] encodeMissingValue(DataType type, Object value) {
+    return new RowCodec(List.of(type)).encode(new Object[] {value});
+  }
+
+  /** Returns the codec of row keys: the primary key's columns, or one bigint row ID. */
+  public KeyCodec getKeyCodec() {
+    return keyCodec;
+  }
+
+  public RowCodec getRowCodec() {
+    return rowCodec;
+  }
+
+  /** Returns the inclusive start of the table's rows. */
+  public byte[] getStartKey() {
+    return prefix;
+  }
+
+  /** Returns the exclusive end of the table's rows. */
+  public byte[] getEndKey() {
+    return endKey;
+  }
+
+  /** Returns the key of the row whose secondary index entry has the value {@code locator}. */
+  public byte[] toRowKey(byte[] locator) {
+    return concatenate(prefix, locator);
+  }
+
+  public static byte[] toLocator(byte[] rowKey) {
+    return Arrays.copyOfRange(rowKey, KeySpace.PREFIX_LENGTH, rowKey.length);
+  }
+
+  public static byte[] concatenate(byte[] head, byte[] tail) {
+    byte[] result = Arrays.copyOf(head, head.length + tail.length);
+    System.arraycopy(tail, 0, result, head.length, tail.length);
+    return result;
+  }
+}

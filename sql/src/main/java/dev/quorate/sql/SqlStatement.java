@@ -55,7 +55,7 @@ public final class SqlStatement {
 
   @Nullable CompiledStatement findPlan(Catalog catalog, Settings.Environment environment) {
     for (CompiledStatement plan : plans) {
-      if (plan.catalog() == catalog && plan.environment() == environment) {
+      if (plan.catalog() == catalog && plan.environment().equals(environment)) {
         return plan;
       }
     }

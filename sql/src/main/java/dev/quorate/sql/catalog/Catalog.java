@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class Catalog {
 
   private record NameKey(int schemaOid, String name) {}
 
-  private final TreeMap<Integer, CatalogObject> storedObjects;
+  private final SortedMap<Integer, CatalogObject> storedObjects;
   private final Map<Integer, List<Comment>> commentsByObject;
   private final List<Relation> systemRelations;
 
@@ -47,7 +48,7 @@ public final class Catalog {
   private final Map<Integer, List<Sequence>> sequencesByTable = new HashMap<>();
 
   Catalog(
-      TreeMap<Integer, CatalogObject> storedObjects,
+      SortedMap<Integer, CatalogObject> storedObjects,
       Map<Integer, List<Comment>> commentsByObject,
       List<Relation> systemRelations) {
     this.storedObjects = storedObjects;

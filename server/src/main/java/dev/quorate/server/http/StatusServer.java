@@ -1,0 +1,91 @@
+package dev.quorate.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+
+/** Serves {@code GET /status}, {@code /health} and {@code /metrics}. */
+public final class StatusServer implements AutoCloseable {
+  private static final String TEXT = "text/plain; charset=utf-8";
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final ObjectMapper mapper =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private final Supplier<NodeStatus> statusSupplier;
+  private final Supplier<String> metricsSupplier;
+  private final HttpServer server;
+
+  public StatusServer(
+      InetSocketAddress address,
+      Supplier<NodeStatus> statusSupplier,
+      Supplier<String> metricsSupplier)
+      throws IOException {
+    this.statusSupplier = statusSupplier;
+    this.metricsSupplier = metricsSupplier;
+    try {
+      server = HttpServer.create(address, 0, "/", this::handleRequest);
+    } catch (BindException e) {
+      throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
+    }
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      if (!exchange.getRequestMethod().matches("GET|HEAD")) {
+        exchange.getResponseHeaders().set("Allow", "GET, HEAD");
+        sendResponse(exchange, HttpURLConnection.HTTP_BAD_METHOD, TEXT, "HTTP is read-only\n");
+        return;
+      }
+      switch (exchange.getRequestURI().getPath()) {
+        case "/status" -> {
+          String json = mapper.writeValueAsString(statusSupplier.get());
+          sendResponse(exchange, HttpURLConnection.HTTP_OK, "application/json", json + "\n");
+        }
+        case "/health" -> {
+          NodeStatus status = statusSupplier.get();
+          int code =
+              status.ready() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
+          sendResponse(
+              exchange, code, TEXT, (status.ready() ? "ok" : status.waitingReason()) + "\n");
+        }
+        case "/metrics" ->
+            sendResponse(
+                exchange, HttpURLConnection.HTTP_OK, PROMETHEUS_TEXT, metricsSupplier.get());
+        default ->
+            sendResponse(
+                exchange,
+                HttpURLConnection.HTTP_NOT_FOUND,
+                TEXT,
+                "the paths are /status, /health and /metrics\n");
+      }
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, int code, String contentType, String body)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(code, -1);
+    } else {
+      byte[] bytes = body.getBytes(UTF_8);
+      exchange.sendResponseHeaders(code, bytes.length);
+      exchange.getResponseBody().write(bytes);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.quorate.server.peer;
+
+/** What a peer channel carries. The ordinal is part of the peer format. */
+public enum ChannelKind {
+  /** Small protocol messages: heartbeats, votes and acknowledgments. */
+  CONTROL,
+  /** Protocol messages with log events. */
+  LOG,
+  /** The files of one snapshot. */
+  SNAPSHOT,
+  /** SQL statements on their way to the coordinator, and their results. */
+  FORWARDING
+}

@@ -1,0 +1,295 @@
+package dev.quorate.server.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.server.NodeConfig;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and accepts peer channels, and runs their handshake: TLS if there is a cluster secret, the
+ * opener's {@link Hello}, and the acceptor's. The opener sends the first bytes after that.
+ */
+// A failed write or close shows as the closing of the channel, which its user handles.
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class PeerEndpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerEndpoint.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 900;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
+
+  /** Ends a cut connection before TCP's backoff could delay its recovery by seconds. */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
+
+  private record Acceptor(EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {}
+
+  private final NodeConfig config;
+  private final PeerDirectory directory;
+  private final LongSupplier clusterIdSupplier;
+  private final @Nullable PeerTls tls;
+  private final long processId = new SecureRandom().nextLong();
+  private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
+  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+  /** Creates an endpoint; {@code clusterIdSupplier} returns 0 while this node has no cluster. */
+  public PeerEndpoint(NodeConfig config, PeerDirectory directory, LongSupplier clusterIdSupplier) {
+    this.config = config;
+    this.directory = directory;
+    this.clusterIdSupplier = clusterIdSupplier;
+    String secret = config.secrets().clusterSecret();
+    tls = secret == null ? null : PeerTls.deriveFrom(secret);
+  }
+
+  /** Moves accepted channels of {@code kind} to {@code eventLoops}, and initializes them there. */
+  public void setAcceptor(
+      ChannelKind kind, EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {
+    acceptors.put(kind, new Acceptor(eventLoops, initializer));
+  }
+
+  /** Listens until {@code handshakeLoop} shuts down. Unauthenticated channels stay on that loop. */
+  public void startListening(EventLoop handshakeLoop) throws IOException {
+    InetSocketAddress address = new InetSocketAddress(config.listenAddress(), config.getPeerPort());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(handshakeLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on " + address + ": " + bound.cause().getMessage());
+    }
+  }
+
+  private void acceptChannel(Channel channel) {
+    CompletableFuture<Hello> received = new CompletableFuture<>();
+    startHandshake(channel, tls == null ? null : tls.serverContext(), received);
+    received
+        .thenAccept(hello -> answerHello(channel, hello))
+        .exceptionally(cause -> failHandshake(channel, cause));
+  }
+
+  private void answerHello(Channel channel, Hello hello) {
+    Hello reply = createHello(hello.kind(), hello.senderId());
+    String mismatch = findMismatch(hello);
+    Acceptor acceptor = acceptors.get(hello.kind());
+    if (mismatch != null) {
+      // The reply lets the opener report the mismatch too.
+      channel.writeAndFlush(reply.encode());
+      failHandshake(channel, new ProtocolException(mismatch));
+    } else if (acceptor == null) {
+      channel.close();
+    } else {
+      directory.recordHello(hello);
+      Runnable initialize =
+          () -> {
+            acceptor.initializer().accept(hello, channel);
+            channel.writeAndFlush(reply.encode());
+          };
+      channel
+          .deregister()
+          .addListener(
+              _ -> acceptor.eventLoops().register(channel).addListener(_ -> initialize.run()));
+    }
+  }
+
+  /**
+   * Opens a channel on {@code eventLoop}. After the handshake, {@code initializer} runs there with
+   * the peer's hello, and then the result completes.
+   */
+  public CompletableFuture<Channel> openChannel(
+      int peerId, ChannelKind kind, EventLoop eventLoop, BiConsumer<Hello, Channel> initializer) {
+    CompletableFuture<Channel> result = new CompletableFuture<>();
+    // Name resolution blocks, and is repeated because a peer's address can change.
+    Thread.startVirtualThread(() -> {
+      try {
+        ChannelFuture connected = connectSocket(resolveAddress(peerId), eventLoop);
+        Channel channel = connected.awaitUninterruptibly().channel();
+        if (!connected.isSuccess()) {
+          result.completeExceptionally(connected.cause());
+          return;
+        }
+        eventLoop.execute(() -> sendHello(channel, createHello(kind, peerId), initializer, result));
+      } catch (IOException | RuntimeException e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  private InetSocketAddress resolveAddress(int peerId) throws UnknownHostException {
+    InetSocketAddress address = directory.findPeerAddress(peerId);
+    if (address == null) {
+      throw new UnknownHostException("no address is known for node " + peerId);
+    }
+    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+    if (resolved.isUnresolved()) {
+      logWarning("cannot resolve " + address.getHostString() + ", the host of node " + peerId);
+      throw new UnknownHostException(address.getHostString());
+    }
+    return resolved;
+  }
+
+  private static ChannelFuture connectSocket(InetSocketAddress address, EventLoop eventLoop) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {}
+            })
+        .connect(address);
+  }
+
+  private void sendHello(
+      Channel channel,
+      Hello hello,
+      BiConsumer<Hello, Channel> initializer,
+      CompletableFuture<Channel> result) {
+    CompletableFuture<Hello> received = new CompletableFuture<>();
+    startHandshake(channel, tls == null ? null : tls.clientContext(), received);
+    channel.writeAndFlush(hello.encode());
+    received
+        .thenAccept(reply -> {
+          String mismatch =
+              reply.senderId() == hello.receiverId()
+                  ? findMismatch(reply)
+                  : "expected node " + hello.receiverId() + ", found node " + reply.senderId();
+          if (mismatch != null) {
+            throw new IllegalStateException(mismatch);
+          }
+          initializer.accept(reply, channel);
+          result.complete(channel);
+        })
+        .exceptionally(cause -> {
+          result.completeExceptionally(cause);
+          return failHandshake(channel, cause);
+        });
+  }
+
+  private static void startHandshake(
+      Channel channel, @Nullable SslContext tlsContext, CompletableFuture<Hello> received) {
+    if (tlsContext != null) {
+      SslHandler handler = tlsContext.newHandler(channel.alloc());
+      // Its timer would stay on the event loop that an accepted channel leaves.
+      handler.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addLast(handler);
+    }
+    channel.pipeline().addLast(new HelloReader(received));
+    channel.closeFuture().addListener(_ -> failLater(channel, received, 0));
+    failLater(channel, received, HANDSHAKE_TIMEOUT_MILLIS);
+  }
+
+  private static void failLater(Channel channel, CompletableFuture<Hello> hello, long delayMillis) {
+    if (!hello.isDone() && !channel.eventLoop().isShuttingDown()) {
+      channel
+          .eventLoop()
+          .schedule(
+              () -> hello.completeExceptionally(new ClosedChannelException()),
+              delayMillis,
+              MILLISECONDS);
+    }
+  }
+
+  private Hello createHello(ChannelKind kind, int receiverId) {
+    return new Hello(
+        kind,
+        config.nodeId(),
+        receiverId,
+        clusterIdSupplier.getAsLong(),
+        processId,
+        Objects.requireNonNull(config.cluster().get(config.nodeId())),
+        config.httpPort());
+  }
+
+  private @Nullable String findMismatch(Hello hello) {
+    if (hello.receiverId() != config.nodeId() || hello.senderId() == config.nodeId()) {
+      return "node %d expects node %d here, but this is node %d"
+          .formatted(hello.senderId(), hello.receiverId(), config.nodeId());
+    }
+    return isForeignCluster(hello)
+        ? "node %d belongs to cluster %016x, and this node to cluster %016x"
+            .formatted(hello.senderId(), hello.clusterId(), clusterIdSupplier.getAsLong())
+        : null;
+  }
+
+  boolean isForeignCluster(Hello hello) {
+    long clusterId = clusterIdSupplier.getAsLong();
+    return clusterId != 0 && hello.clusterId() != 0 && clusterId != hello.clusterId();
+  }
+
+  private @Nullable Void failHandshake(Channel channel, Throwable failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    boolean disconnected =
+        cause instanceof ClosedChannelException
+            || cause instanceof io.netty.channel.unix.Errors.NativeIoException;
+    if (!disconnected) {
+      boolean encrypted = channel.pipeline().get(SslHandler.class) != null;
+      String hint =
+          encrypted
+                  && !(cause instanceof ProtocolException || cause instanceof IllegalStateException)
+              ? " (is QUORATE_CLUSTER_SECRET the same on both nodes?)"
+              : "";
+      logWarning(
+          "peer handshake with "
+              + channel.remoteAddress()
+              + " failed: "
+              + cause.getMessage()
+              + hint);
+    }
+    channel.close();
+    return null;
+  }
+
+  /** Logs at most one warning per interval, since a misconfigured peer reconnects all the time. */
+  private void logWarning(String message) {
+    long now = System.nanoTime();
+    long next = nextWarningNanos.get();
+    if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
+      LOGGER.warn(message);
+    }
+  }
+}

@@ -34,6 +34,9 @@ final class Applier {
     }
   }
 
+  /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
+  private static final int BATCH_TARGET_BYTES = 512 << 10;
+
   private final RowStore store;
   private final RowBatch batch = new RowBatch();
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
@@ -104,6 +107,10 @@ final class Applier {
     lastLsn = event.getLsn();
     lastTerm = event.getTerm();
     return requestsChecksum;
+  }
+
+  boolean isBatchFull() {
+    return batch.getSizeBytes() >= BATCH_TARGET_BYTES;
   }
 
   /** Writes the batch with its outcomes and applied state; returns false if nothing is new. */

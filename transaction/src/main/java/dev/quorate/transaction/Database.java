@@ -69,6 +69,8 @@ public final class Database implements AutoCloseable {
       if (applier.add(event)) {
         writeBatch();
         checksumListener.onChecksumRequested(event.getLsn(), acquireSnapshot().rows());
+      } else if (applier.isBatchFull()) {
+        writeBatch();
       }
     }
     writeBatch();

@@ -12,14 +12,8 @@ import java.time.Duration;
  */
 record MemoryLimits(
     long transactionBytes, long totalBytes, long historyBytes, Duration historyAge) {
-  /** A commit reaches the row store as one array, which this keeps well under 2 GiB. */
-  private static final long MAX_TRANSACTION_BYTES = 2L << 30;
-
   static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
-        Math.min(heapBytes / 4, MAX_TRANSACTION_BYTES),
-        heapBytes / 3,
-        heapBytes / 16,
-        Duration.ofSeconds(1));
+        heapBytes / 3, heapBytes * 2 / 5, heapBytes / 16, Duration.ofSeconds(1));
   }
 }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** The changes of one transaction: their undo, their visibility to its reads, and their logging. */
 final class WriteSet {
   private static final int MAX_VALUE_BYTES = 64 << 20;
+
+  /** A commit reaches the row store as one array, which this keeps under 2 GiB. */
+  private static final long MAX_ENCODED_BYTES = 1536 << 20;
+
   private static final int EVENT_TARGET_BYTES = 256 << 10;
   private static final long VERSION_OVERHEAD_BYTES = 80;
 
@@ -23,6 +27,7 @@ final class WriteSet {
   private final MemoryAccount memory;
   private final LoggedChanges logged = new LoggedChanges();
   private boolean hasLoggedEvent;
+  private long encodedBytes;
 
   /** Snapshot reads see the changes before this index. */
   private int exposedCount;
@@ -53,12 +58,19 @@ final class WriteSet {
           Reason.TOO_LARGE,
           "row size %d exceeds the limit of %d bytes".formatted(value.length, MAX_VALUE_BYTES));
     }
+    if (encodedBytes > MAX_ENCODED_BYTES) {
+      throw new TransactionException(
+          Reason.TOO_LARGE,
+          "the writes of this transaction exceed the limit of %d MiB; commit in smaller batches"
+              .formatted(MAX_ENCODED_BYTES >> 20));
+    }
     add(entry.push(commit, changedMask, value));
   }
 
   void add(Change change) {
     changes.add(change);
     memory.add(getHeapSize(change));
+    encodedBytes += Payload.getEncodedSize(change);
   }
 
   void expose() {
@@ -115,6 +127,7 @@ final class WriteSet {
     while (changes.size() > keptCount) {
       Change change = changes.removeLast();
       memory.add(-getHeapSize(change));
+      encodedBytes -= Payload.getEncodedSize(change);
       if (change instanceof Version version) {
         version.entry.pop(version);
       }

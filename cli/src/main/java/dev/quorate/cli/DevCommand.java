@@ -23,7 +23,7 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds all data and logs.")
   Path dataDirectory = Path.of("data");
 
-  @Option(names = "--sql-port", paramLabel = "PORT", description = "SQL port of node 1.")
+  @Option(names = "--sql-port", paramLabel = "PORT", description = "SQL port of node 1; 0 chooses free ports.")
   int sqlPort = LocalCluster.DEFAULT_SQL_PORT;
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
@@ -60,7 +60,7 @@ final class DevCommand implements Callable<Integer> {
     System.out.printf(
         "Ready. Node %d is the coordinator. Connect to any node, and stop with Ctrl-C:%n"
             + "  psql -h 127.0.0.1 -p %d -U quorate%n",
-        coordinatorId, sqlPort);
+        coordinatorId, cluster.getSqlPort(1));
 
     // The others keep running when a node exits, so that a user can try a failover by hand.
     CompletableFuture.allOf(

@@ -1,0 +1,81 @@
+package dev.quorate.cluster;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Maven forbids only cycles; these rules also forbid the use of most transitive dependencies. */
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.quorate");
+
+  @Test
+  void modulesUseOnlyTheirAllowedDependencies() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("replication").definedBy("dev.quorate.replication..")
+        .layer("storage").definedBy("dev.quorate.storage..")
+        .layer("transaction").definedBy("dev.quorate.transaction..")
+        .layer("sql").definedBy("dev.quorate.sql..")
+        .layer("pgwire").definedBy("dev.quorate.pgwire..")
+        .layer("server").definedBy("dev.quorate.server..")
+        .layer("jdbc").definedBy("dev.quorate.jdbc..")
+        .layer("cli").definedBy("dev.quorate.cli..")
+        .whereLayer("replication").mayNotAccessAnyLayer()
+        .whereLayer("storage").mayOnlyAccessLayers("replication")
+        .whereLayer("transaction").mayOnlyAccessLayers("replication", "storage")
+        .whereLayer("sql").mayOnlyAccessLayers("transaction")
+        .whereLayer("pgwire").mayNotAccessAnyLayer()
+        .whereLayer("jdbc").mayNotAccessAnyLayer()
+        .whereLayer("cli").mayOnlyAccessLayers("server", "jdbc")
+        .whereLayer("cli").mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void replicationHasNoInputOutputThreadOrClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.quorate.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..", "java.nio.file..", "java.nio.channels..", "java.util.concurrent..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, java.time.Clock.class, java.time.Instant.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyStorageUsesRocksDb() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.quorate.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.rocksdb..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheProtocolAndTheServerUseSockets() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.quorate.pgwire..", "dev.quorate.server..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty.channel..")
+        .check(CLASSES);
+  }
+}

@@ -2,35 +2,64 @@ package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TypeName;
-import dev.quorate.sql.error.SqlException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** The parser's entry points. Each throws {@link SqlException} for text that it refuses. */
 public final class Parser {
+  /** The limit on the height of a tree. Each operator, join or set operation of a chain adds 1. */
+  public static final int MAX_TREE_HEIGHT = 1000;
+
+  /** What a parenthesis, an argument list or a query adds to the height. */
+  static final int NESTING_COST = 2;
+
+  /** The limit on the tokens of one text, which bounds the memory of its trees. */
+  public static final int MAX_TOKEN_COUNT = 8_000_000;
+
+  /** The highest parameter number that the protocol can bind. */
+  public static final int MAX_PARAMETER_NUMBER = 65_535;
+
   private Parser() {}
 
   /** Parses statements that are separated by semicolons. Empty statements are omitted. */
   public static List<ParsedStatement> parseScript(String sql) {
-    return refuse(sql);
+    TokenStream tokens = new TokenStream(sql);
+    List<ParsedStatement> statements = new ArrayList<>(1);
+    while (!tokens.isAt(Token.Kind.END)) {
+      if (!tokens.accept(";")) {
+        int offset = tokens.peek().start();
+        Statement statement = StatementParser.parseStatement(tokens);
+        tokens.require(tokens.isAtStatementEnd());
+        statements.add(
+            new ParsedStatement(
+                statement, tokens.getSourceFrom(offset), offset, tokens.takeParameterCount()));
+      }
+    }
+    return statements;
   }
 
   /** Parses exactly one query, such as the stored definition of a view. */
   public static Query parseQuery(String sql) {
-    return Parser.<Query>refuse(sql).getFirst();
+    return parseFragment(sql, QueryParser::parseQuery);
   }
 
   /** Parses exactly one expression, such as a stored default or check condition. */
   public static Expr parseExpression(String sql) {
-    return Parser.<Expr>refuse(sql).getFirst();
+    return parseFragment(sql, ExpressionParser::parseExpression);
   }
 
   /** Parses exactly one type name, such as the input of {@code regtype}. */
   public static TypeName parseTypeName(String sql) {
-    return Parser.<TypeName>refuse(sql).getFirst();
+    return parseFragment(sql, TypeParser::parseType);
   }
 
-  private static <T> List<T> refuse(String sql) {
-    throw SqlException.unsupported("parsing " + sql);
+  private static <T> T parseFragment(String sql, Function<TokenStream, T> rule) {
+    TokenStream tokens = new TokenStream(sql);
+    T fragment = rule.apply(tokens);
+    tokens.expect(Token.Kind.END);
+    return fragment;
   }
 }

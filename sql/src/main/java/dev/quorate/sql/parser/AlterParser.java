@@ -1,0 +1,200 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.SequenceOption;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses {@code ALTER}. */
+final class AlterParser {
+  /** The first keywords of the actions that PostgreSQL has and this grammar does not. */
+  private static final Set<String> UNSUPPORTED_ACTIONS =
+      Set.of(
+          "add",
+          "alter",
+          "attach",
+          "cluster",
+          "depends",
+          "detach",
+          "disable",
+          "drop",
+          "enable",
+          "force",
+          "inherit",
+          "no",
+          "not",
+          "of",
+          "options",
+          "refresh",
+          "replica",
+          "reset",
+          "set",
+          "with",
+          "connection");
+
+  private AlterParser() {}
+
+  static DdlStatement parseAlter(TokenStream tokens) {
+    tokens.expect("alter");
+    ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
+    boolean ifExists = tokens.accept("if", "exists");
+    QualifiedName name =
+        kind == ObjectKind.TABLE
+            ? tokens.parseTableName()
+            : ObjectParser.parseObjectName(tokens, kind);
+    if (kind == ObjectKind.ROLE && !tokens.isAt("rename")) {
+      if (tokens.isAt("set") || tokens.isAt("reset") || tokens.isAt("in", "database")) {
+        throw tokens.createUnsupportedError("a setting for a role");
+      }
+      return new DdlStatement.AlterRole(name.name(), RoleParser.parseOptions(tokens));
+    }
+    List<AlterAction> actions;
+    if (tokens.accept("rename")) {
+      actions = List.of(parseRename(tokens, kind));
+    } else if (tokens.accept("set", "schema")) {
+      actions = List.of(new AlterAction.SetSchema(tokens.parseName()));
+    } else if (kind == ObjectKind.TABLE) {
+      actions = tokens.parseList(() -> parseTableAction(tokens));
+    } else {
+      actions = List.of(parseOtherAction(tokens, kind));
+    }
+    return new DdlStatement.Alter(kind, name, ifExists, actions);
+  }
+
+  private static AlterAction parseRename(TokenStream tokens, ObjectKind kind) {
+    if (tokens.accept("to")) {
+      return new AlterAction.RenameTo(tokens.parseName());
+    }
+    if (kind == ObjectKind.TYPE) {
+      tokens.expect("value");
+      String label = tokens.parseString();
+      tokens.expect("to");
+      return new AlterAction.RenameEnumValue(label, tokens.parseString());
+    }
+    tokens.require(kind == ObjectKind.TABLE || kind == ObjectKind.VIEW);
+    boolean isConstraint = tokens.acceptEither("constraint", "column");
+    String name = tokens.parseName();
+    tokens.expect("to");
+    return isConstraint
+        ? new AlterAction.RenameConstraint(name, tokens.parseName())
+        : new AlterAction.RenameColumn(name, tokens.parseName());
+  }
+
+  private static AlterAction parseOtherAction(TokenStream tokens, ObjectKind kind) {
+    if (tokens.accept("owner", "to")) {
+      return new AlterAction.SetOwner(RoleParser.parseRole(tokens));
+    }
+    if (kind == ObjectKind.SEQUENCE && !tokens.isAt("set") && !tokens.isAtStatementEnd()) {
+      return new AlterAction.SetSequenceOptions(OptionParser.parseSequenceOptions(tokens));
+    }
+    if (kind == ObjectKind.TYPE && tokens.accept("add", "value")) {
+      boolean ifNotExists = CreateParser.parseIfNotExists(tokens);
+      String label = tokens.parseString();
+      boolean before = tokens.accept("before");
+      return new AlterAction.AddEnumValue(
+          label,
+          ifNotExists,
+          before || tokens.accept("after") ? tokens.parseString() : null,
+          before);
+    }
+    if ((kind == ObjectKind.TABLE || kind == ObjectKind.INDEX)
+        && (tokens.isAt("set", "(") || tokens.isAt("reset", "("))) {
+      boolean reset = tokens.next().is("reset");
+      return new AlterAction.SetStorageOptions(OptionParser.parseStorageOptions(tokens), reset);
+    }
+    throw createActionError(tokens, "ALTER " + kind);
+  }
+
+  private static AlterAction parseTableAction(TokenStream tokens) {
+    if (tokens.accept("add")) {
+      if (ConstraintParser.isAtTableConstraint(tokens)) {
+        return new AlterAction.AddConstraint(ConstraintParser.parseTableConstraint(tokens));
+      }
+      tokens.accept("column");
+      boolean ifNotExists = CreateParser.parseIfNotExists(tokens);
+      return new AlterAction.AddColumn(ColumnParser.parseColumn(tokens), ifNotExists);
+    }
+    if (tokens.accept("drop")) {
+      boolean isConstraint = tokens.acceptEither("constraint", "column");
+      boolean ifExists = tokens.accept("if", "exists");
+      String name = tokens.parseName();
+      boolean cascade = ObjectParser.parseCascade(tokens);
+      return isConstraint
+          ? new AlterAction.DropConstraint(name, ifExists, cascade)
+          : new AlterAction.DropColumn(name, ifExists, cascade);
+    }
+    if (tokens.accept("validate", "constraint")) {
+      return new AlterAction.ValidateConstraint(tokens.parseName());
+    }
+    if (tokens.accept("alter")) {
+      tokens.refuse("constraint", "ALTER CONSTRAINT");
+      tokens.accept("column");
+      return parseColumnAction(tokens, tokens.parseName());
+    }
+    return parseOtherAction(tokens, ObjectKind.TABLE);
+  }
+
+  private static AlterAction parseColumnAction(TokenStream tokens, String column) {
+    if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+      TypeName type = TypeParser.parseType(tokens);
+      tokens.refuse("collate", "changing the collation of a column");
+      return new AlterAction.SetColumnType(
+          column, type, ExpressionParser.parseClause(tokens, "using"));
+    }
+    if (tokens.accept("set", "default")) {
+      return new AlterAction.SetDefault(column, ExpressionParser.parseExpression(tokens));
+    }
+    if (tokens.accept("drop", "default")) {
+      return new AlterAction.SetDefault(column, null);
+    }
+    if (tokens.accept("set", "not", "null")) {
+      return new AlterAction.SetNotNull(column, true);
+    }
+    if (tokens.accept("drop", "not", "null")) {
+      return new AlterAction.SetNotNull(column, false);
+    }
+    if (tokens.accept("add", "generated")) {
+      return new AlterAction.AddIdentity(column, ColumnParser.parseIdentity(tokens));
+    }
+    if (tokens.accept("drop", "identity")) {
+      return new AlterAction.DropIdentity(column, tokens.accept("if", "exists"));
+    }
+    if (tokens.isAt("restart")
+        || (tokens.isAt("set")
+            && !Set.of("statistics", "storage", "compression", "(")
+                .contains(tokens.peek(1).getSyntax()))) {
+      return parseIdentityChanges(tokens, column);
+    }
+    throw createActionError(tokens, "ALTER COLUMN");
+  }
+
+  private static AlterAction parseIdentityChanges(TokenStream tokens, String column) {
+    Boolean always = null;
+    List<SequenceOption> options = new ArrayList<>();
+    while (tokens.isAt("restart") || tokens.accept("set")) {
+      if (tokens.accept("generated")) {
+        always = ColumnParser.parseAlways(tokens);
+      } else {
+        options.add(OptionParser.parseSequenceOption(tokens));
+      }
+    }
+    return new AlterAction.SetIdentity(column, always, List.copyOf(options));
+  }
+
+  private static SqlException createActionError(TokenStream tokens, String command) {
+    String keyword = tokens.peek().getSyntax();
+    if (!UNSUPPORTED_ACTIONS.contains(keyword)) {
+      return tokens.createSyntaxError();
+    }
+    String action =
+        tokens.peek(1).kind() == Token.Kind.WORD ? keyword + " " + tokens.peek(1).text() : keyword;
+    return tokens.createUnsupportedError(command + " ... " + action.toUpperCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.ast.TableConstraint.Deferral;
+import dev.quorate.sql.ast.TableConstraint.ReferentialAction;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses check, key and foreign key constraints, on a table or on a column. */
+final class ConstraintParser {
+  private static final Set<String> FIRST_KEYWORDS =
+      Set.of("constraint", "check", "unique", "primary", "foreign");
+
+  private record Attributes(Deferral deferral, boolean notValid) {}
+
+  private ConstraintParser() {}
+
+  static boolean isAtTableConstraint(TokenStream tokens) {
+    return FIRST_KEYWORDS.contains(tokens.peek().getSyntax())
+        || tokens.isAt("exclude", "(")
+        || tokens.isAt("exclude", "using");
+  }
+
+  static TableConstraint parseTableConstraint(TokenStream tokens) {
+    String name = tokens.accept("constraint") ? tokens.parseName() : null;
+    tokens.refuse("exclude", "an exclusion constraint");
+    if (tokens.accept("foreign")) {
+      tokens.expect("key");
+      return parseReferences(tokens, name, tokens.parseNameList());
+    }
+    return tokens.isAt("check") ? parseCheck(tokens, name) : parseKey(tokens, name, null);
+  }
+
+  static TableConstraint parseColumnConstraint(
+      TokenStream tokens, @Nullable String name, String column) {
+    if (tokens.isAt("references")) {
+      return parseReferences(tokens, name, List.of(column));
+    }
+    return tokens.isAt("check") ? parseCheck(tokens, name) : parseKey(tokens, name, column);
+  }
+
+  private static TableConstraint parseCheck(TokenStream tokens, @Nullable String name) {
+    tokens.expect("check");
+    Expr condition = ExpressionParser.parseParenthesized(tokens);
+    Attributes attributes = parseAttributes(tokens);
+    if (attributes.deferral() != Deferral.NOT_DEFERRABLE) {
+      throw tokens.createUnsupportedError("a deferrable CHECK constraint");
+    }
+    return new TableConstraint.Check(name, condition, attributes.notValid());
+  }
+
+  private static TableConstraint parseKey(
+      TokenStream tokens, @Nullable String name, @Nullable String column) {
+    boolean primary = tokens.expectEither("primary", "unique");
+    if (primary) {
+      tokens.expect("key");
+    }
+    boolean nullsNotDistinct = !primary && CreateParser.parseNullsNotDistinct(tokens);
+    List<String> columns = List.of();
+    List<String> included = List.of();
+    String existingIndex = null;
+    if (column != null) {
+      columns = List.of(column);
+    } else if (tokens.accept("using", "index")) {
+      existingIndex = tokens.parseName();
+    } else {
+      columns = tokens.parseNameList();
+      included = tokens.accept("include") ? tokens.parseNameList() : List.of();
+    }
+    OptionParser.parseWithOptions(tokens);
+    if (tokens.accept("using", "index")) {
+      tokens.require(tokens.isAt("tablespace"));
+      CreateParser.parseTablespace(tokens);
+    }
+    Attributes attributes = parseAttributes(tokens);
+    if (attributes.notValid()) {
+      throw tokens.createUnsupportedError("NOT VALID for a unique or primary key");
+    }
+    return new TableConstraint.Key(
+        name, primary, columns, included, nullsNotDistinct, existingIndex, attributes.deferral());
+  }
+
+  private static TableConstraint parseReferences(
+      TokenStream tokens, @Nullable String name, List<String> columns) {
+    tokens.expect("references");
+    QualifiedName table = tokens.parseQualifiedName();
+    List<String> referencedColumns = tokens.parseOptionalNameList();
+    boolean matchFull = false;
+    if (tokens.accept("match")) {
+      tokens.refuse("partial", "MATCH PARTIAL");
+      matchFull = tokens.expectEither("full", "simple");
+    }
+    ReferentialAction onDelete = parseAction(tokens, "delete");
+    ReferentialAction onUpdate = parseAction(tokens, "update");
+    if (onDelete == null) {
+      onDelete = parseAction(tokens, "delete");
+    }
+    Attributes attributes = parseAttributes(tokens);
+    return new TableConstraint.ForeignKey(
+        name,
+        columns,
+        table,
+        referencedColumns,
+        matchFull,
+        Objects.requireNonNullElse(onDelete, ReferentialAction.NO_ACTION),
+        Objects.requireNonNullElse(onUpdate, ReferentialAction.NO_ACTION),
+        attributes.deferral(),
+        attributes.notValid());
+  }
+
+  private static @Nullable ReferentialAction parseAction(TokenStream tokens, String event) {
+    if (!tokens.accept("on", event)) {
+      return null;
+    }
+    ReferentialAction action = tokens.expectKeywords(ReferentialAction.values());
+    tokens.refuse("(", "a referential action with a column list");
+    return action;
+  }
+
+  private static Attributes parseAttributes(TokenStream tokens) {
+    boolean deferrable = false;
+    boolean notDeferrable = false;
+    boolean initiallyDeferred = false;
+    boolean notValid = false;
+    while (true) {
+      if (tokens.accept("deferrable")) {
+        deferrable = true;
+      } else if (tokens.accept("not", "deferrable")) {
+        notDeferrable = true;
+      } else if (tokens.accept("initially")) {
+        initiallyDeferred = tokens.expectEither("deferred", "immediate");
+      } else if (tokens.accept("not", "valid")) {
+        notValid = true;
+      } else if (!tokens.accept("no", "inherit")) {
+        break;
+      }
+    }
+    if (notDeferrable && (deferrable || initiallyDeferred)) {
+      throw tokens.createSyntaxError("conflicting constraint properties");
+    }
+    Deferral deferral = deferrable ? Deferral.INITIALLY_IMMEDIATE : Deferral.NOT_DEFERRABLE;
+    return new Attributes(initiallyDeferred ? Deferral.INITIALLY_DEFERRED : deferral, notValid);
+  }
+}

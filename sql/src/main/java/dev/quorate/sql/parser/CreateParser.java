@@ -1,0 +1,250 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.ColumnDefinition;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.Persistence;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Option;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Parses {@code CREATE}. */
+final class CreateParser {
+  /** Operator classes that order values as the default ones do under the C collation. */
+  private static final Set<String> ORDERED_OPERATOR_CLASSES =
+      Set.of(
+          "text_pattern_ops",
+          "varchar_pattern_ops",
+          "bpchar_pattern_ops",
+          "text_ops",
+          "varchar_ops",
+          "bpchar_ops",
+          "int2_ops",
+          "int4_ops",
+          "int8_ops",
+          "numeric_ops",
+          "uuid_ops",
+          "date_ops",
+          "timestamp_ops",
+          "timestamptz_ops",
+          "bool_ops");
+
+  private CreateParser() {}
+
+  static DdlStatement parseCreate(TokenStream tokens) {
+    tokens.expect("create");
+    boolean orReplace = tokens.accept("or", "replace");
+    Persistence persistence = parsePersistence(tokens);
+    if (tokens.accept("unique")) {
+      tokens.expect("index");
+      return parseIndex(tokens, true);
+    }
+    boolean isUser = tokens.isAt("user");
+    DdlStatement.ObjectKind kind = ObjectParser.parseKind(tokens, "CREATE");
+    tokens.require(!orReplace || kind == DdlStatement.ObjectKind.VIEW);
+    if (persistence != Persistence.PERMANENT && kind != DdlStatement.ObjectKind.TABLE) {
+      throw tokens.createUnsupportedError("CREATE " + persistence + " " + kind);
+    }
+    return switch (kind) {
+      case TABLE -> parseTable(tokens, persistence);
+      case INDEX -> parseIndex(tokens, false);
+      case VIEW -> parseView(tokens, orReplace);
+      case SEQUENCE -> {
+        boolean ifNotExists = parseIfNotExists(tokens);
+        yield new DdlStatement.CreateSequence(
+            tokens.parseQualifiedName(), ifNotExists, OptionParser.parseSequenceOptions(tokens));
+      }
+      case SCHEMA -> parseSchema(tokens);
+      case TYPE -> parseEnum(tokens);
+      case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
+      case DATABASE -> parseDatabase(tokens);
+      case COLUMN, CONSTRAINT -> throw tokens.createSyntaxError();
+    };
+  }
+
+  static boolean parseIfNotExists(TokenStream tokens) {
+    return tokens.accept("if", "not", "exists");
+  }
+
+  /** Parses a column, a function call or a parenthesized expression, with its ordering. */
+  static SortKey parseIndexKey(TokenStream tokens) {
+    tokens.require(tokens.isAt("(") || tokens.peek().isLabel());
+    Expr key = PrimaryParser.parsePrimary(tokens);
+    if (tokens.accept("collate")) {
+      key = new Expr.Collate(key, tokens.parseQualifiedName(), key.position());
+    }
+    if (tokens.peek().isName() && !tokens.isAt("nulls")) {
+      QualifiedName operatorClass = tokens.parseQualifiedName();
+      if (!ORDERED_OPERATOR_CLASSES.contains(operatorClass.name())) {
+        throw operatorClass
+            .position()
+            .attachTo(SqlException.unsupported("operator class " + operatorClass));
+      }
+    }
+    return QueryParser.parseSortOrder(tokens, key);
+  }
+
+  /** Parses an optional {@code TABLESPACE}, which must be the default one. */
+  static void parseTablespace(TokenStream tokens) {
+    if (tokens.accept("tablespace") && !tokens.parseName().equals("pg_default")) {
+      throw tokens.createUnsupportedError("TABLESPACE");
+    }
+  }
+
+  static boolean parseNullsNotDistinct(TokenStream tokens) {
+    return !tokens.accept("nulls", "distinct") && tokens.accept("nulls", "not", "distinct");
+  }
+
+  private static Persistence parsePersistence(TokenStream tokens) {
+    if (tokens.accept("global")
+        || tokens.accept("local")
+        || tokens.isAt("temp")
+        || tokens.isAt("temporary")) {
+      tokens.expectEither("temp", "temporary");
+      return Persistence.TEMPORARY;
+    }
+    return tokens.accept("unlogged") ? Persistence.UNLOGGED : Persistence.PERMANENT;
+  }
+
+  private static DdlStatement parseTable(TokenStream tokens, Persistence persistence) {
+    boolean ifNotExists = parseIfNotExists(tokens);
+    QualifiedName name = tokens.parseQualifiedName();
+    tokens.refuse("partition", "table partitioning");
+    tokens.refuse("of", "a typed table");
+    boolean hasDefinitions =
+        tokens.isAt("(")
+            && !(tokens.peek(1).isName() && (tokens.peek(2).is(",") || tokens.peek(2).is(")")));
+    if (!hasDefinitions) {
+      List<String> columnNames = tokens.parseOptionalNameList();
+      parseTableOptions(tokens);
+      tokens.expect("as");
+      tokens.refuse("execute", "CREATE TABLE AS EXECUTE");
+      Query query = QueryParser.parseQuery(tokens);
+      boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+      return new DdlStatement.CreateTableAs(
+          name, ifNotExists, persistence, columnNames, query, withData);
+    }
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<TableConstraint> constraints = new ArrayList<>();
+    tokens.expect("(");
+    if (!tokens.isAt(")")) {
+      do {
+        tokens.refuse("like", "CREATE TABLE LIKE");
+        if (ConstraintParser.isAtTableConstraint(tokens)) {
+          constraints.add(ConstraintParser.parseTableConstraint(tokens));
+        } else {
+          columns.add(ColumnParser.parseColumn(tokens));
+        }
+      } while (tokens.accept(","));
+    }
+    tokens.expect(")");
+    return new DdlStatement.CreateTable(
+        name,
+        ifNotExists,
+        persistence,
+        List.copyOf(columns),
+        List.copyOf(constraints),
+        parseTableOptions(tokens));
+  }
+
+  private static List<Option> parseTableOptions(TokenStream tokens) {
+    tokens.refuse("inherits", "table inheritance");
+    tokens.refuse("partition", "table partitioning");
+    if (tokens.accept("using") && !tokens.parseName().equals("heap")) {
+      throw tokens.createUnsupportedError("a table access method");
+    }
+    List<Option> options =
+        tokens.accept("without", "oids") ? List.of() : OptionParser.parseWithOptions(tokens);
+    if (!tokens.accept("on", "commit")) {
+      parseTablespace(tokens);
+    } else if (!tokens.accept("preserve", "rows")) {
+      throw tokens.createUnsupportedError("ON COMMIT");
+    }
+    return options;
+  }
+
+  private static DdlStatement parseIndex(TokenStream tokens, boolean unique) {
+    boolean concurrently = tokens.accept("concurrently");
+    boolean ifNotExists = parseIfNotExists(tokens);
+    String name = ifNotExists || !tokens.isAt("on") ? tokens.parseName() : null;
+    tokens.expect("on");
+    QualifiedName table = tokens.parseTableName();
+    String method = tokens.accept("using") ? tokens.parseName() : "btree";
+    List<SortKey> keys = tokens.parseParenthesizedList(() -> parseIndexKey(tokens));
+    List<String> included = tokens.accept("include") ? tokens.parseNameList() : List.of();
+    boolean nullsNotDistinct = parseNullsNotDistinct(tokens);
+    OptionParser.parseWithOptions(tokens);
+    parseTablespace(tokens);
+    return new DdlStatement.CreateIndex(
+        name,
+        ifNotExists,
+        unique,
+        concurrently,
+        table,
+        method,
+        keys,
+        included,
+        nullsNotDistinct,
+        ExpressionParser.parseClause(tokens, "where"));
+  }
+
+  private static DdlStatement parseView(TokenStream tokens, boolean orReplace) {
+    QualifiedName name = tokens.parseQualifiedName();
+    List<String> columnNames = tokens.parseOptionalNameList();
+    tokens.refuse("with", "a view option");
+    tokens.expect("as");
+    Query query = QueryParser.parseQuery(tokens);
+    tokens.refuse("with", "WITH CHECK OPTION");
+    return new DdlStatement.CreateView(name, orReplace, columnNames, query);
+  }
+
+  private static DdlStatement parseSchema(TokenStream tokens) {
+    boolean ifNotExists = parseIfNotExists(tokens);
+    String name = tokens.isAt("authorization") ? null : tokens.parseName();
+    String owner = tokens.accept("authorization") ? RoleParser.parseRole(tokens) : null;
+    if (tokens.isAt("create") || tokens.isAt("grant")) {
+      throw tokens.createUnsupportedError("CREATE SCHEMA with schema elements");
+    }
+    if (name == null && DdlStatement.CURRENT_USER.equals(owner)) {
+      throw tokens.createUnsupportedError(
+          "CREATE SCHEMA AUTHORIZATION CURRENT_USER without a schema name");
+    }
+    return new DdlStatement.CreateSchema(
+        name != null ? name : Objects.requireNonNull(owner), ifNotExists, owner);
+  }
+
+  private static DdlStatement parseEnum(TokenStream tokens) {
+    QualifiedName name = tokens.parseQualifiedName();
+    if (!tokens.accept("as", "enum")) {
+      throw tokens.createUnsupportedError("CREATE TYPE for a type other than an enum");
+    }
+    return new DdlStatement.CreateEnum(
+        name,
+        tokens.parseParenthesized(
+            () -> tokens.isAt(")") ? List.of() : tokens.parseList(tokens::parseString)));
+  }
+
+  private static DdlStatement parseDatabase(TokenStream tokens) {
+    String name = tokens.parseName();
+    tokens.accept("with");
+    List<Option> options = new ArrayList<>();
+    while (!tokens.isAtStatementEnd()) {
+      Position position = tokens.getPosition();
+      String option =
+          tokens.accept("connection", "limit") ? "connection_limit" : tokens.parseName();
+      tokens.accept("=");
+      options.add(
+          OptionParser.createOption(
+              option, tokens.accept("default") ? null : OptionParser.parseValue(tokens), position));
+    }
+    return new DdlStatement.CreateDatabase(name, List.copyOf(options));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Quoting, case folding and truncation of identifiers, and quoting of string literals. */
+public final class Identifiers {
+  /** The longest identifier, in UTF-8 bytes. A longer one is truncated, as in PostgreSQL. */
+  public static final int MAX_BYTES = 63;
+
+  private Identifiers() {}
+
+  /** Returns {@code name} in double quotes if it would not otherwise parse as itself. */
+  public static String quote(String name) {
+    boolean plain = !name.isEmpty() && Keywords.getCategory(name) == Keywords.Category.UNRESERVED;
+    for (int i = 0; plain && i < name.length(); i++) {
+      char c = name.charAt(i);
+      plain = (c >= 'a' && c <= 'z') || c == '_' || (i > 0 && c >= '0' && c <= '9');
+    }
+    return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns {@code name} with each of its parts quoted as necessary. */
+  public static String quote(QualifiedName name) {
+    String schema = name.schema();
+    return schema == null ? quote(name.name()) : quote(schema) + "." + quote(name.name());
+  }
+
+  /** Returns a string literal with the value {@code text}, as {@code quote_literal} does. */
+  public static String quoteLiteral(String text) {
+    String quoted = "'" + text.replace("'", "''") + "'";
+    return text.indexOf('\\') < 0 ? quoted : "E" + quoted.replace("\\", "\\\\");
+  }
+
+  /** Parses a name that is given as a string, such as the argument of {@code nextval}. */
+  public static QualifiedName parseQualifiedName(String text) {
+    List<String> parts = splitIdentifiers(text, '.');
+    if (parts == null || parts.isEmpty()) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+    }
+    return toQualifiedName(parts, Position.NONE);
+  }
+
+  /**
+   * Splits a list such as the value of {@code search_path}. An unquoted element is case-folded and
+   * may contain any character but white space and {@code separator}. Returns null if malformed.
+   */
+  public static @Nullable List<String> splitIdentifiers(String text, char separator) {
+    List<String> parts = new ArrayList<>();
+    int index = skipSpaces(text, 0);
+    while (index < text.length()) {
+      int start = index;
+      if (text.charAt(start) == '"') {
+        index = Lexer.findClosingQuote(text, start) + 1;
+        if (index == 0) {
+          return null;
+        }
+        parts.add(truncate(text.substring(start + 1, index - 1).replace("\"\"", "\"")));
+      } else {
+        while (index < text.length()
+            && text.charAt(index) != separator
+            && !Lexer.isSpace(text.charAt(index))) {
+          index++;
+        }
+        parts.add(fold(text.substring(start, index)));
+      }
+      int next = skipSpaces(text, index);
+      if (next == text.length()) {
+        return parts;
+      }
+      if (index == start || text.charAt(next) != separator) {
+        return null;
+      }
+      index = skipSpaces(text, next + 1);
+    }
+    return parts.isEmpty() ? parts : null;
+  }
+
+  /** Returns the longest prefix of {@code name} that has at most {@link #MAX_BYTES} bytes. */
+  public static String truncate(String name) {
+    if (name.length() <= MAX_BYTES / 3) {
+      return name;
+    }
+    int byteCount = 0;
+    for (int i = 0; i < name.length(); i = name.offsetByCodePoints(i, 1)) {
+      int codePoint = name.codePointAt(i);
+      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+      if (byteCount > MAX_BYTES) {
+        return name.substring(0, i);
+      }
+    }
+    return name;
+  }
+
+  /**
+   * Returns the identifier that an unquoted {@code word} denotes. Only ASCII letters are folded.
+   */
+  static String fold(String word) {
+    char[] folded = null;
+    for (int i = 0; i < word.length(); i++) {
+      char c = word.charAt(i);
+      if (c >= 'A' && c <= 'Z') {
+        if (folded == null) {
+          folded = word.toCharArray();
+        }
+        folded[i] = (char) (c + ('a' - 'A'));
+      }
+    }
+    return truncate(folded == null ? word : new String(folded));
+  }
+
+  static QualifiedName toQualifiedName(List<String> parts, Position position) {
+    return switch (parts.size()) {
+      case 1 -> new QualifiedName(null, parts.getFirst(), position);
+      case 2 -> new QualifiedName(parts.getFirst(), parts.getLast(), position);
+      case 3 ->
+          throw position.attachTo(
+              SqlException.unsupported("the database-qualified name " + String.join(".", parts)));
+      default ->
+          throw position.attachTo(
+              new SqlException(
+                  SqlState.SYNTAX_ERROR,
+                  "improper qualified name (too many dotted names): " + String.join(".", parts)));
+    };
+  }
+
+  private static int skipSpaces(String text, int start) {
+    int index = start;
+    while (index < text.length() && Lexer.isSpace(text.charAt(index))) {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,173 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.NormalizedSql.LiteralType;
+import dev.quorate.sql.parser.Token.Kind;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces literals by parameters in one lexical pass, so that a cached plan can serve a statement
+ * that is never parsed.
+ *
+ * <p>If the template can be prepared, it means the same as the original. A constant whose meaning
+ * depends on being written as one (an ordinal in {@code ORDER BY}, {@code GROUP BY} or {@code
+ * DISTINCT ON}) is kept. Any other misplaced parameter, such as a type modifier, makes the template
+ * invalid, and the caller then prepares the original. Limits and {@code LIKE} patterns are kept
+ * because the plan depends on them.
+ */
+public final class LiteralNormalizer {
+  /** Longer statements are mostly bulk inserts, which seldom repeat their shape. */
+  private static final int MAX_LENGTH = 4096;
+
+  private static final int NOT_SUSPENDED = Integer.MAX_VALUE;
+
+  private final String sql;
+  private final Lexer lexer;
+  private final StringBuilder template;
+  private final List<LiteralType> types = new ArrayList<>();
+  private final List<String> values = new ArrayList<>();
+  private int copiedEnd;
+  private int depth;
+
+  /** Literals are kept until the parenthesis at this depth closes. */
+  private int suspendedDepth = NOT_SUSPENDED;
+
+  private boolean expectsOperand;
+
+  /** The index of a prefix minus sign that is the previous token, or -1. */
+  private int signStart = -1;
+
+  private LiteralNormalizer(String sql) {
+    this.sql = sql;
+    this.lexer = new Lexer(sql);
+    this.template = new StringBuilder(sql.length() + 16);
+  }
+
+  /**
+   * Returns null unless {@code sql} is one short query or DML statement with a replaceable literal
+   * and no parameter.
+   */
+  public static @Nullable NormalizedSql normalize(String sql) {
+    try {
+      return sql.length() > MAX_LENGTH ? null : new LiteralNormalizer(sql).scanStatement();
+    } catch (SqlException e) {
+      // The parser reports the first error of the text, which may precede this lexical one.
+      return null;
+    }
+  }
+
+  private @Nullable NormalizedSql scanStatement() {
+    if (lexer.advance() != Kind.WORD
+        || !(isWord("select")
+            || isWord("insert")
+            || isWord("update")
+            || isWord("delete")
+            || isWord("with"))) {
+      return null;
+    }
+    expectsOperand = true;
+    Kind kind = lexer.advance();
+    while (kind != Kind.END && !isCharacter(';')) {
+      if (kind == Kind.PARAMETER) {
+        return null;
+      }
+      if (kind == Kind.INTEGER || kind == Kind.DECIMAL || kind == Kind.STRING) {
+        kind = scanLiteral(kind);
+      } else {
+        trackContext(kind);
+        kind = lexer.advance();
+      }
+    }
+    if (values.isEmpty() || lexer.advance() != Kind.END) {
+      return null;
+    }
+    return new NormalizedSql(
+        new NormalizedSql.Template(template.append(sql, copiedEnd, sql.length()).toString(), types),
+        values);
+  }
+
+  /** Replaces the current literal if its context allows, and returns the kind of the next token. */
+  private Kind scanLiteral(Kind kind) {
+    boolean isReplaceable = expectsOperand && depth < suspendedDepth;
+    int start = lexer.getStart();
+    int end = lexer.getEnd();
+    String value = lexer.getText();
+    Kind next = lexer.advance();
+    // The parser folds a sign into its number, unless a cast binds the number first.
+    if (signStart >= 0 && kind != Kind.STRING && !sql.startsWith("::", lexer.getStart())) {
+      start = signStart;
+      value = "-" + value;
+    }
+    if (isReplaceable) {
+      values.add(value);
+      types.add(getLiteralType(kind, value));
+      template.append(sql, copiedEnd, start).append(" $").append(values.size()).append(' ');
+      copiedEnd = end;
+    }
+    expectsOperand = false;
+    signStart = -1;
+    return next;
+  }
+
+  private void trackContext(Kind kind) {
+    boolean isSign = expectsOperand && isCharacter('-');
+    if (signStart >= 0) {
+      // In -(1) and - -1 the parser folds the sign too, which can change the literal's type.
+      suspendIf(isSign || isCharacter('('));
+    }
+    signStart = isSign ? lexer.getStart() : -1;
+    if (kind == Kind.WORD) {
+      suspendIf(isWord("by") || isWord("distinct") || isWord("conflict"));
+      if (depth == 0 && isWord("do")) {
+        suspendedDepth = NOT_SUSPENDED;
+      }
+      expectsOperand =
+          isWord("and")
+              || isWord("between")
+              || isWord("then")
+              || isWord("else")
+              || isWord("select");
+    } else if (isCharacter('(')) {
+      depth++;
+      expectsOperand = true;
+    } else if (isCharacter(')')) {
+      if (--depth < suspendedDepth) {
+        suspendedDepth = NOT_SUSPENDED;
+      }
+      expectsOperand = false;
+    } else {
+      expectsOperand = kind == Kind.OPERATOR || isCharacter(',') || isCharacter('[');
+    }
+  }
+
+  private void suspendIf(boolean condition) {
+    if (condition) {
+      suspendedDepth = Math.min(suspendedDepth, depth);
+    }
+  }
+
+  private static LiteralType getLiteralType(Kind kind, String value) {
+    if (kind != Kind.INTEGER) {
+      return kind == Kind.STRING ? LiteralType.UNKNOWN : LiteralType.NUMERIC;
+    }
+    if (value.length() < 10) {
+      return LiteralType.INT4;
+    }
+    int bitLength = new BigInteger(value).bitLength();
+    return bitLength < Integer.SIZE
+        ? LiteralType.INT4
+        : bitLength < Long.SIZE ? LiteralType.INT8 : LiteralType.NUMERIC;
+  }
+
+  private boolean isWord(String word) {
+    return lexer.getEnd() - lexer.getStart() == word.length()
+        && sql.regionMatches(true, lexer.getStart(), word, 0, word.length());
+  }
+
+  private boolean isCharacter(char character) {
+    return lexer.getEnd() - lexer.getStart() == 1 && sql.charAt(lexer.getStart()) == character;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Parses the statements that only name objects: {@code DROP}, {@code TRUNCATE} and {@code COMMENT}.
+ */
+final class ObjectParser {
+  /** The other kinds of object in PostgreSQL, by their first keyword. */
+  private static final Map<String, String> UNSUPPORTED_KINDS =
+      Stream.of(
+              "ACCESS METHOD",
+              "AGGREGATE",
+              "CAST",
+              "COLLATION",
+              "CONSTRAINT TRIGGER",
+              "CONVERSION",
+              "DEFAULT PRIVILEGES",
+              "DOMAIN",
+              "EVENT TRIGGER",
+              "EXTENSION",
+              "FOREIGN DATA",
+              "FUNCTION",
+              "LANGUAGE",
+              "LARGE OBJECT",
+              "MATERIALIZED VIEW",
+              "OPERATOR",
+              "OWNED",
+              "PARAMETER",
+              "POLICY",
+              "PROCEDURAL LANGUAGE",
+              "PROCEDURE",
+              "PUBLICATION",
+              "RECURSIVE VIEW",
+              "ROUTINE",
+              "RULE",
+              "SERVER",
+              "STATISTICS",
+              "SUBSCRIPTION",
+              "SYSTEM",
+              "TABLESPACE",
+              "TEXT SEARCH",
+              "TRANSFORM",
+              "TRIGGER",
+              "TRUSTED LANGUAGE")
+          .collect(
+              Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
+
+  private ObjectParser() {}
+
+  /** Parses the kind of the object that {@code command} acts on. */
+  static ObjectKind parseKind(TokenStream tokens, String command) {
+    refuseUnsupportedKind(tokens, command);
+    if (tokens.accept("user") || tokens.accept("group")) {
+      if (tokens.isAt("mapping", "for") || tokens.isAt("mapping", "if")) {
+        throw tokens.createUnsupportedError(command + " USER MAPPING");
+      }
+      return ObjectKind.ROLE;
+    }
+    tokens.require(!tokens.isAt("column"));
+    return tokens.expectKeywords(ObjectKind.values());
+  }
+
+  static void refuseUnsupportedKind(TokenStream tokens, String command) {
+    String kind = UNSUPPORTED_KINDS.get(tokens.peek().getSyntax());
+    if (kind != null) {
+      throw tokens.createUnsupportedError(command + " " + kind);
+    }
+  }
+
+  /** Parses a name, which has a schema only if objects of {@code kind} belong to one. */
+  static QualifiedName parseObjectName(TokenStream tokens, ObjectKind kind) {
+    Position position = tokens.getPosition();
+    return switch (kind) {
+      case ROLE -> new QualifiedName(null, RoleParser.parseRole(tokens), position);
+      case SCHEMA, DATABASE -> new QualifiedName(null, tokens.parseName(), position);
+      default -> tokens.parseQualifiedName();
+    };
+  }
+
+  static boolean parseCascade(TokenStream tokens) {
+    return tokens.acceptEither("cascade", "restrict");
+  }
+
+  static DdlStatement parseDrop(TokenStream tokens) {
+    tokens.expect("drop");
+    ObjectKind kind = parseKind(tokens, "DROP");
+    boolean concurrently = kind == ObjectKind.INDEX && tokens.accept("concurrently");
+    boolean ifExists = tokens.accept("if", "exists");
+    List<QualifiedName> names = tokens.parseList(() -> parseObjectName(tokens, kind));
+    return new DdlStatement.Drop(kind, names, ifExists, parseCascade(tokens), concurrently);
+  }
+
+  static DdlStatement parseTruncate(TokenStream tokens) {
+    tokens.expect("truncate");
+    tokens.accept("table");
+    List<QualifiedName> tables = tokens.parseList(tokens::parseTableName);
+    boolean restartIdentity =
+        !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+    return new DdlStatement.Truncate(tables, restartIdentity, parseCascade(tokens));
+  }
+
+  static DdlStatement parseComment(TokenStream tokens) {
+    tokens.expect("comment", "on");
+    ObjectKind kind;
+    QualifiedName name;
+    String member = null;
+    if (tokens.accept("column")) {
+      kind = ObjectKind.COLUMN;
+      Position position = tokens.getPosition();
+      List<String> names = tokens.parseDottedNames();
+      member = names.removeLast();
+      if (names.isEmpty()) {
+        throw tokens.createSyntaxError("column name must be qualified");
+      }
+      name = Identifiers.toQualifiedName(names, position);
+    } else if (tokens.accept("constraint")) {
+      kind = ObjectKind.CONSTRAINT;
+      member = tokens.parseName();
+      tokens.expect("on");
+      name = tokens.parseQualifiedName();
+    } else {
+      kind = parseKind(tokens, "COMMENT ON");
+      name = parseObjectName(tokens, kind);
+    }
+    tokens.expect("is");
+    return new DdlStatement.Comment(
+        kind, name, member, tokens.accept("null") ? null : tokens.parseString());
+  }
+}

@@ -1,0 +1,160 @@
+package dev.quorate.sql.parser;
+
+import static dev.quorate.sql.parser.OptionParser.createOption;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.Option;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Parses role options, {@code GRANT} and {@code REVOKE}. */
+final class RoleParser {
+  private static final Set<String> ATTRIBUTES =
+      Set.of("superuser", "createdb", "createrole", "inherit", "login", "replication", "bypassrls");
+
+  private RoleParser() {}
+
+  static String parseRole(TokenStream tokens) {
+    if (tokens.accept("current_user")
+        || tokens.accept("current_role")
+        || tokens.accept("session_user")) {
+      return DdlStatement.CURRENT_USER;
+    }
+    tokens.require(tokens.peek().isLabel());
+    return tokens.parseWordOrString();
+  }
+
+  static DdlStatement parseCreateRole(TokenStream tokens, boolean impliesLogin) {
+    tokens.require(tokens.peek().isLabel());
+    String name = tokens.parseWordOrString();
+    List<Option> options = new ArrayList<>(parseOptions(tokens));
+    if (impliesLogin && options.stream().noneMatch(option -> option.name().equals("login"))) {
+      options.add(createOption("login", "true", Position.NONE));
+    }
+    return new DdlStatement.CreateRole(name, List.copyOf(options));
+  }
+
+  static List<Option> parseOptions(TokenStream tokens) {
+    tokens.accept("with");
+    Map<String, Option> options = new LinkedHashMap<>();
+    while (!tokens.isAtStatementEnd()) {
+      Option option = parseOption(tokens);
+      if (options.put(option.name(), option) != null) {
+        throw tokens.createSyntaxError("conflicting or redundant options");
+      }
+    }
+    return List.copyOf(options.values());
+  }
+
+  static DdlStatement parseGrantOrRevoke(TokenStream tokens) {
+    boolean revoke = tokens.expectEither("revoke", "grant");
+    boolean option =
+        revoke
+            && (tokens.accept("grant", "option", "for") || tokens.accept("admin", "option", "for"));
+    List<String> privileges = List.of();
+    if (tokens.accept("all")) {
+      tokens.accept("privileges");
+      tokens.refuse("(", "a column privilege");
+      tokens.require(tokens.isAt("on"));
+    } else {
+      privileges = tokens.parseList(() -> parsePrivilege(tokens));
+    }
+    if (!tokens.accept("on")) {
+      List<String> grantees = parseGrantees(tokens, revoke);
+      return new DdlStatement.GrantRole(
+          revoke, privileges, grantees, parseGrantEnd(tokens, revoke, "admin") || option);
+    }
+    boolean allInSchema = tokens.accept("all");
+    ObjectKind kind = allInSchema ? parsePluralKind(tokens) : parseTargetKind(tokens);
+    List<QualifiedName> objects =
+        tokens.parseList(
+            () -> ObjectParser.parseObjectName(tokens, allInSchema ? ObjectKind.SCHEMA : kind));
+    List<String> grantees = parseGrantees(tokens, revoke);
+    return new DdlStatement.Grant(
+        revoke,
+        privileges,
+        kind,
+        allInSchema,
+        objects,
+        grantees,
+        parseGrantEnd(tokens, revoke, "grant") || option);
+  }
+
+  private static Option parseOption(TokenStream tokens) {
+    Position position = tokens.getPosition();
+    if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
+      return createOption(
+          "password", tokens.accept("null") ? null : tokens.parseString(), position);
+    }
+    if (tokens.accept("connection", "limit")) {
+      return createOption("connection_limit", Long.toString(tokens.parseSignedLong()), position);
+    }
+    if (tokens.accept("valid", "until")) {
+      return createOption("valid_until", tokens.parseString(), position);
+    }
+    if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
+      return new Option("in_role", null, parseRoles(tokens), position);
+    }
+    if (tokens.isAt("role") || tokens.isAt("user") || tokens.isAt("admin")) {
+      return new Option(
+          tokens.next().is("admin") ? "admin" : "role", null, parseRoles(tokens), position);
+    }
+    String word = tokens.peek().getSyntax();
+    boolean enabled = !word.startsWith("no");
+    String attribute = enabled ? word : word.substring(2);
+    tokens.require(ATTRIBUTES.contains(attribute));
+    tokens.next();
+    return createOption(attribute, Boolean.toString(enabled), position);
+  }
+
+  private static List<String> parseRoles(TokenStream tokens) {
+    return tokens.parseList(() -> {
+      tokens.accept("group");
+      return parseRole(tokens);
+    });
+  }
+
+  private static String parsePrivilege(TokenStream tokens) {
+    boolean isReserved =
+        tokens.isAt("select") || tokens.isAt("references") || tokens.isAt("create");
+    String privilege = isReserved ? tokens.next().text() : tokens.parseName();
+    tokens.refuse("(", "a column privilege");
+    return privilege;
+  }
+
+  private static ObjectKind parsePluralKind(TokenStream tokens) {
+    if (tokens.isAt("functions") || tokens.isAt("procedures") || tokens.isAt("routines")) {
+      throw tokens.createUnsupportedError("a privilege on routines");
+    }
+    ObjectKind kind =
+        tokens.expectEither("tables", "sequences") ? ObjectKind.TABLE : ObjectKind.SEQUENCE;
+    tokens.expect("in", "schema");
+    return kind;
+  }
+
+  private static ObjectKind parseTargetKind(TokenStream tokens) {
+    boolean hasKeyword = tokens.isAt("table") || tokens.isAt("foreign") || tokens.peek(1).isName();
+    return hasKeyword ? ObjectParser.parseKind(tokens, "a privilege on") : ObjectKind.TABLE;
+  }
+
+  private static List<String> parseGrantees(TokenStream tokens, boolean revoke) {
+    tokens.expect(revoke ? "from" : "to");
+    return parseRoles(tokens);
+  }
+
+  /** Parses the last clauses, and returns whether there was {@code WITH optionKind OPTION}. */
+  private static boolean parseGrantEnd(TokenStream tokens, boolean revoke, String optionKind) {
+    boolean option = !revoke && tokens.accept("with", optionKind, "option");
+    tokens.refuse("granted", "GRANTED BY");
+    if (revoke) {
+      ObjectParser.parseCascade(tokens);
+    }
+    return option;
+  }
+}

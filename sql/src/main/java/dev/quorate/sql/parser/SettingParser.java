@@ -1,0 +1,106 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.SessionStatement.SetVariable;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.UtilityStatement;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Parses {@code SET}, {@code RESET} and {@code SHOW}. */
+final class SettingParser {
+  private SettingParser() {}
+
+  static Statement parseSet(TokenStream tokens) {
+    tokens.expect("set");
+    if (tokens.accept("constraints")) {
+      List<QualifiedName> constraints =
+          tokens.accept("all") ? List.of() : tokens.parseList(tokens::parseQualifiedName);
+      return new UtilityStatement.SetConstraints(
+          constraints, tokens.expectEither("deferred", "immediate"));
+    }
+    boolean local =
+        !isAtAssignment(tokens)
+            && !tokens.isAt("session", "authorization")
+            && !tokens.isAt("session", "characteristics")
+            && tokens.acceptEither("local", "session");
+    if (!isAtAssignment(tokens)) {
+      Statement special = parseSpecialSet(tokens, local);
+      if (special != null) {
+        return special;
+      }
+    }
+    String name = parseSettingName(tokens);
+    tokens.refuse("from", "SET FROM CURRENT");
+    tokens.expectEither("=", "to");
+    return new SetVariable(
+        name,
+        tokens.accept("default")
+            ? List.of()
+            : tokens.parseList(() -> OptionParser.parseValue(tokens)),
+        local);
+  }
+
+  static Statement parseResetOrShow(TokenStream tokens) {
+    boolean isReset = tokens.expectEither("reset", "show");
+    String name;
+    if (tokens.accept("time", "zone")) {
+      name = "timezone";
+    } else if (tokens.accept("transaction", "isolation", "level")) {
+      name = "transaction_isolation";
+    } else if (tokens.accept("session", "authorization")) {
+      name = "session_authorization";
+    } else {
+      name = tokens.accept("all") ? null : parseSettingName(tokens);
+    }
+    return isReset ? new SessionStatement.Reset(name) : new SessionStatement.Show(name);
+  }
+
+  private static boolean isAtAssignment(TokenStream tokens) {
+    Token second = tokens.peek(1);
+    return second.is("=") || second.is("to") || second.is(".");
+  }
+
+  private static @Nullable Statement parseSpecialSet(TokenStream tokens, boolean local) {
+    if (tokens.accept("transaction")) {
+      tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");
+      tokens.require(!tokens.isAtStatementEnd());
+      return new TransactionStatement.SetTransaction(TransactionParser.parseModes(tokens));
+    }
+    if (tokens.accept("session", "characteristics", "as", "transaction")) {
+      tokens.require(!tokens.isAtStatementEnd());
+      return new SessionStatement.SetSessionCharacteristics(TransactionParser.parseModes(tokens));
+    }
+    if (tokens.accept("session", "authorization")) {
+      return parseSingleValue(tokens, "session_authorization", local);
+    }
+    if (tokens.accept("time", "zone")) {
+      if (tokens.accept("local")) {
+        return new SetVariable("timezone", List.of(), local);
+      }
+      tokens.refuse("interval", "SET TIME ZONE INTERVAL");
+      return parseSingleValue(tokens, "timezone", local);
+    }
+    if (tokens.accept("names")) {
+      return parseSingleValue(tokens, "client_encoding", local);
+    }
+    if (tokens.accept("schema")) {
+      return parseSingleValue(tokens, "search_path", local);
+    }
+    return tokens.accept("role") ? parseSingleValue(tokens, "role", local) : null;
+  }
+
+  private static Statement parseSingleValue(TokenStream tokens, String name, boolean local) {
+    return new SetVariable(
+        name,
+        tokens.accept("default") ? List.of() : List.of(OptionParser.parseValue(tokens)),
+        local);
+  }
+
+  private static String parseSettingName(TokenStream tokens) {
+    return String.join(".", tokens.parseDottedNames()).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.quorate.sql.parser;
+
+import dev.quorate.sql.ast.Statement;
+import java.util.Locale;
+
+/** Chooses the grammar rule for a statement by its first keyword. */
+final class StatementParser {
+  private StatementParser() {}
+
+  static Statement parseStatement(TokenStream tokens) {
+    String keyword = tokens.peek().getSyntax();
+    return switch (keyword) {
+      case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
+          TransactionParser.parseStatement(tokens);
+      case "set" -> SettingParser.parseSet(tokens);
+      case "reset", "show" -> SettingParser.parseResetOrShow(tokens);
+      case "prepare",
+          "execute",
+          "deallocate",
+          "discard",
+          "declare",
+          "fetch",
+          "move",
+          "close",
+          "unlisten" ->
+          SessionParser.parseStatement(tokens);
+      case "copy" -> CopyParser.parseCopy(tokens);
+      case "explain" -> UtilityParser.parseExplain(tokens);
+      case "lock" -> UtilityParser.parseLock(tokens);
+      case "vacuum", "analyze", "analyse" -> UtilityParser.parseVacuumOrAnalyze(tokens);
+      case "create" -> CreateParser.parseCreate(tokens);
+      case "alter" -> AlterParser.parseAlter(tokens);
+      case "drop" -> ObjectParser.parseDrop(tokens);
+      case "truncate" -> ObjectParser.parseTruncate(tokens);
+      case "comment" -> ObjectParser.parseComment(tokens);
+      case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
+      case "call", "checkpoint", "cluster", "do", "listen", "load", "notify", "reindex" ->
+          throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
+      case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
+      case "reassign" -> throw tokens.createUnsupportedError("REASSIGN OWNED");
+      case "refresh" -> throw tokens.createUnsupportedError("REFRESH MATERIALIZED VIEW");
+      case "security" -> throw tokens.createUnsupportedError("SECURITY LABEL");
+      default -> DmlParser.parseDataStatement(tokens);
+    };
+  }
+}

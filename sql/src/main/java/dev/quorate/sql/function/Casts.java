@@ -78,7 +78,7 @@ public final class Casts {
   }
 
   /** Returns the common type of {@code types} without a modifier, or null if there is none. */
-  static @Nullable DataType findCommonType(List<DataType> types) {
+  public static @Nullable DataType findCommonType(List<DataType> types) {
     DataType common = selectCandidate(types).withoutTypmod();
     return types.stream()
             .allMatch(type ->

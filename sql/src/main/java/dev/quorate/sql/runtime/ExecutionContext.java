@@ -5,6 +5,8 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
@@ -15,12 +17,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one attempt at a statement works with. One thread at a time uses it. */
-public final class ExecutionContext implements FunctionContext {
+public final class ExecutionContext implements QueryContext {
   private final EngineEnvironment environment;
   private final Catalog catalog;
   private final SessionState session;
   private final Transaction transaction;
   private final Object[] parameters;
+  private @Nullable Workspace workspace;
   private @Nullable Role currentRole;
   private @Nullable List<Runnable> endActions;
   private @Nullable List<Notice> notices;
@@ -55,16 +58,32 @@ public final class ExecutionContext implements FunctionContext {
     return session;
   }
 
+  @Override
   public Transaction getTransaction() {
     return transaction;
   }
 
+  @Override
   public Object[] getParameters() {
     return parameters;
   }
 
+  @Override
+  public Workspace getWorkspace() {
+    if (workspace == null) {
+      workspace =
+          new Workspace(
+              session.getSettings().getWorkMemoryBytes(), environment.temporaryDirectory());
+    }
+    return workspace;
+  }
+
   /** Deletes the statement's temporary files. */
-  public void close() {}
+  public void close() {
+    if (workspace != null) {
+      workspace.close();
+    }
+  }
 
   /** Returns {@code session_user}. */
   public Role getSessionRole() {

@@ -1,0 +1,254 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.RunModifications;
+import dev.quorate.sql.expression.Relabel;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.PlanPrinter;
+import dev.quorate.sql.planner.Planner;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.planner.RowLock;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.LockMode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds and plans one statement, or the expressions of one table. The plans and expressions that it
+ * returns are executable, immutable and independent of the session, except through the role and the
+ * search path of {@code resolver}.
+ */
+public final class Binder {
+  /** The columns of RETURNING, and their values. */
+  public record Outputs(List<ResultColumn> columns, List<Scalar> values) {}
+
+  /** The rows that an UPDATE or DELETE applies to, and the scope of its SET and RETURNING. */
+  public record Target(Scope scope, BoundTable table, LogicalNode rows) {}
+
+  private final StatementState statement;
+  private final Planner planner;
+
+  /** A parameter whose entry in {@code declaredParameterTypes} is absent or unknown is inferred. */
+  public Binder(
+      ExecutionContext context,
+      NameResolver resolver,
+      List<DataType> declaredParameterTypes,
+      ModificationPlanner modificationPlanner) {
+    statement =
+        new StatementState(this, context, resolver, declaredParameterTypes, modificationPlanner);
+    planner = new Planner(statement.slots, context, this::bindIndexExpression);
+  }
+
+  /** Plans a query, or a modification together with its WITH clause. */
+  public QueryPlan planStatement(DataStatement dataStatement) {
+    Scope scope = createScope();
+    statement.topLevelScope = scope;
+    QueryPlan plan =
+        dataStatement instanceof Query query
+            ? planQuery(
+                QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope))
+            : statement.modificationPlanner.planModification(
+                this,
+                CteBinding.bindWith(dataStatement.with(), scope).createChild(),
+                dataStatement);
+    Operator root = plan.root();
+    if (!statement.modifications.isEmpty()) {
+      List<Operator> modifications = new ArrayList<>();
+      statement.modifications.forEach(scan -> modifications.add(planner.plan(scan, List.of())));
+      root = new RunModifications(modifications, root);
+    }
+    return new QueryPlan(plan.columns(), plan.outputs(), root, getFrameSize());
+  }
+
+  /**
+   * Plans the source of an INSERT, casting each leading output to its column of {@code targets}.
+   */
+  public QueryPlan planInsertSource(Query query, Scope scope, List<Column> targets) {
+    BoundQuery bound = QueryBinder.bindQuery(query, scope);
+    List<Scalar> values = bound.getValues();
+    for (int i = 0; i < Math.min(values.size(), targets.size()); i++) {
+      values.set(
+          i, statement.coercions.coerceAssignment(values.get(i), targets.get(i), "expression"));
+    }
+    return planQuery(bound.withColumns(BoundColumn.withValues(bound.columns(), values)));
+  }
+
+  /** Returns a scope with no names. */
+  public Scope createScope() {
+    return Scope.createRoot(statement, statement.resolver);
+  }
+
+  /** Allocates the slots of a table. The columns of the first table are at their positions. */
+  public BoundTable bindTable(Table table, String referenceName) {
+    return new BoundTable(table, referenceName, statement.slots);
+  }
+
+  /** Binds an expression with its own type; one of unknown type becomes text. */
+  public Scalar bindValue(Expr expr, Scope scope, Clause clause) {
+    Scalar value = new ExpressionBinder(scope, clause).bind(expr);
+    return compile(statement.coercions.resolveUnknown(value), clause);
+  }
+
+  public Scalar bindCondition(Expr expr, Scope scope, Clause clause) {
+    String construct = clause == Clause.CHECK ? "CHECK" : "WHERE";
+    return compile(new ExpressionBinder(scope, clause).bindCondition(expr, construct), clause);
+  }
+
+  /** Binds a value that is stored in {@code target}. */
+  public Scalar bindAssignment(Expr expr, Scope scope, Clause clause, Column target) {
+    Scalar value = new ExpressionBinder(scope, clause).bind(expr);
+    String description = clause == Clause.DEFAULT ? "default expression" : "expression";
+    try {
+      return compile(statement.coercions.coerceAssignment(value, target, description), clause);
+    } catch (SqlException e) {
+      throw expr.position().attachTo(e);
+    }
+  }
+
+  /** Binds {@code SET (targets) = (query)}. */
+  public List<Scalar> bindRowAssignment(Query query, Scope scope, List<Column> targets) {
+    List<Scalar> values = Subqueries.bindRow(query, scope.withClause(Clause.UPDATE));
+    if (values.size() != targets.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+    }
+    for (int i = 0; i < values.size(); i++) {
+      values.set(i, compile(coerceAssignment(values.get(i), targets.get(i)), Clause.UPDATE));
+    }
+    return values;
+  }
+
+  public Scalar coerceAssignment(Scalar value, Column target) {
+    return statement.coercions.coerceAssignment(value, target, "expression");
+  }
+
+  public Outputs bindReturning(List<SelectItem> items, Scope scope) {
+    List<BoundColumn> columns = SelectBinder.bindItems(items, scope.withClause(Clause.RETURNING));
+    List<Scalar> values =
+        Scalars.mapAll(BoundColumn.getValues(columns), statement.coercions::resolveUnknown);
+    return new Outputs(
+        describeColumns(BoundColumn.withValues(columns, values)),
+        Scalars.mapAll(values, value -> compile(value, Clause.RETURNING)));
+  }
+
+  /** Binds the FROM or USING list and the condition of a modification of {@code table}. */
+  public Target bindTarget(
+      Scope outer, BoundTable table, List<FromItem> from, @Nullable Expr where) {
+    Scope scope = outer.withTable(table);
+    LogicalNode rows = new LogicalNode.TableScan(table);
+    if (!from.isEmpty()) {
+      FromBinder.Result others = new FromBinder(outer).bindItems(from);
+      scope = scope.withSources(others.sources());
+      rows = LogicalNode.createCrossJoin(rows, others.node());
+    }
+    if (where != null) {
+      Scalar condition = new ExpressionBinder(scope, Clause.WHERE).bindCondition(where, "WHERE");
+      rows = new LogicalNode.Filter(rows, condition);
+    }
+    return new Target(scope, table, rows);
+  }
+
+  /**
+   * Plans the rows of {@code target}. For each, the operator locks the row, and sets its key slot,
+   * its value slot and the slots that the given expressions read. It skips rows that the statement
+   * has already written.
+   */
+  public Operator planTarget(
+      Target target, LockMode mode, List<Scalar> assignedValues, List<Scalar> returnedValues) {
+    List<Scalar> consumers = new ArrayList<>(assignedValues);
+    consumers.addAll(returnedValues);
+    RowLock lock =
+        new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(returnedValues));
+    return planner.plan(new LogicalNode.Lock(target.rows(), lock), consumers);
+  }
+
+  /** Returns the types of at least {@code minimumCount} parameters; call it after binding. */
+  public List<DataType> getParameterTypes(int minimumCount) {
+    return statement.getParameterTypes(minimumCount);
+  }
+
+  /** Returns the length of a frame for all that has been planned so far. */
+  public int getFrameSize() {
+    return statement.slots.getSlotCount();
+  }
+
+  /** Returns whether the statement has FOR UPDATE or a weaker form, in a subquery or view too. */
+  public boolean locksRows() {
+    return statement.locksRows;
+  }
+
+  /** Returns the positions of the columns that the statement names, by relation OID. */
+  public Map<Integer, BitSet> getUsedColumns() {
+    return statement.usedColumns;
+  }
+
+  /** Makes later plans record estimates and measurements. Such a plan must not be shared. */
+  public void enableExplain() {
+    planner.enableMeasurement();
+  }
+
+  /** Returns the lines of EXPLAIN; with {@code isAnalyzed}, {@code plan} has been executed. */
+  public List<String> explain(QueryPlan plan, boolean isAnalyzed) {
+    return createPrinter(isAnalyzed, true).printText(plan.root());
+  }
+
+  public PlanPrinter createPrinter(boolean isAnalyzed, boolean showsCosts) {
+    return new PlanPrinter(planner.getSubplans(), isAnalyzed, showsCosts);
+  }
+
+  private Scalar compile(Scalar value, Clause clause) {
+    Scalar compiled =
+        clause.isRowExpression() ? Simplifier.simplify(value) : planner.compile(value);
+    return compiled.type().equals(value.type()) ? compiled : new Relabel(value.type(), compiled);
+  }
+
+  private QueryPlan planQuery(BoundQuery query) {
+    Planner.Result result = planner.planOutputs(query.node(), query.getValues());
+    return new QueryPlan(
+        describeColumns(query.columns()), result.outputs(), result.root(), getFrameSize());
+  }
+
+  private static List<ResultColumn> describeColumns(List<BoundColumn> columns) {
+    List<ResultColumn> descriptions = new ArrayList<>(columns.size());
+    for (BoundColumn column : columns) {
+      descriptions.add(
+          new ResultColumn(
+              column.name(), column.value().type(), column.relationOid(), column.position() + 1));
+    }
+    return descriptions;
+  }
+
+  /** Binds an index key or predicate, which names the columns as the catalog does now. */
+  private Scalar bindIndexExpression(BoundTable table, String text) {
+    Table current = statement.resolver.getCatalog().get(Table.class, table.getTable().oid());
+    List<Slot> columns = table.getColumns();
+    Source source = Source.ofRelation(current.name(), current, columns, Lockable.NONE);
+    List<BoundColumn> untracked =
+        source.columns().stream().map(item -> BoundColumn.of(item.name(), item.value())).toList();
+    Scope scope =
+        createScope().withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
+    return Simplifier.simplify(
+        new ExpressionBinder(scope, Clause.INDEX).bind(Parser.parseExpression(text)));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.expression.Relabel;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.Cast;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Inserts casts, and gives literals and parameters of unknown type the type of their context. */
+final class Coercions {
+  /** Input whose meaning depends on the clock. */
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
+  /** Input that ends with a time and its UTC offset, so the session's time zone is irrelevant. */
+  private static final Pattern EXPLICIT_OFFSET =
+      Pattern.compile(":\\d\\d(\\.\\d{1,9})? ?(Z|[+-]\\d\\d(:?\\d\\d)?)$");
+
+  private final StatementState statement;
+
+  Coercions(StatementState statement) {
+    this.statement = statement;
+  }
+
+  /** Returns {@code value} as a {@code target}, or null if {@code context} allows no such cast. */
+  @Nullable Scalar tryCoerce(Scalar value, DataType target, CastContext context) {
+    DataType source = value.type();
+    if (source.equals(target)) {
+      return value;
+    }
+    if (source.is(Types.UNKNOWN) && value instanceof Parameter parameter) {
+      return tryCoerce(statement.inferParameter(parameter.index(), target), target, context);
+    }
+    if (value instanceof Constant constant
+        && constant.value() == null
+        && source.is(Types.UNKNOWN)) {
+      return new Constant(target, null);
+    }
+    if (source.is(Types.RECORD) && target.is(Types.RECORD)) {
+      return value;
+    }
+    Cast cast = Casts.find(source, target, context);
+    if (cast == null) {
+      return null;
+    }
+    if (source.is(Types.UNKNOWN) && value instanceof Constant(_, String text)) {
+      // Evaluating it now reports invalid input at once, even if the result cannot be kept.
+      Object parsed = cast.function().call(statement.context, text);
+      if (!dependsOnSession(text, target)) {
+        return new Constant(target, parsed);
+      }
+    }
+    return cast.isIdentity()
+        ? new Relabel(target, value)
+        : Call.create(Routine.ofCast(cast, source, target, context), List.of(value));
+  }
+
+  Scalar coerce(Scalar value, DataType target, CastContext context) {
+    Scalar coerced = tryCoerce(value, target, context);
+    if (coerced == null) {
+      throw new SqlException(
+          SqlState.CANNOT_COERCE,
+          "cannot cast type " + value.type().getDisplayName() + " to " + target.getDisplayName());
+    }
+    return coerced;
+  }
+
+  /** Casts an argument implicitly, and leaves it alone if only the type modifier would change. */
+  Scalar coerceArgument(Scalar value, DataType parameterType) {
+    if (parameterType.is(Types.ANY) || parameterType.is(Types.UNKNOWN)) {
+      return resolveUnknown(value);
+    }
+    return value.type().is(parameterType)
+        ? value
+        : coerce(value, parameterType.withoutTypmod(), CastContext.IMPLICIT);
+  }
+
+  List<Scalar> coerceArguments(List<Scalar> arguments, ResolvedFunction function) {
+    List<Scalar> coerced = new ArrayList<>(arguments.size());
+    for (int i = 0; i < arguments.size(); i++) {
+      coerced.add(coerceArgument(arguments.get(i), function.parameterTypes().get(i)));
+    }
+    return coerced;
+  }
+
+  /** Casts the argument of a {@code construct} such as WHERE or LIMIT to the type that it needs. */
+  Scalar coerceOperand(Scalar value, DataType target, String construct) {
+    Scalar coerced = tryCoerce(value, target, CastContext.ASSIGNMENT);
+    if (coerced == null) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s"
+              .formatted(construct, target.getDisplayName(), value.type().getDisplayName()));
+    }
+    return coerced;
+  }
+
+  Scalar coerceAssignment(Scalar value, Column target, String valueDescription) {
+    Scalar coerced = tryCoerce(value, target.type(), CastContext.ASSIGNMENT);
+    if (coerced == null) {
+      throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "column \"%s\" is of type %s but %s is of type %s"
+                  .formatted(
+                      target.name(),
+                      target.type().getDisplayName(),
+                      valueDescription,
+                      value.type().getDisplayName()))
+          .with(SqlException.Field.HINT, "You will need to rewrite or cast the expression.");
+    }
+    return coerced;
+  }
+
+  /** Casts {@code values} to their common type. */
+  List<Scalar> unify(List<Scalar> values, String construct) {
+    DataType type = Casts.selectCommonType(Scalars.getTypes(values), construct);
+    return Scalars.mapAll(values, value -> coerce(value, type, CastContext.IMPLICIT));
+  }
+
+  /** Makes a value whose context gave it no type text. */
+  Scalar resolveUnknown(Scalar value) {
+    if (!value.type().is(Types.UNKNOWN)) {
+      return value;
+    }
+    return value instanceof Parameter parameter
+        ? statement.inferParameter(parameter.index(), Types.TEXT)
+        : coerce(value, Types.TEXT, CastContext.IMPLICIT);
+  }
+
+  /** Resolves a key of a sort or of a grouping, and checks that its values can be compared. */
+  Scalar resolveKey(Scalar value, String operatorKind) {
+    Scalar key = resolveUnknown(value);
+    if (!key.type().isComparable()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an %s operator for type %s"
+              .formatted(operatorKind, key.type().getDisplayName()));
+    }
+    return key;
+  }
+
+  /** Returns whether a literal can mean another value in another session that shares the plan. */
+  private static boolean dependsOnSession(String text, DataType type) {
+    DataType scalarType = type.isArray() ? type.getElementType() : type;
+    return scalarType.getCategory() == TypeCategory.DATETIME
+        && (RELATIVE_TIME.matcher(text).find()
+            || (scalarType.is(Types.TIMESTAMPTZ) && !EXPLICIT_OFFSET.matcher(text).find()));
+  }
+}

@@ -1,0 +1,196 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.With;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.Project;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.planner.CommonTable;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One common table expression. It is bound when it is first referenced, so those of WITH RECURSIVE
+ * can refer to later ones.
+ */
+final class CteBinding {
+  private final With.Cte definition;
+  private final Scope definitionScope;
+  private final boolean isRecursive;
+  private boolean isBinding;
+  private @Nullable CommonTable table;
+  private List<BoundColumn> columns = List.of();
+
+  /** Set while the recursive term is bound. */
+  private @Nullable Slot workTable;
+
+  private int workTableReferenceCount;
+
+  private CteBinding(With.Cte definition, Scope definitionScope, boolean isRecursive) {
+    this.definition = definition;
+    this.definitionScope = definitionScope;
+    this.isRecursive = isRecursive;
+  }
+
+  /** Returns a child of {@code outer} in which the names of {@code with} are defined. */
+  static Scope bindWith(@Nullable With with, Scope outer) {
+    if (with == null) {
+      return outer;
+    }
+    Scope scope = outer.createChild();
+    Map<String, CteBinding> bindings = new LinkedHashMap<>();
+    for (With.Cte cte : with.ctes()) {
+      if (bindings.put(cte.name(), new CteBinding(cte, scope, with.recursive())) != null) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + cte.name() + "\" specified more than once");
+      }
+    }
+    if (with.recursive()) {
+      scope.level.ctes.putAll(bindings);
+    }
+    bindings.forEach((name, binding) -> {
+      binding.bindDefinition();
+      scope.level.ctes.put(name, binding);
+    });
+    return scope;
+  }
+
+  BoundQuery bindReference(String referenceName, Scope scope) {
+    if (isBinding && workTable == null) {
+      throw createRecursionError("must be in the recursive term of a UNION");
+    }
+    CommonTable bound = isBinding ? null : bindDefinition();
+    if (columns.isEmpty() && !(definition.statement() instanceof Query)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITH query \"" + definition.name() + "\" does not have a RETURNING clause");
+    }
+    List<Slot> slots = new ArrayList<>();
+    for (BoundColumn column : columns) {
+      slots.add(
+          scope.statement.slots.allocate(
+              column.value().type(), referenceName + "." + column.name()));
+    }
+    LogicalNode node;
+    if (bound != null) {
+      node = bound.createScan(slots);
+    } else if (++workTableReferenceCount > 1) {
+      throw createRecursionError("must not appear more than once");
+    } else if (isInExpression(scope)) {
+      throw createRecursionError("must not appear within a subquery");
+    } else {
+      node = new LogicalNode.WorkTableScan(Objects.requireNonNull(workTable), slots);
+    }
+    return new BoundQuery(node, BoundColumn.withValues(columns, slots), Lockable.NONE);
+  }
+
+  private boolean isInExpression(Scope scope) {
+    for (Scope outer = scope; outer != null && outer != definitionScope; outer = outer.parent) {
+      if (outer.clause != Clause.FROM) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CommonTable bindDefinition() {
+    if (table != null) {
+      return table;
+    }
+    isBinding = true;
+    BoundQuery query =
+        definition.statement() instanceof Query select ? bindQuery(select) : bindModification();
+    query = QueryBinder.materializeColumns(query, definitionScope);
+    isBinding = false;
+    columns = renameColumns(query);
+    table =
+        new CommonTable(
+            definition.name(),
+            query.node(),
+            query.getValues().stream().map(Slot.class::cast).toList(),
+            definition.materialization() != With.Materialization.MATERIALIZED);
+    if (!(definition.statement() instanceof Query)) {
+      definitionScope.statement.modifications.add(table.createScan(List.of()));
+    }
+    return table;
+  }
+
+  private List<BoundColumn> renameColumns(BoundQuery query) {
+    return BoundColumn.rename(
+        query.columns(), definition.columnNames(), "WITH query \"" + definition.name() + "\"");
+  }
+
+  private BoundQuery bindModification() {
+    Scope outer = Objects.requireNonNull(definitionScope.parent);
+    StatementState statement = outer.statement;
+    if (outer != statement.topLevelScope) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITH clause containing a data-modifying statement must be at the top level");
+    }
+    DataStatement modification = definition.statement();
+    Scope scope = bindWith(modification.with(), definitionScope).createChild();
+    QueryPlan plan =
+        statement.modificationPlanner.planModification(statement.binder, scope, modification);
+    List<Slot> slots = new ArrayList<>();
+    List<BoundColumn> outputs = new ArrayList<>();
+    for (ResultColumn column : plan.columns()) {
+      slots.add(statement.slots.allocate(column.type(), column.name()));
+      outputs.add(BoundColumn.of(column.name(), slots.getLast()));
+    }
+    Operator operator = new Project(plan.root(), slots, plan.outputs());
+    return new BoundQuery(new LogicalNode.Planned(operator, slots, true), outputs, Lockable.NONE);
+  }
+
+  private BoundQuery bindQuery(Query query) {
+    if (!isRecursive
+        || !(query.body() instanceof Query.SetOperation union)
+        || union.operator() != Query.SetOperator.UNION) {
+      return QueryBinder.bindQuery(query, definitionScope);
+    }
+    Scope scope = bindWith(query.with(), definitionScope);
+    BoundQuery anchor = QueryBinder.bindQuery(union.left(), scope);
+    columns = renameColumns(QueryBinder.resolveUnknownColumns(anchor, scope));
+    Slot workTableSlot = scope.statement.slots.allocate(Types.VOID, "work table");
+    workTable = workTableSlot;
+    BoundQuery step = QueryBinder.bindQuery(union.right(), scope);
+    workTable = null;
+    SetOperationBinder operations = new SetOperationBinder(scope);
+    if (workTableReferenceCount == 0) {
+      return SelectBinder.applyClauses(query, operations.combine(union, anchor, step), scope);
+    }
+    if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
+      throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+    }
+    if (aggregatesWorkTable(step.node(), workTableSlot)) {
+      throw createRecursionError("must not be aggregated");
+    }
+    return operations.combineRecursively(
+        definition.name(), union, anchor.withColumns(columns), step, workTableSlot);
+  }
+
+  private static boolean aggregatesWorkTable(LogicalNode node, Slot workTable) {
+    if (node instanceof LogicalNode.Aggregate aggregate && !aggregate.calls().isEmpty()) {
+      return node.getFreeSlots().get(workTable.index());
+    }
+    return node.getInputs().stream().anyMatch(input -> aggregatesWorkTable(input, workTable));
+  }
+
+  private SqlException createRecursionError(String requirement) {
+    return new SqlException(
+        SqlState.INVALID_RECURSION,
+        "recursive reference to query \"" + definition.name() + "\" " + requirement);
+  }
+}

@@ -1,0 +1,366 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Case;
+import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions of one clause. */
+final class ExpressionBinder {
+  private static final Set<String> CODE_POINT_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8", "C.UTF-8", "pg_c_utf8");
+
+  private final Scope scope;
+  private final Coercions coercions;
+  private final OperatorBinder operators;
+
+  ExpressionBinder(Scope scope) {
+    this.scope = scope;
+    this.coercions = scope.statement.coercions;
+    this.operators = new OperatorBinder(scope, this);
+  }
+
+  ExpressionBinder(Scope scope, Clause clause) {
+    this(scope.withClause(clause));
+  }
+
+  /** Binds {@code expr}. A quoted literal, NULL or an untyped parameter has the unknown type. */
+  Scalar bind(Expr expr) {
+    try {
+      return bindNode(expr);
+    } catch (SqlException e) {
+      throw expr.position().attachTo(e);
+    }
+  }
+
+  List<Scalar> bindAll(List<Expr> exprs) {
+    List<Scalar> bound = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      bound.add(bind(expr));
+    }
+    return bound;
+  }
+
+  /** Binds the argument of a {@code construct} that needs a value of {@code type}. */
+  Scalar bindOperand(Expr expr, DataType type, String construct) {
+    try {
+      return coercions.coerceOperand(bind(expr), type, construct);
+    } catch (SqlException e) {
+      throw expr.position().attachTo(e);
+    }
+  }
+
+  Scalar bindCondition(Expr expr, String construct) {
+    return bindOperand(expr, Types.BOOL, construct);
+  }
+
+  /** Binds an element of a select list or of a row, which a star expands to several columns. */
+  List<BoundColumn> bindColumns(Expr expr) {
+    try {
+      return switch (expr) {
+        case Expr.Star star -> scope.expandStar(star.qualifier());
+        case Expr.ColumnRef reference -> List.of(scope.resolveColumn(reference.names()));
+        case Expr.FieldSelect select when select.field() == null ->
+            expandFields(requireRecord(bind(select.operand()), "*"));
+        default -> List.of(BoundColumn.of(ColumnNames.deriveName(expr), bind(expr)));
+      };
+    } catch (SqlException e) {
+      throw expr.position().attachTo(e);
+    }
+  }
+
+  static List<BoundColumn> expandFields(Scalar row) {
+    List<BoundColumn> columns = new ArrayList<>();
+    for (DataType.Field field : row.type().getFields()) {
+      columns.add(BoundColumn.of(field.name(), Constructs.createFieldAccess(row, columns.size())));
+    }
+    return columns;
+  }
+
+  List<Scalar> bindFields(Expr.Row row) {
+    List<Scalar> fields = new ArrayList<>();
+    row.fields().forEach(field -> fields.addAll(BoundColumn.getValues(bindColumns(field))));
+    return fields;
+  }
+
+  private Scalar bindNode(Expr expr) {
+    return switch (expr) {
+      case Expr.Literal literal -> bindLiteral(literal);
+      case Expr.Parameter parameter -> scope.statement.referenceParameter(parameter.number() - 1);
+      case Expr.ColumnRef reference -> scope.resolveColumn(reference.names()).value();
+      case Expr.Star star -> bindWholeRow(star);
+      case Expr.FieldSelect select -> bindFieldSelect(select);
+      case Expr.Subscript _, Expr.Slice _ -> bindSubscripts(expr);
+      case Expr.Unary unary -> operators.bindPrefix(unary);
+      case Expr.Binary binary -> operators.bindInfix(binary);
+      case Expr.And and -> Junction.and(bindConditions(and.operands(), "AND"));
+      case Expr.Or or -> Junction.or(bindConditions(or.operands(), "OR"));
+      case Expr.Not not -> new Not(bindCondition(not.operand(), "NOT"));
+      case Expr.Is is -> bindIs(is);
+      case Expr.IsDistinct distinct -> operators.bindDistinctTest(distinct);
+      case Expr.Between between -> operators.bindBetween(between);
+      case Expr.InList in -> operators.bindInList(in);
+      case Expr.QuantifiedArray quantified -> operators.bindQuantifiedArray(quantified);
+      case Expr.QuantifiedSubquery quantified -> operators.bindQuantifiedSubquery(quantified);
+      case Expr.ScalarSubquery subquery -> Subqueries.bindScalar(subquery.query(), scope);
+      case Expr.Exists exists -> Subqueries.bindExists(exists.query(), scope);
+      case Expr.ArraySubquery subquery -> Subqueries.bindArray(subquery.query(), scope);
+      case Expr.ArrayConstructor array -> bindArray(array, null);
+      case Expr.Row row -> createRow(bindFields(row));
+      case Expr.Cast cast -> bindCast(cast);
+      case Expr.Collate collate -> bindCollate(collate);
+      case Expr.Case caseExpr -> bindCase(caseExpr);
+      case Expr.Conditional conditional -> bindConditional(conditional);
+      case Expr.ValueFunction function -> new FunctionBinder(scope, this).bindKeyword(function);
+      case Expr.FunctionCall call -> new FunctionBinder(scope, this).bindCall(call);
+      case Expr.NamedArgument _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "a named argument is not allowed here");
+      case Expr.Default _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+    };
+  }
+
+  private List<Scalar> bindConditions(List<Expr> operands, String construct) {
+    List<Scalar> conditions = new ArrayList<>(operands.size());
+    for (Expr operand : operands) {
+      conditions.add(bindCondition(operand, construct));
+    }
+    return conditions;
+  }
+
+  private static Scalar bindLiteral(Expr.Literal literal) {
+    String text = literal.text();
+    return switch (literal.kind()) {
+      case NULL -> new Constant(Types.UNKNOWN, null);
+      case STRING -> new Constant(Types.UNKNOWN, text);
+      case BOOLEAN -> Boolean.parseBoolean(text) ? Constant.TRUE : Constant.FALSE;
+      case DECIMAL -> bindNumeric(text);
+      case INTEGER -> {
+        try {
+          long value = Long.parseLong(text);
+          yield new Constant(value == (int) value ? Types.INT4 : Types.INT8, value);
+        } catch (NumberFormatException _) {
+          yield bindNumeric(text);
+        }
+      }
+    };
+  }
+
+  private static Scalar bindNumeric(String text) {
+    return new Constant(Types.NUMERIC, Types.NUMERIC.parseText(text, TypeContext.DEFAULT));
+  }
+
+  private Scalar bindWholeRow(Expr.Star star) {
+    if (star.qualifier().isEmpty()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "syntax error at or near \"*\"");
+    }
+    return scope.bindWholeRow(scope.resolveSource(star.qualifier()));
+  }
+
+  Scalar createRow(List<Scalar> fields) {
+    List<String> names = new ArrayList<>();
+    fields.forEach(_ -> names.add("f" + (names.size() + 1)));
+    return Constructs.createRow(names, Scalars.mapAll(fields, coercions::resolveUnknown));
+  }
+
+  private Scalar bindFieldSelect(Expr.FieldSelect select) {
+    String name = select.field();
+    if (name == null) {
+      throw SqlException.unsupported("row expansion via \"*\" in an expression");
+    }
+    for (BoundColumn field : expandFields(requireRecord(bind(select.operand()), name))) {
+      if (field.name().equals(name)) {
+        return field.value();
+      }
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_COLUMN,
+        "could not identify column \"" + name + "\" in record data type");
+  }
+
+  private static Scalar requireRecord(Scalar value, String fieldName) {
+    if (!value.type().is(Types.RECORD)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "column notation .%s applied to type %s, which is not a composite type"
+              .formatted(fieldName, value.type().getDisplayName()));
+    }
+    return value;
+  }
+
+  /** Binds a chain of subscripts together: if one is a slice, all are. */
+  private Scalar bindSubscripts(Expr expr) {
+    List<Expr> chain = new ArrayList<>();
+    Expr base = expr;
+    while (base instanceof Expr.Subscript || base instanceof Expr.Slice) {
+      chain.addFirst(base);
+      base = base instanceof Expr.Subscript step ? step.operand() : ((Expr.Slice) base).operand();
+    }
+    Scalar container = bind(base);
+    boolean isSlice = chain.stream().anyMatch(Expr.Slice.class::isInstance);
+    if (container.type().is(Types.JSONB) && !isSlice) {
+      for (Expr step : chain) {
+        container = operators.applyOperator("->", container, bind(((Expr.Subscript) step).index()));
+      }
+      return container;
+    }
+    if (!container.type().isArray()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot subscript type %s because it does not support subscripting"
+              .formatted(container.type().getDisplayName()));
+    }
+    List<Scalar> operands = new ArrayList<>(List.of(container));
+    for (Expr step : chain) {
+      if (step instanceof Expr.Slice slice) {
+        operands.add(bindSubscript(slice.lower(), Integer.MIN_VALUE));
+        operands.add(bindSubscript(slice.upper(), Integer.MAX_VALUE));
+      } else {
+        if (isSlice) {
+          operands.add(bindSubscript(null, 1));
+        }
+        operands.add(bindSubscript(((Expr.Subscript) step).index(), 0));
+      }
+    }
+    return isSlice ? Constructs.createSlice(operands) : Constructs.createSubscript(operands);
+  }
+
+  private Scalar bindSubscript(@Nullable Expr index, long defaultIndex) {
+    return index == null
+        ? new Constant(Types.INT4, defaultIndex)
+        : bindOperand(index, Types.INT4, "array subscript");
+  }
+
+  private Scalar bindIs(Expr.Is is) {
+    if (is.kind() == Expr.IsKind.NULL) {
+      return new NullTest(bind(is.operand()), is.negated());
+    }
+    Scalar operand = bindCondition(is.operand(), (is.negated() ? "IS NOT " : "IS ") + is.kind());
+    if (is.kind() == Expr.IsKind.UNKNOWN) {
+      return new NullTest(operand, is.negated());
+    }
+    Scalar tested = is.kind() == Expr.IsKind.TRUE ? operand : new Not(operand);
+    Scalar test = new Coalesce(Types.BOOL, List.of(tested, Constant.FALSE));
+    return is.negated() ? new Not(test) : test;
+  }
+
+  /** Binds {@code ARRAY[...]}; an enclosing cast supplies {@code castType} to the elements. */
+  private Scalar bindArray(Expr.ArrayConstructor array, @Nullable DataType castType) {
+    List<Scalar> elements = new ArrayList<>();
+    for (Expr element : array.elements()) {
+      elements.add(
+          element instanceof Expr.ArrayConstructor nested
+              ? bindArray(nested, castType)
+              : bind(element));
+    }
+    if (castType != null) {
+      boolean isNested = elements.stream().anyMatch(element -> element.type().isArray());
+      DataType elementType = isNested ? castType : castType.getElementType();
+      return Constructs.createArray(
+          castType,
+          Scalars.mapAll(
+              elements, item -> coercions.coerce(item, elementType, CastContext.EXPLICIT)));
+    }
+    if (elements.isEmpty()) {
+      throw new SqlException(
+              SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+          .with(
+              SqlException.Field.HINT,
+              "Explicitly cast to the desired type, for example ARRAY[]::integer[].");
+    }
+    List<Scalar> unified = coercions.unify(elements, "ARRAY");
+    return Constructs.createArray(unified.getFirst().type().getArrayType(), unified);
+  }
+
+  private Scalar bindCast(Expr.Cast cast) {
+    DataType type = scope.resolver.resolveType(cast.type());
+    if (type.isArray() && cast.operand() instanceof Expr.ArrayConstructor array) {
+      return bindArray(array, type);
+    }
+    return coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT);
+  }
+
+  private Scalar bindCollate(Expr.Collate collate) {
+    Scalar operand = bind(collate.operand());
+    DataType type = operand.type().isArray() ? operand.type().getElementType() : operand.type();
+    if (type.getCategory() != TypeCategory.STRING && !type.is(Types.UNKNOWN)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + type.getDisplayName());
+    }
+    if (!CODE_POINT_COLLATIONS.contains(collate.collation().name())) {
+      throw SqlException.unsupported("collation \"" + collate.collation() + "\"");
+    }
+    return operand;
+  }
+
+  private Scalar bindCase(Expr.Case expr) {
+    int setCallCount = scope.level.setCalls.size();
+    Scalar operand = expr.operand() == null ? null : coercions.resolveUnknown(bind(expr.operand()));
+    List<Scalar> tests = new ArrayList<>();
+    List<Scalar> results = new ArrayList<>();
+    for (Expr.When branch : expr.branches()) {
+      tests.add(
+          operand == null
+              ? bindCondition(branch.condition(), "CASE/WHEN")
+              : operators.resolveEquality(operand, bind(branch.condition())).right());
+      results.add(bind(branch.result()));
+    }
+    Expr fallback = expr.elseResult();
+    results.addFirst(fallback == null ? new Constant(Types.UNKNOWN, null) : bind(fallback));
+    results = coercions.unify(results, "CASE");
+    if (operand != null) {
+      tests.addFirst(operand);
+      tests = coercions.unify(tests, "CASE/WHEN");
+      operand = tests.removeFirst();
+    }
+    List<Scalar> branches = new ArrayList<>();
+    for (int i = 0; i < tests.size(); i++) {
+      branches.add(tests.get(i));
+      branches.add(results.get(i + 1));
+    }
+    rejectSetCallsSince(setCallCount, "CASE");
+    return new Case(results.getFirst().type(), operand, branches, results.getFirst());
+  }
+
+  private Scalar bindConditional(Expr.Conditional expr) {
+    int setCallCount = scope.level.setCalls.size();
+    List<Scalar> arguments = bindAll(expr.arguments());
+    if (expr.kind() == Expr.ConditionalKind.NULLIF) {
+      return Constructs.createNullIf(operators.resolveEquality(arguments.get(0), arguments.get(1)));
+    }
+    List<Scalar> operands = coercions.unify(arguments, expr.kind().name());
+    DataType type = operands.getFirst().type();
+    if (expr.kind() == Expr.ConditionalKind.COALESCE) {
+      rejectSetCallsSince(setCallCount, "COALESCE");
+      return new Coalesce(type, operands);
+    }
+    coercions.resolveKey(operands.getFirst(), "ordering");
+    return Constructs.createExtremum(expr.kind() == Expr.ConditionalKind.GREATEST, type, operands);
+  }
+
+  private void rejectSetCallsSince(int setCallCount, String construct) {
+    if (scope.level.setCalls.size() > setCallCount) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "set-returning functions are not allowed in " + construct);
+    }
+  }
+}

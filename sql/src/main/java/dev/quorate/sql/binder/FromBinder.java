@@ -1,0 +1,289 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.ComputedScan;
+import dev.quorate.sql.executor.RowLayout;
+import dev.quorate.sql.executor.SetCall;
+import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.SequenceState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+  /** A logical plan, and the names that it brings into scope. */
+  record Result(LogicalNode node, List<Source> sources) {
+    Result(LogicalNode node, Source source) {
+      this(node, List.of(source));
+    }
+
+    /** Returns the columns of {@code *}: those of the last source, which covers any others. */
+    List<BoundColumn> getColumns() {
+      return sources.getLast().columns();
+    }
+  }
+
+  /** The scalar set-returning functions that name their result column. */
+  private static final Pattern JSON_ELEMENT_FUNCTION =
+      Pattern.compile("jsonb?_array_elements(_text)?");
+
+  private final Scope scope;
+  private final StatementState statement;
+
+  /** {@code scope} is that of the query, with no source yet. */
+  FromBinder(Scope scope) {
+    this.scope = scope;
+    this.statement = scope.statement;
+  }
+
+  Result bindItems(List<FromItem> items) {
+    LogicalNode node = null;
+    Scope lateralScope = scope;
+    for (FromItem item : items) {
+      Result result = bindItem(item, lateralScope);
+      lateralScope = lateralScope.withSources(result.sources());
+      node = node == null ? result.node() : LogicalNode.createCrossJoin(node, result.node());
+    }
+    return new Result(node == null ? LogicalNode.createSingleRow() : node, lateralScope.sources);
+  }
+
+  /** {@code lateralScope} also has the items before {@code item}. */
+  private Result bindItem(FromItem item, Scope lateralScope) {
+    return switch (item) {
+      case FromItem.Relation relation -> bindRelation(relation);
+      case FromItem.Subquery subquery -> bindSubquery(subquery, lateralScope);
+      case FromItem.Functions functions -> bindFunctions(functions, lateralScope);
+      case FromItem.Join join -> bindJoin(join, lateralScope);
+    };
+  }
+
+  private Result bindRelation(FromItem.Relation item) {
+    QualifiedName name = item.name();
+    CteBinding cte = name.schema() == null ? scope.findCte(name.name()) : null;
+    if (cte != null) {
+      BoundQuery scan = cte.bindReference(item.getReferenceName(), scope);
+      return new Result(
+          scan.node(),
+          Source.of(name.name(), scan.columns(), Lockable.NONE).withAlias(item.alias()));
+    }
+    Relation relation = scope.resolver.resolveReadableRelation(name);
+    String referenceName = item.getReferenceName();
+    Result result =
+        switch (relation) {
+          case Table table -> {
+            BoundTable bound = new BoundTable(table, referenceName, statement.slots);
+            yield new Result(new LogicalNode.TableScan(bound), Source.ofTable(bound));
+          }
+          case View view -> bindView(view, referenceName);
+          case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
+          case Sequence sequence ->
+              bindComputed(sequence, referenceName, context -> readSequence(sequence, context));
+          default -> throw new IllegalStateException("relation " + name + " has no rows");
+        };
+    return new Result(result.node(), result.sources().getFirst().withAlias(item.alias()));
+  }
+
+  private static List<Object[]> readSequence(Sequence sequence, ExecutionContext context) {
+    SequenceState state =
+        Objects.requireNonNullElse(
+            context.getTransaction().getSequenceState(sequence.storageId()),
+            new SequenceState(sequence.firstValue(), false));
+    return Collections.singletonList(new Object[] {state.value(), 0L, state.called()});
+  }
+
+  private Result bindComputed(Relation relation, String name, VirtualTable.RowSource rowSource) {
+    List<Slot> slots = new ArrayList<>();
+    for (Column column : relation.columns()) {
+      slots.add(statement.slots.allocate(column.type(), name + "." + column.name()));
+    }
+    ComputedScan scan =
+        new ComputedScan(
+            relation.name(),
+            context -> rowSource.getRows(ExecutionContext.from(context)),
+            new RowLayout(slots));
+    return new Result(
+        new LogicalNode.Planned(scan, slots, false),
+        Source.ofRelation(name, relation, slots, Lockable.NONE));
+  }
+
+  private Result bindView(View view, String name) {
+    Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
+    BoundQuery query = QueryBinder.bindQuery(Parser.parseQuery(view.query()), viewScope);
+    List<BoundColumn> columns = new ArrayList<>();
+    for (Column column : view.columns()) {
+      Scalar value = query.columns().get(columns.size()).value();
+      if (!column.dropped() && !value.type().is(column.type())) {
+        value = statement.coercions.coerce(value, column.type(), CastContext.EXPLICIT);
+      }
+      columns.add(BoundColumn.of(name + "." + column.name(), value));
+    }
+    BoundQuery rows = QueryBinder.materializeColumns(query.withColumns(columns), scope);
+    return new Result(
+        rows.node(), Source.ofRelation(name, view, rows.getValues(), rows.lockable()));
+  }
+
+  private Result bindSubquery(FromItem.Subquery item, Scope lateralScope) {
+    BoundQuery query =
+        QueryBinder.materializeColumns(
+            QueryBinder.bindQuery(item.query(), item.lateral() ? lateralScope : scope), scope);
+    return new Result(
+        query.node(), Source.of(null, query.columns(), query.lockable()).withAlias(item.alias()));
+  }
+
+  private Result bindFunctions(FromItem.Functions item, Scope lateralScope) {
+    if (!item.columnTypes().isEmpty()) {
+      throw SqlException.unsupported("a column definition list");
+    }
+    Scope callScope = lateralScope.withClause(Clause.FROM_FUNCTION);
+    FunctionBinder functions = new FunctionBinder(callScope, new ExpressionBinder(callScope));
+    List<SetCall> calls = new ArrayList<>();
+    List<Slot> slots = new ArrayList<>();
+    List<BoundColumn> columns = new ArrayList<>();
+    for (Expr expr : item.calls()) {
+      SetCall call = functions.bindFromCall(expr);
+      String name = getScalarColumnName(expr, item.calls().size() == 1 ? item.alias() : null);
+      Slot slot = statement.slots.allocate(call.getResultType(), name);
+      calls.add(call);
+      slots.add(slot);
+      if (slot.type().getFields().isEmpty()) {
+        columns.add(BoundColumn.of(name, slot));
+      } else {
+        columns.addAll(ExpressionBinder.expandFields(slot));
+      }
+    }
+    Slot ordinality = null;
+    if (item.withOrdinality()) {
+      ordinality = statement.slots.allocate(Types.INT8, "ordinality");
+      columns.add(BoundColumn.of("ordinality", ordinality));
+    }
+    LogicalNode node =
+        new LogicalNode.ProjectSet(LogicalNode.createSingleRow(), calls, slots, ordinality);
+    BoundQuery rows =
+        QueryBinder.materializeColumns(new BoundQuery(node, columns, Lockable.NONE), scope);
+    String name = ColumnNames.deriveName(item.calls().getFirst());
+    Source source =
+        new Source(name, null, rows.columns(), Lockable.NONE, false, columns.size() == 1);
+    return new Result(rows.node(), source.withAlias(item.alias()));
+  }
+
+  private static String getScalarColumnName(Expr call, FromItem.@Nullable Alias alias) {
+    String name = ColumnNames.deriveName(call);
+    if (JSON_ELEMENT_FUNCTION.matcher(name).matches()) {
+      return "value";
+    }
+    return alias == null ? name : alias.name();
+  }
+
+  private Result bindJoin(FromItem.Join join, Scope lateralScope) {
+    Result left = bindItem(join.left(), lateralScope);
+    Result right = bindItem(join.right(), lateralScope.withSources(left.sources()));
+    boolean isLeftNullable =
+        join.type() == FromItem.JoinType.RIGHT || join.type() == FromItem.JoinType.FULL;
+    boolean isRightNullable =
+        join.type() == FromItem.JoinType.LEFT || join.type() == FromItem.JoinType.FULL;
+    if (isLeftNullable && right.node().getFreeSlots().intersects(left.node().getProducedSlots())) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    Scope joinScope =
+        scope.withSources(left.sources()).withSources(right.sources()).withClause(Clause.JOIN);
+    List<BoundColumn> columns = new ArrayList<>();
+    List<Scalar> conditions = mergeColumns(join, left, right, joinScope, columns);
+    if (join.on() != null) {
+      conditions.add(new ExpressionBinder(joinScope).bindCondition(join.on(), "JOIN/ON"));
+    }
+    LogicalNode node =
+        join.type() == FromItem.JoinType.RIGHT
+            ? new LogicalNode.Join(
+                FromItem.JoinType.LEFT, right.node(), left.node(), Junction.and(conditions))
+            : new LogicalNode.Join(
+                join.type(), left.node(), right.node(), Junction.and(conditions));
+    List<Source> sources = new ArrayList<>();
+    left.sources().forEach(source -> sources.add(source.asJoinMember(isLeftNullable)));
+    right.sources().forEach(source -> sources.add(source.asJoinMember(isRightNullable)));
+    if (join.alias() != null) {
+      return new Result(
+          node, Source.of(null, columns, Lockable.combine(sources)).withAlias(join.alias()));
+    }
+    sources.removeIf(source -> source.name() == null && source.lockable().equals(Lockable.NONE));
+    sources.add(Source.of(null, columns, Lockable.NONE));
+    return new Result(node, sources);
+  }
+
+  /** Fills {@code columns} with those of the join, and returns the conditions of USING. */
+  private List<Scalar> mergeColumns(
+      FromItem.Join join, Result left, Result right, Scope joinScope, List<BoundColumn> columns) {
+    List<BoundColumn> leftColumns = new ArrayList<>(left.getColumns());
+    List<BoundColumn> rightColumns = new ArrayList<>(right.getColumns());
+    List<String> names = new ArrayList<>(join.using());
+    if (join.natural()) {
+      leftColumns.forEach(column -> names.add(column.name()));
+      names.retainAll(rightColumns.stream().map(BoundColumn::name).toList());
+    }
+    OperatorBinder operators = new OperatorBinder(joinScope, new ExpressionBinder(joinScope));
+    List<Scalar> conditions = new ArrayList<>();
+    for (String name : names) {
+      if (columns.stream().anyMatch(column -> column.name().equals(name))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "column name \"" + name + "\" appears more than once in USING clause");
+      }
+      BoundColumn leftColumn = removeColumn(leftColumns, name, "left");
+      BoundColumn rightColumn = removeColumn(rightColumns, name, "right");
+      List<Scalar> values =
+          statement.coercions.unify(List.of(leftColumn.value(), rightColumn.value()), "JOIN/USING");
+      conditions.add(operators.applyOperator("=", leftColumn.value(), rightColumn.value()));
+      columns.add(
+          switch (join.type()) {
+            case INNER, LEFT -> leftColumn.withValue(values.get(0));
+            case RIGHT -> rightColumn.withValue(values.get(1));
+            case FULL -> BoundColumn.of(name, new Coalesce(values.get(0).type(), values));
+          });
+    }
+    columns.addAll(leftColumns);
+    columns.addAll(rightColumns);
+    return conditions;
+  }
+
+  private BoundColumn removeColumn(List<BoundColumn> columns, String name, String side) {
+    List<BoundColumn> matches = columns.stream().filter(item -> item.name().equals(name)).toList();
+    if (matches.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, side));
+    }
+    if (matches.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_COLUMN,
+          "common column name \"%s\" appears more than once in %s table".formatted(name, side));
+    }
+    columns.remove(matches.getFirst());
+    scope.recordUse(matches.getFirst());
+    return matches.getFirst();
+  }
+}

@@ -1,0 +1,265 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.ast.Window;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.AggregateCall;
+import dev.quorate.sql.executor.SetCall;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds calls of scalar, aggregate, window and set-returning functions. */
+final class FunctionBinder {
+  private static final Set<String> ORDERED_SET_AGGREGATES =
+      Set.of("percentile_cont", "percentile_disc", "mode");
+
+  private final Scope scope;
+  private final ExpressionBinder expressions;
+  private final StatementState statement;
+  private final Coercions coercions;
+
+  FunctionBinder(Scope scope, ExpressionBinder expressions) {
+    this.scope = scope;
+    this.expressions = expressions;
+    this.statement = scope.statement;
+    this.coercions = statement.coercions;
+  }
+
+  Scalar bindKeyword(Expr.ValueFunction function) {
+    return switch (function.kind()) {
+      case CURRENT_DATE -> bindNow(Types.DATE, -1);
+      case CURRENT_TIMESTAMP -> bindNow(Types.TIMESTAMPTZ, function.precision());
+      case LOCALTIME -> bindNow(Types.TIME, function.precision());
+      case LOCALTIMESTAMP -> bindNow(Types.TIMESTAMP, function.precision());
+      case CURRENT_TIME -> throw SqlException.unsupported("type time with time zone");
+      case CURRENT_USER, CURRENT_ROLE, USER -> bindNiladic("current_user");
+      case SESSION_USER -> bindNiladic("session_user");
+      case CURRENT_CATALOG -> bindNiladic("current_database");
+      case CURRENT_SCHEMA -> bindNiladic("current_schema");
+    };
+  }
+
+  private Scalar bindNow(DataType type, int precision) {
+    DataType target = precision < 0 ? type : type.withModifiers(List.of(precision));
+    return coercions.coerce(bindNiladic("now"), target, CastContext.EXPLICIT);
+  }
+
+  private Scalar bindNiladic(String name) {
+    return Call.create(Routine.of(statement.functions.resolveFunction(name, List.of())), List.of());
+  }
+
+  Scalar bindCall(Expr.FunctionCall call) {
+    List<Scalar> arguments = bindArguments(call);
+    Scalar special = tryBindSpecialForm(call, arguments);
+    if (special != null) {
+      return special;
+    }
+    ResolvedFunction function = resolveFunction(call, arguments);
+    Routine routine = Routine.of(function);
+    List<Scalar> coerced = coercions.coerceArguments(arguments, function);
+    Window window = call.over();
+    if (window != null) {
+      return new WindowBinder(scope, expressions).bindCall(call, window, routine, coerced);
+    }
+    if (function.isAggregate()) {
+      return bindAggregate(call, routine, coerced);
+    }
+    if (function.implementation() instanceof Implementation.Window) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "window function " + function.name() + " requires an OVER clause");
+    }
+    rejectAggregateClauses(call);
+    return function.isSetReturning()
+        ? registerSetCall(new SetCall(routine, coerced))
+        : Call.create(routine, coerced);
+  }
+
+  /** Binds an element of FROM, which may also be a scalar expression. */
+  SetCall bindFromCall(Expr expr) {
+    if (expr instanceof Expr.FunctionCall call
+        && call.over() == null
+        && statement.functions.hasFunction(
+            call.name().name(), FunctionDefinition.Kind.SET_RETURNING)) {
+      rejectAggregateClauses(call);
+      List<Scalar> arguments = bindArguments(call);
+      ResolvedFunction function = resolveFunction(call, arguments);
+      return new SetCall(Routine.of(function), coercions.coerceArguments(arguments, function));
+    }
+    return new SetCall(null, List.of(coercions.resolveUnknown(expressions.bind(expr))));
+  }
+
+  /** An ordered-set aggregate takes the sorted value as its last argument. */
+  private static List<Expr> listArguments(Expr.FunctionCall call) {
+    String name = call.name().name();
+    if (call.withinGroup() != ORDERED_SET_AGGREGATES.contains(name)) {
+      throw call.withinGroup()
+          ? SqlException.unsupported("WITHIN GROUP for " + name)
+          : new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "WITHIN GROUP is required for ordered-set aggregate " + name);
+    }
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    if (call.withinGroup()) {
+      call.orderBy().forEach(key -> arguments.add(key.expression()));
+    }
+    return arguments;
+  }
+
+  private List<Scalar> bindArguments(Expr.FunctionCall call) {
+    List<Expr> arguments = listArguments(call);
+    if (call.variadic()) {
+      if (!(arguments.removeLast() instanceof Expr.ArrayConstructor array)) {
+        throw SqlException.unsupported("VARIADIC with an argument other than ARRAY[...]");
+      }
+      arguments.addAll(array.elements());
+    }
+    arguments.replaceAll(item -> item instanceof Expr.NamedArgument named ? named.value() : item);
+    return expressions.bindAll(arguments);
+  }
+
+  /** Binds {@code pg_typeof(x)}, and {@code type(x)} if no function has the name of the type. */
+  private @Nullable Scalar tryBindSpecialForm(Expr.FunctionCall call, List<Scalar> arguments) {
+    String name = call.name().name();
+    if (arguments.size() != 1) {
+      return null;
+    }
+    if (name.equals("pg_typeof")) {
+      long oid = arguments.getFirst().type().getOid();
+      return Constructs.createCall(name + oid, Types.REGTYPE, arguments, (_, _) -> oid);
+    }
+    for (FunctionDefinition.Kind kind : FunctionDefinition.Kind.values()) {
+      if (statement.functions.hasFunction(name, kind)) {
+        return null;
+      }
+    }
+    DataType type = scope.resolver.findType(call.name());
+    return type == null
+        ? null
+        : coercions.tryCoerce(arguments.getFirst(), type, CastContext.EXPLICIT);
+  }
+
+  private ResolvedFunction resolveFunction(Expr.FunctionCall call, List<Scalar> arguments) {
+    String schema = call.name().schema();
+    String name = call.name().name();
+    if (schema != null && !schema.equals("pg_catalog") && !schema.equals("information_schema")) {
+      // No other schema has functions, so the qualified name fails with the usual error.
+      name = scope.resolver.resolveSchema(schema).name() + "." + name;
+    }
+    List<String> argumentNames = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      if (argument instanceof Expr.NamedArgument named) {
+        argumentNames.add(named.name());
+      } else if (!argumentNames.isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+      }
+    }
+    return statement.functions.resolveFunction(name, Scalars.getTypes(arguments), argumentNames);
+  }
+
+  private static void rejectAggregateClauses(Expr.FunctionCall call) {
+    if (call.star() || call.distinct() || !call.orderBy().isEmpty() || call.filter() != null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function"
+              .formatted(call.name().name()));
+    }
+  }
+
+  private Scalar registerSetCall(SetCall call) {
+    if (!scope.clause.allowsSetFunctions()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "set-returning functions are not allowed in " + scope.clause);
+    }
+    return scope.level.setCalls.computeIfAbsent(
+        call, _ -> statement.slots.allocate(call.getResultType(), call.toString()));
+  }
+
+  private Scalar bindAggregate(Expr.FunctionCall expr, Routine routine, List<Scalar> arguments) {
+    if (arguments.isEmpty() && !expr.star()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          routine.name() + "(*) must be used to call a parameterless aggregate function");
+    }
+    List<OrderKey> order = new ArrayList<>();
+    for (SortKey key : expr.orderBy()) {
+      int argumentIndex =
+          expr.withinGroup()
+              ? arguments.size() - 1
+              : expr.distinct() ? expr.arguments().indexOf(key.expression()) : -1;
+      Scalar value =
+          argumentIndex >= 0 ? arguments.get(argumentIndex) : expressions.bind(key.expression());
+      if (expr.distinct() && !arguments.contains(value)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+      }
+      order.add(
+          new OrderKey(
+              coercions.resolveKey(value, "ordering"), key.descending(), key.nullsFirst()));
+    }
+    if (expr.distinct()) {
+      arguments.forEach(argument -> coercions.resolveKey(argument, "equality"));
+    }
+    Scalar filter =
+        expr.filter() == null ? Constant.TRUE : expressions.bindCondition(expr.filter(), "FILTER");
+    AggregateCall call = new AggregateCall(routine, arguments, expr.distinct(), order, filter);
+    Scope owner = findOwner(call);
+    checkAggregate(call, owner);
+    return owner.level.aggregates.computeIfAbsent(
+        call, _ -> statement.slots.allocate(routine.resultType(), call.toString()));
+  }
+
+  /** An aggregate belongs to the innermost query whose columns it reads. */
+  private Scope findOwner(AggregateCall call) {
+    BitSet slots = Scalars.getSlots(call.getInputs());
+    for (Scope owner = scope; owner != null; owner = owner.parent) {
+      for (Source source : owner.sources) {
+        if (slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns())))) {
+          return owner;
+        }
+      }
+    }
+    return scope;
+  }
+
+  private static void checkAggregate(AggregateCall call, Scope owner) {
+    if (!owner.clause.allowsAggregates()) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + owner.clause);
+    }
+    List<Scalar> inputs = call.getInputs();
+    if (QueryLevel.readsAny(inputs, owner.level.aggregates.values())) {
+      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+    }
+    if (QueryLevel.readsAny(inputs, owner.level.windows.values())) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+    }
+    if (QueryLevel.readsAny(inputs, owner.level.setCalls.values())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "aggregate function calls cannot contain set-returning function calls");
+    }
+  }
+}

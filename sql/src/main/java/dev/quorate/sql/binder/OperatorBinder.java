@@ -1,0 +1,265 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.planner.Subquery;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds operators, and the predicates that expand to them: BETWEEN, IN, ANY and row comparisons.
+ */
+final class OperatorBinder {
+  /** Expansions repeat an operand, so nested ones grow exponentially without this limit. */
+  private static final int MAX_REPEATED_NODE_COUNT = 10_000;
+
+  private final Scope scope;
+  private final ExpressionBinder expressions;
+  private final FunctionRegistry functions;
+  private final Coercions coercions;
+
+  OperatorBinder(Scope scope, ExpressionBinder expressions) {
+    this.scope = scope;
+    this.expressions = expressions;
+    this.functions = scope.statement.functions;
+    this.coercions = scope.statement.coercions;
+  }
+
+  Scalar bindPrefix(Expr.Unary unary) {
+    Scalar operand = expressions.bind(unary.operand());
+    ResolvedFunction operator = functions.resolvePrefixOperator(unary.operator(), operand.type());
+    return Call.create(Routine.of(operator), coercions.coerceArguments(List.of(operand), operator));
+  }
+
+  Scalar bindInfix(Expr.Binary binary) {
+    if (binary.left() instanceof Expr.Row row) {
+      if (binary.right() instanceof Expr.Row other) {
+        return compareRows(
+            binary.operator(), expressions.bindFields(row), expressions.bindFields(other));
+      }
+      if (binary.right() instanceof Expr.ScalarSubquery subquery) {
+        return compareRows(
+            binary.operator(),
+            expressions.bindFields(row),
+            Subqueries.bindRow(subquery.query(), scope));
+      }
+    }
+    return applyOperator(
+        binary.operator(), expressions.bind(binary.left()), expressions.bind(binary.right()));
+  }
+
+  Scalar applyOperator(String symbol, Scalar left, Scalar right) {
+    ResolvedFunction operator = functions.resolveOperator(symbol, left.type(), right.type());
+    List<Scalar> operands = coercions.coerceArguments(List.of(left, right), operator);
+    Comparison comparison = operator.comparison();
+    return comparison == null
+        ? Call.create(Routine.of(operator), operands)
+        : new Compare(comparison, operands.get(0).type(), operands.get(0), operands.get(1));
+  }
+
+  Compare resolveEquality(Scalar left, Scalar right) {
+    if (applyOperator("=", left, right) instanceof Compare equality) {
+      return equality;
+    }
+    throw SqlException.unsupported(
+        "matching type " + left.type().getDisplayName() + " with " + right.type().getDisplayName());
+  }
+
+  Scalar bindDistinctTest(Expr.IsDistinct expr) {
+    List<Scalar> left;
+    List<Scalar> right;
+    if (expr.left() instanceof Expr.Row row && expr.right() instanceof Expr.Row other) {
+      left = expressions.bindFields(row);
+      right = expressions.bindFields(other);
+      requireEqualWidth(left, right);
+    } else {
+      left = List.of(expressions.bind(expr.left()));
+      right = List.of(expressions.bind(expr.right()));
+    }
+    List<Scalar> differences = new ArrayList<>();
+    for (int i = 0; i < left.size(); i++) {
+      differences.add(Constructs.createDistinctTest(resolveEquality(left.get(i), right.get(i))));
+    }
+    return expr.negated() ? new Not(Junction.or(differences)) : Junction.or(differences);
+  }
+
+  Scalar bindBetween(Expr.Between expr) {
+    List<Scalar> operand = bindComparand(expr.operand());
+    List<Scalar> lower = bindComparand(expr.lower());
+    List<Scalar> upper = bindComparand(expr.upper());
+    Scalar test = testRange(operand, lower, upper);
+    if (expr.symmetric()) {
+      test = Junction.or(List.of(test, testRange(operand, upper, lower)));
+    }
+    return expr.negated() ? new Not(test) : test;
+  }
+
+  private Scalar testRange(List<Scalar> operand, List<Scalar> lower, List<Scalar> upper) {
+    return Junction.and(
+        List.of(compareRows(">=", operand, lower), compareRows("<=", operand, upper)));
+  }
+
+  Scalar bindInList(Expr.InList expr) {
+    List<Scalar> operand = bindComparand(expr.operand());
+    String symbol = expr.negated() ? "<>" : "=";
+    List<Scalar> tests = new ArrayList<>();
+    if (expr.operand() instanceof Expr.Row) {
+      for (Expr value : expr.values()) {
+        tests.add(compareRows(symbol, operand, bindComparand(value)));
+      }
+      return Junction.create(expr.negated(), tests);
+    }
+    List<Scalar> values = expressions.bindAll(expr.values());
+    DataType elementType = values.size() > 1 ? findElementType(operand.getFirst(), values) : null;
+    if (elementType == null) {
+      values.forEach(value -> tests.add(applyOperator(symbol, operand.getFirst(), value)));
+      return Junction.create(expr.negated(), tests);
+    }
+    List<Scalar> elements =
+        Scalars.mapAll(values, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));
+    Scalar array = Constructs.createArray(elementType.getArrayType(), elements);
+    return compareWithArray(symbol, expr.negated(), operand.getFirst(), array);
+  }
+
+  /** Returns the type of an array that can hold {@code values}, or null if there is none. */
+  private static @Nullable DataType findElementType(Scalar operand, List<Scalar> values) {
+    List<DataType> types = Scalars.getTypes(values);
+    types.addFirst(operand.type());
+    DataType type = Casts.findCommonType(types);
+    return type == null || type.isArray() || type.is(Types.RECORD) || type.getArrayOid() == 0
+        ? null
+        : type;
+  }
+
+  Scalar bindQuantifiedArray(Expr.QuantifiedArray expr) {
+    return compareWithArray(
+        expr.operator(),
+        expr.quantifier() == Expr.Quantifier.ALL,
+        expressions.bind(expr.operand()),
+        expressions.bind(expr.array()));
+  }
+
+  private Scalar compareWithArray(String symbol, boolean isAll, Scalar operand, Scalar array) {
+    DataType arrayType = array.type();
+    if (!arrayType.isArray() && !arrayType.is(Types.UNKNOWN)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+    DataType elementType = arrayType.isArray() ? arrayType.getElementType() : arrayType;
+    ResolvedFunction operator = functions.resolveOperator(symbol, operand.type(), elementType);
+    if (!operator.resultType().is(Types.BOOL)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+    }
+    DataType rightType = operator.parameterTypes().get(1);
+    if (rightType.isArray() || !(operator.implementation() instanceof Implementation.Binary)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "could not find array type for data type " + rightType.getDisplayName());
+    }
+    return new ArrayCompare(
+        Routine.of(operator),
+        operator.comparison(),
+        isAll,
+        coercions.coerceArgument(operand, operator.parameterTypes().get(0)),
+        elementType.is(rightType)
+            ? array
+            : coercions.coerceArgument(array, rightType.getArrayType()),
+        false);
+  }
+
+  Scalar bindQuantifiedSubquery(Expr.QuantifiedSubquery expr) {
+    List<Scalar> operand = bindComparand(expr.operand());
+    BoundQuery query = Subqueries.bindQuery(expr.query(), scope);
+    if (operand.size() != query.columns().size()) {
+      String amount = operand.size() < query.columns().size() ? "many" : "few";
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");
+    }
+    BoundQuery rows = QueryBinder.materializeColumns(query, scope);
+    Scalar test =
+        coercions.coerceOperand(
+            compareRows(expr.operator(), operand, rows.getValues()), Types.BOOL, "ANY/ALL");
+    return expr.quantifier() == Expr.Quantifier.ANY
+        ? new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), test)
+        : new Not(new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), new Not(test)));
+  }
+
+  /** Binds the fields of a row, or one value, for a comparison that may repeat them. */
+  private List<Scalar> bindComparand(Expr expr) {
+    return requireRepeatable(
+        expr instanceof Expr.Row row
+            ? expressions.bindFields(row)
+            : List.of(expressions.bind(expr)));
+  }
+
+  private static List<Scalar> requireRepeatable(List<Scalar> operands) {
+    for (Scalar operand : operands) {
+      if (Scalars.hasMoreNodes(operand, MAX_REPEATED_NODE_COUNT)) {
+        throw new SqlException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "an operand of BETWEEN, IN or a row comparison has more than %d nodes"
+                .formatted(MAX_REPEATED_NODE_COUNT));
+      }
+    }
+    return operands;
+  }
+
+  /**
+   * Expands a row comparison. {@code (a, b) < (c, d)} becomes {@code a <= c AND (a < c OR b < d)},
+   * whose first conjunct an index can serve.
+   */
+  private Scalar compareRows(String symbol, List<Scalar> left, List<Scalar> right) {
+    requireEqualWidth(left, right);
+    int last = left.size() - 1;
+    if (symbol.equals("=") || symbol.equals("<>") || last == 0) {
+      List<Scalar> tests = new ArrayList<>();
+      for (int i = 0; i <= last; i++) {
+        tests.add(applyOperator(symbol, left.get(i), right.get(i)));
+      }
+      return Junction.create(symbol.equals("="), tests);
+    }
+    if (!Set.of("<", "<=", ">", ">=").contains(symbol)) {
+      throw SqlException.unsupported("row comparison operator " + symbol);
+    }
+    requireRepeatable(left);
+    requireRepeatable(right);
+    String strictSymbol = symbol.substring(0, 1);
+    Scalar test = applyOperator(symbol, left.get(last), right.get(last));
+    for (int i = last - 1; i >= 0; i--) {
+      Scalar decides = applyOperator(strictSymbol, left.get(i), right.get(i));
+      Scalar admits = applyOperator(strictSymbol + "=", left.get(i), right.get(i));
+      test = Junction.and(List.of(admits, Junction.or(List.of(decides, test))));
+    }
+    return test;
+  }
+
+  private static void requireEqualWidth(List<Scalar> left, List<Scalar> right) {
+    if (left.size() != right.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    if (left.isEmpty()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.SetCall;
+import dev.quorate.sql.executor.WindowCall;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.RowLock;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Stacks the logical nodes of one query level. */
+final class PlanBuilder {
+  private final Scope scope;
+  private final QueryLevel level;
+  private LogicalNode node;
+
+  /** The set-returning calls that have not been given a node yet. */
+  private final Map<SetCall, Slot> pendingSetCalls;
+
+  PlanBuilder(Scope scope, LogicalNode input) {
+    this.scope = scope;
+    this.level = scope.level;
+    this.node = input;
+    this.pendingSetCalls = level.setCalls;
+  }
+
+  LogicalNode getNode() {
+    return node;
+  }
+
+  void addFilter(Scalar condition) {
+    if (!condition.equals(Constant.TRUE)) {
+      node = new LogicalNode.Filter(node, condition);
+    }
+  }
+
+  /** Returns a slot for each distinct one of {@code values}, computing those that are not slots. */
+  Map<Scalar, Slot> addProject(List<Scalar> values) {
+    Map<Scalar, Slot> slots = new LinkedHashMap<>();
+    if (values.isEmpty()) {
+      return slots;
+    }
+    BitSet producedSlots = node.getProducedSlots();
+    List<Slot> newSlots = new ArrayList<>();
+    List<Scalar> newValues = new ArrayList<>();
+    for (Scalar value : values) {
+      if (value instanceof Slot slot && producedSlots.get(slot.index())) {
+        slots.put(value, slot);
+      } else if (!slots.containsKey(value)) {
+        newSlots.add(scope.statement.slots.allocateFor(value));
+        newValues.add(value);
+        slots.put(value, newSlots.getLast());
+      }
+    }
+    node = LogicalNode.createProject(node, newSlots, newValues);
+    return slots;
+  }
+
+  /**
+   * Groups by {@code keys}, and checks that {@code consumers} and the pending calls read only what
+   * a group has. Returns the mapping of an expression over the input rows to one over the groups.
+   */
+  UnaryOperator<Scalar> addAggregate(List<Scalar> keys, List<Scalar> consumers) {
+    addSetCallsReadBy(keys);
+    BitSet inputSlots = node.getProducedSlots();
+    Map<Scalar, Slot> keySlots = addProject(keys);
+    UnaryOperator<Scalar> toGrouped = value -> Scalars.substitute(value, keySlots);
+    List<Scalar> laterInputs = new ArrayList<>(consumers);
+    for (QueryLevel.WindowUse use : level.windows.keySet()) {
+      laterInputs.addAll(getInputs(use));
+    }
+    pendingSetCalls.keySet().forEach(call -> laterInputs.addAll(call.arguments()));
+    BitSet ungroupedSlots = Scalars.getSlots(Scalars.mapAll(laterInputs, toGrouped));
+    ungroupedSlots.and(inputSlots);
+    ungroupedSlots.andNot(Scalars.getSlots(keySlots.values()));
+    List<Slot> dependentSlots = scope.statement.slots.getSlots(ungroupedSlots);
+    dependentSlots.forEach(slot -> requireFunctionalDependency(slot, keySlots.values()));
+    node =
+        new LogicalNode.Aggregate(
+            node,
+            List.copyOf(keySlots.values()),
+            dependentSlots,
+            List.copyOf(level.aggregates.keySet()),
+            List.copyOf(level.aggregates.values()));
+    return toGrouped;
+  }
+
+  /** A column may be ungrouped if the primary key of its table is grouped. */
+  private void requireFunctionalDependency(Slot slot, Collection<Slot> keys) {
+    String name = slot.name();
+    for (Source source : scope.sources) {
+      for (BoundColumn column : source.columns()) {
+        if (source.name() != null && column.value().equals(slot)) {
+          if (isPrimaryKeyGrouped(source, keys)) {
+            return;
+          }
+          name = source.name() + "." + column.name();
+        }
+      }
+    }
+    throw new SqlException(
+        SqlState.GROUPING_ERROR,
+        "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+            .formatted(name));
+  }
+
+  private static boolean isPrimaryKeyGrouped(Source source, Collection<Slot> keys) {
+    Index primaryKey = source.relation() instanceof Table table ? table.findPrimaryKey() : null;
+    if (primaryKey == null) {
+      return false;
+    }
+    BitSet groupedPositions = new BitSet();
+    for (BoundColumn column : source.columns()) {
+      if (column.value() instanceof Slot slot && keys.contains(slot)) {
+        groupedPositions.set(column.position());
+      }
+    }
+    return primaryKey.keys().stream().allMatch(key -> groupedPositions.get(key.position()));
+  }
+
+  private static List<Scalar> getInputs(QueryLevel.WindowUse use) {
+    List<Scalar> inputs = new ArrayList<>(use.partitionKeys());
+    inputs.addAll(OrderKey.getValues(use.order()));
+    inputs.addAll(use.call().getInputs());
+    return inputs;
+  }
+
+  /** Adds one node for each distinct window. */
+  void addWindows(UnaryOperator<Scalar> toGrouped) {
+    Map<List<?>, Map<QueryLevel.WindowUse, Slot>> usesByWindow = new LinkedHashMap<>();
+    List<Scalar> inputs = new ArrayList<>();
+    level.windows.forEach((use, result) -> {
+      usesByWindow
+          .computeIfAbsent(List.of(use.partitionKeys(), use.order()), _ -> new LinkedHashMap<>())
+          .put(use, result);
+      inputs.addAll(getInputs(use));
+    });
+    Map<Scalar, Slot> slots = addProject(Scalars.mapAll(inputs, toGrouped));
+    UnaryOperator<Scalar> toSlot =
+        value -> Objects.requireNonNull(slots.get(toGrouped.apply(value)));
+    for (Map<QueryLevel.WindowUse, Slot> uses : usesByWindow.values()) {
+      QueryLevel.WindowUse first = uses.keySet().iterator().next();
+      List<OrderKey> order = new ArrayList<>(OrderKey.createAscending(first.partitionKeys()));
+      order.addAll(first.order());
+      order = OrderKey.mapValues(order, toSlot);
+      addSort(order);
+      List<WindowCall> calls =
+          uses.keySet().stream()
+              .map(use -> use.call().mapInputs(toSlot, UnaryOperator.identity()))
+              .toList();
+      node =
+          new LogicalNode.WindowAggregate(
+              node, first.partitionKeys().size(), order, calls, List.copyOf(uses.values()));
+    }
+  }
+
+  /** Adds the pending set-returning calls. Those at one depth of nesting run in step. */
+  void addSetCalls(UnaryOperator<Scalar> toGrouped) {
+    addSetCalls(new LinkedHashMap<>(pendingSetCalls), toGrouped);
+  }
+
+  private void addSetCallsReadBy(List<Scalar> values) {
+    BitSet neededSlots = Scalars.getSlots(values);
+    Map<SetCall, Slot> calls = new LinkedHashMap<>();
+    for (Map.Entry<SetCall, Slot> entry : List.copyOf(pendingSetCalls.entrySet()).reversed()) {
+      if (neededSlots.get(entry.getValue().index())) {
+        calls.put(entry.getKey(), entry.getValue());
+        neededSlots.or(Scalars.getSlots(entry.getKey().arguments()));
+      }
+    }
+    addSetCalls(calls, UnaryOperator.identity());
+  }
+
+  private void addSetCalls(Map<SetCall, Slot> calls, UnaryOperator<Scalar> toGrouped) {
+    pendingSetCalls.keySet().removeAll(calls.keySet());
+    while (!calls.isEmpty()) {
+      Map<SetCall, Slot> ready = new LinkedHashMap<>(calls);
+      ready.keySet().removeIf(call -> QueryLevel.readsAny(call.arguments(), calls.values()));
+      calls.keySet().removeAll(ready.keySet());
+      List<SetCall> mapped =
+          ready.keySet().stream().map(call -> call.mapArguments(toGrouped)).toList();
+      node = new LogicalNode.ProjectSet(node, mapped, List.copyOf(ready.values()), null);
+    }
+  }
+
+  void addDistinct(List<Slot> keys) {
+    node = LogicalNode.createDistinct(node, keys);
+  }
+
+  void addUnique(List<Scalar> keys) {
+    node = new LogicalNode.Unique(node, keys);
+  }
+
+  void addSort(List<OrderKey> order) {
+    if (!order.isEmpty()) {
+      node = new LogicalNode.Sort(node, order);
+    }
+  }
+
+  void addLocks(List<RowLock> locks) {
+    for (RowLock lock : locks) {
+      node = new LogicalNode.Lock(node, lock);
+    }
+  }
+
+  void addLimit(@Nullable Scalar count, @Nullable Scalar offset, List<OrderKey> ties) {
+    if (count != null || offset != null) {
+      node = new LogicalNode.Limit(node, count, offset, ties);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Window;
+import dev.quorate.sql.executor.AggregateCall;
+import dev.quorate.sql.executor.SetCall;
+import dev.quorate.sql.executor.WindowCall;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one SELECT collects while its expressions are bound. Each aggregate, window call and
+ * set-returning call is replaced by the slot of its result.
+ */
+final class QueryLevel {
+  /** A window call with the window that it ranges over. */
+  record WindowUse(List<Scalar> partitionKeys, List<OrderKey> order, WindowCall call) {}
+
+  final Map<String, CteBinding> ctes = new HashMap<>();
+  final Map<String, Window> namedWindows = new HashMap<>();
+  final Map<AggregateCall, Slot> aggregates = new LinkedHashMap<>();
+  final Map<WindowUse, Slot> windows = new LinkedHashMap<>();
+
+  /** A call follows those whose results it reads. */
+  final Map<SetCall, Slot> setCalls = new LinkedHashMap<>();
+
+  static boolean readsAny(Collection<? extends Scalar> scalars, Collection<Slot> slots) {
+    return !slots.isEmpty() && Scalars.getSlots(scalars).intersects(Scalars.getSlots(slots));
+  }
+
+  /** Returns whether the level has no aggregate, window or set-returning call. */
+  boolean isPlain() {
+    return aggregates.isEmpty() && windows.isEmpty() && setCalls.isEmpty();
+  }
+}

@@ -1,0 +1,229 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The names that an expression can see, and the clause that it is in. It is immutable. */
+public final class Scope {
+  private static final Set<String> SYSTEM_COLUMNS = Set.of("ctid", "xmin", "xmax", "cmin", "cmax");
+
+  final StatementState statement;
+  final NameResolver resolver;
+  final @Nullable Scope parent;
+  final QueryLevel level;
+  final List<Source> sources;
+  final Clause clause;
+
+  private Scope(
+      StatementState statement,
+      NameResolver resolver,
+      @Nullable Scope parent,
+      QueryLevel level,
+      List<Source> sources,
+      Clause clause) {
+    this.statement = statement;
+    this.resolver = resolver;
+    this.parent = parent;
+    this.level = level;
+    this.sources = sources;
+    this.clause = clause;
+  }
+
+  static Scope createRoot(StatementState statement, NameResolver resolver) {
+    return new Scope(statement, resolver, null, new QueryLevel(), List.of(), Clause.FROM);
+  }
+
+  /** Returns this scope with the columns of {@code table} added. */
+  public Scope withTable(BoundTable table) {
+    return withSources(List.of(Source.ofTable(table)));
+  }
+
+  /** Returns the scope of a nested query. */
+  Scope createChild() {
+    return new Scope(statement, resolver, this, new QueryLevel(), List.of(), Clause.FROM);
+  }
+
+  Scope withClause(Clause newClause) {
+    return new Scope(statement, resolver, parent, level, sources, newClause);
+  }
+
+  Scope withoutSources() {
+    return new Scope(statement, resolver, parent, level, List.of(), clause);
+  }
+
+  Scope withSources(List<Source> added) {
+    for (Source source : added) {
+      for (Source existing : sources) {
+        if (haveConflictingNames(source, existing)) {
+          throw new SqlException(
+              SqlState.DUPLICATE_ALIAS,
+              "table name \"" + source.name() + "\" specified more than once");
+        }
+      }
+    }
+    List<Source> combined = new ArrayList<>(sources);
+    combined.addAll(added);
+    return new Scope(statement, resolver, parent, level, combined, clause);
+  }
+
+  /** Relations of one name in different schemas do not conflict. */
+  private static boolean haveConflictingNames(Source first, Source second) {
+    Relation relation = first.relation();
+    Relation other = second.relation();
+    return first.name() != null
+        && first.name().equals(second.name())
+        && !(relation != null
+            && other != null
+            && relation.oid() != other.oid()
+            && relation.name().equals(first.name())
+            && other.name().equals(first.name()));
+  }
+
+  @Nullable CteBinding findCte(String name) {
+    CteBinding cte = level.ctes.get(name);
+    return cte != null || parent == null ? cte : parent.findCte(name);
+  }
+
+  BoundColumn resolveColumn(List<String> names) {
+    String name = names.getLast();
+    if (names.size() > 1) {
+      Source source = resolveSource(names.subList(0, names.size() - 1));
+      BoundColumn column = findColumn(List.of(source), name, true);
+      if (column == null) {
+        throw createUndefinedColumn(name, String.join(".", names));
+      }
+      return column;
+    }
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      BoundColumn column = scope.findLocalColumn(name);
+      if (column != null) {
+        return column;
+      }
+    }
+    Source source = findSource(names);
+    if (source == null) {
+      throw createUndefinedColumn(name, "\"" + name + "\"");
+    }
+    return BoundColumn.of(name, bindWholeRow(source));
+  }
+
+  /** Returns the column {@code name} of this query level, ignoring outer ones. */
+  @Nullable BoundColumn findLocalColumn(String name) {
+    return findColumn(sources, name, false);
+  }
+
+  Source resolveSource(List<String> qualifier) {
+    Source source = findSource(qualifier);
+    if (source == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+    }
+    return source;
+  }
+
+  /** Returns the columns of {@code qualifier.*}, or of {@code *} if it is empty. */
+  List<BoundColumn> expandStar(List<String> qualifier) {
+    List<BoundColumn> columns = new ArrayList<>();
+    if (!qualifier.isEmpty()) {
+      columns.addAll(resolveSource(qualifier).columns());
+    } else if (sources.isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    } else {
+      for (Source source : sources) {
+        if (!source.isQualifiedOnly()) {
+          columns.addAll(source.columns());
+        }
+      }
+    }
+    columns.forEach(this::recordUse);
+    return columns;
+  }
+
+  Scalar bindWholeRow(Source source) {
+    source.columns().forEach(this::recordUse);
+    List<Scalar> values = BoundColumn.getValues(source.columns());
+    return source.isScalar()
+        ? values.getFirst()
+        : Constructs.createRow(source.columns().stream().map(BoundColumn::name).toList(), values);
+  }
+
+  void recordUse(BoundColumn column) {
+    if (column.relationOid() != 0 && resolver == statement.resolver) {
+      statement
+          .usedColumns
+          .computeIfAbsent(column.relationOid(), _ -> new BitSet())
+          .set(column.position());
+    }
+  }
+
+  private @Nullable Source findSource(List<String> qualifier) {
+    Source found = null;
+    for (Source source : sources) {
+      if (qualifier.getLast().equals(source.name()) && isInSchema(source, qualifier)) {
+        if (found != null) {
+          throw new SqlException(
+              SqlState.AMBIGUOUS_ALIAS, "table reference \"" + source.name() + "\" is ambiguous");
+        }
+        found = source;
+      }
+    }
+    return found != null || parent == null ? found : parent.findSource(qualifier);
+  }
+
+  private boolean isInSchema(Source source, List<String> qualifier) {
+    if (qualifier.size() == 1) {
+      return true;
+    }
+    Schema schema = resolver.getCatalog().findSchema(qualifier.get(qualifier.size() - 2));
+    Relation relation = source.relation();
+    return schema != null && relation != null && relation.schemaOid() == schema.oid();
+  }
+
+  private @Nullable BoundColumn findColumn(
+      List<Source> candidates, String name, boolean isQualified) {
+    BoundColumn found = null;
+    Relation onlyRelation = null;
+    for (Source source : candidates) {
+      if (source.isQualifiedOnly() && !isQualified) {
+        continue;
+      }
+      onlyRelation = candidates.size() == 1 ? source.relation() : null;
+      for (BoundColumn column : source.columns()) {
+        if (column.name().equals(name)) {
+          if (found != null) {
+            throw new SqlException(
+                SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+          }
+          found = column;
+        }
+      }
+    }
+    if (found != null) {
+      recordUse(found);
+    } else if (onlyRelation != null && name.equals("tableoid")) {
+      return BoundColumn.of(name, new Constant(Types.OID, (long) onlyRelation.oid()));
+    }
+    return found;
+  }
+
+  private static SqlException createUndefinedColumn(String name, String writtenName) {
+    return SYSTEM_COLUMNS.contains(name)
+        ? SqlException.unsupported("system column \"" + name + "\"")
+        : new SqlException(SqlState.UNDEFINED_COLUMN, "column " + writtenName + " does not exist");
+  }
+}

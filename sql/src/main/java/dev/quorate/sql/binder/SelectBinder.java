@@ -1,0 +1,305 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the clauses of one SELECT and stacks their logical nodes in evaluation order: FROM, WHERE,
+ * grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, locking and LIMIT.
+ */
+final class SelectBinder {
+  private static final int MAX_OUTPUT_COLUMNS = 1664;
+
+  private final Query query;
+  private final Scope scope;
+  private final Coercions coercions;
+  private final PlanBuilder plan;
+  private List<BoundColumn> outputs = List.of();
+  private List<OrderKey> order = new ArrayList<>();
+  private List<Scalar> distinctKeys = new ArrayList<>();
+
+  private SelectBinder(Query query, Scope scope, LogicalNode input) {
+    this.query = query;
+    this.scope = scope;
+    this.coercions = scope.statement.coercions;
+    this.plan = new PlanBuilder(scope, input);
+  }
+
+  static BoundQuery bindSelect(Query query, Query.Select select, Scope outer) {
+    Scope emptyScope = outer.createChild();
+    FromBinder.Result from = new FromBinder(emptyScope).bindItems(select.from());
+    return new SelectBinder(query, emptyScope.withSources(from.sources()), from.node())
+        .bindClauses(select);
+  }
+
+  /** Applies ORDER BY and LIMIT to the result of VALUES or of a set operation. */
+  static BoundQuery applyClauses(Query query, BoundQuery input, Scope outer) {
+    Source source = Source.of(null, input.columns(), input.lockable());
+    SelectBinder binder =
+        new SelectBinder(query, outer.createChild().withSources(List.of(source)), input.node());
+    binder.outputs = input.columns();
+    binder.bindOrderBy();
+    if (!input.getValues().containsAll(OrderKey.getValues(binder.order))
+        && (query.body() instanceof Query.SetOperation || !binder.scope.level.isPlain())) {
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
+          .with(SqlException.Field.DETAIL, "Only result column names can be used.");
+    }
+    binder.materializeOrder();
+    binder.plan.addSort(binder.order);
+    return binder.finishQuery(input.lockable());
+  }
+
+  static List<BoundColumn> bindItems(List<SelectItem> items, Scope scope) {
+    ExpressionBinder expressions = new ExpressionBinder(scope);
+    List<BoundColumn> columns = new ArrayList<>();
+    for (SelectItem item : items) {
+      List<BoundColumn> bound = expressions.bindColumns(item.expression());
+      if (item.alias() != null && !(item.expression() instanceof Expr.Star) && bound.size() == 1) {
+        columns.add(bound.getFirst().withName(item.alias()));
+      } else {
+        columns.addAll(bound);
+      }
+      if (columns.size() > MAX_OUTPUT_COLUMNS) {
+        throw new SqlException(
+            SqlState.TOO_MANY_COLUMNS,
+            "target lists can have at most " + MAX_OUTPUT_COLUMNS + " entries");
+      }
+    }
+    return columns;
+  }
+
+  private BoundQuery bindClauses(Query.Select select) {
+    WindowBinder.defineWindows(select.windows(), scope.level);
+    outputs = bindItems(select.items(), scope.withClause(Clause.SELECT));
+    plan.addFilter(bindCondition(select.where(), Clause.WHERE));
+    Scalar having = bindCondition(select.having(), Clause.HAVING);
+    bindOrderBy();
+    List<Scalar> groupKeys = bindGroupBy(select.groupBy());
+    for (Expr key : select.distinctOn()) {
+      distinctKeys.add(bindKey(key, Clause.ORDER_BY, "DISTINCT ON"));
+    }
+    Lockable lockable = Lockable.combine(scope.sources);
+    UnaryOperator<Scalar> toGrouped = UnaryOperator.identity();
+    if (!select.groupBy().isEmpty()
+        || select.having() != null
+        || !scope.level.aggregates.isEmpty()) {
+      toGrouped = addGrouping(groupKeys, having);
+      lockable = Lockable.forbid("GROUP BY clause or aggregate functions");
+    }
+    if (!scope.level.windows.isEmpty()) {
+      plan.addWindows(toGrouped);
+      lockable = Lockable.forbid("window functions");
+    }
+    if (!scope.level.setCalls.isEmpty()) {
+      plan.addSetCalls(toGrouped);
+      lockable = Lockable.forbid("set-returning functions in the target list");
+    }
+    if (select.distinct()) {
+      lockable = Lockable.forbid("DISTINCT clause");
+    }
+    if (!distinctKeys.isEmpty()) {
+      addDistinctOn();
+    } else {
+      if (select.distinct()) {
+        addDistinct();
+      }
+      materializeOrder();
+      plan.addSort(order);
+    }
+    return finishQuery(lockable);
+  }
+
+  private Scalar bindCondition(@Nullable Expr expr, Clause clause) {
+    return expr == null
+        ? Constant.TRUE
+        : new ExpressionBinder(scope, clause).bindCondition(expr, clause.toString());
+  }
+
+  private void bindOrderBy() {
+    for (SortKey key : query.orderBy()) {
+      Scalar value = bindKey(key.expression(), Clause.ORDER_BY, "ORDER BY");
+      order.add(new OrderKey(value, key.descending(), key.nullsFirst()));
+    }
+  }
+
+  private List<Scalar> bindGroupBy(List<Expr> groupBy) {
+    List<Scalar> keys = new ArrayList<>();
+    for (Expr expr : groupBy) {
+      for (Expr key : expr instanceof Expr.Row row ? row.fields() : List.of(expr)) {
+        keys.add(bindKey(key, Clause.GROUP_BY, "GROUP BY"));
+      }
+    }
+    if (QueryLevel.readsAny(keys, scope.level.aggregates.values())) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (QueryLevel.readsAny(keys, scope.level.windows.values())) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+    }
+    return keys;
+  }
+
+  /** Binds a key that may be the name or the ordinal of an output column. */
+  private Scalar bindKey(Expr expr, Clause clause, String construct) {
+    try {
+      String operatorKind = construct.equals("ORDER BY") ? "ordering" : "equality";
+      int outputIndex = findOutput(expr, clause, construct);
+      if (outputIndex < 0) {
+        return coercions.resolveKey(new ExpressionBinder(scope, clause).bind(expr), operatorKind);
+      }
+      BoundColumn output = outputs.get(outputIndex);
+      Scalar key = coercions.resolveKey(output.value(), operatorKind);
+      outputs = new ArrayList<>(outputs);
+      outputs.set(outputIndex, output.withValue(key));
+      return key;
+    } catch (SqlException e) {
+      throw expr.position().attachTo(e);
+    }
+  }
+
+  private int findOutput(Expr expr, Clause clause, String construct) {
+    if (expr instanceof Expr.Literal literal) {
+      if (!(new ExpressionBinder(scope).bind(literal)
+              instanceof Constant(DataType type, Long ordinal))
+          || !type.is(Types.INT4)) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + construct);
+      }
+      if (ordinal < 1 || ordinal > outputs.size()) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            construct + " position " + ordinal + " is not in select list");
+      }
+      return (int) (ordinal - 1);
+    }
+    if (!(expr instanceof Expr.ColumnRef reference) || reference.names().size() > 1) {
+      return -1;
+    }
+    String name = reference.getColumnName();
+    if (clause == Clause.GROUP_BY && scope.findLocalColumn(name) != null) {
+      return -1;
+    }
+    int found = -1;
+    for (int i = outputs.size() - 1; i >= 0; i--) {
+      if (outputs.get(i).name().equals(name)) {
+        if (found >= 0 && !outputs.get(found).value().equals(outputs.get(i).value())) {
+          throw new SqlException(
+              SqlState.AMBIGUOUS_COLUMN, construct + " \"" + name + "\" is ambiguous");
+        }
+        found = i;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the mapping of an expression over the input rows to one over the groups. */
+  private UnaryOperator<Scalar> addGrouping(List<Scalar> groupKeys, Scalar having) {
+    List<Scalar> consumers = BoundColumn.getValues(outputs);
+    consumers.add(having);
+    consumers.addAll(OrderKey.getValues(order));
+    consumers.addAll(distinctKeys);
+    UnaryOperator<Scalar> toGrouped = plan.addAggregate(groupKeys, consumers);
+    plan.addFilter(toGrouped.apply(having));
+    mapExpressions(toGrouped);
+    return toGrouped;
+  }
+
+  private void addDistinct() {
+    List<Scalar> values =
+        Scalars.mapAll(
+            BoundColumn.getValues(outputs), value -> coercions.resolveKey(value, "equality"));
+    if (!values.containsAll(OrderKey.getValues(order))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    outputs = BoundColumn.withValues(outputs, values);
+    plan.addDistinct(materialize(values));
+  }
+
+  private void addDistinctOn() {
+    Set<Scalar> unsortedKeys = new LinkedHashSet<>(distinctKeys);
+    for (OrderKey key : order) {
+      unsortedKeys.remove(key.value());
+      if (!unsortedKeys.isEmpty() && !distinctKeys.contains(key.value())) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+    }
+    int explicitKeyCount = order.size();
+    order.addAll(OrderKey.createAscending(List.copyOf(unsortedKeys)));
+    materializeOrder();
+    plan.addSort(order);
+    plan.addUnique(distinctKeys);
+    order = order.subList(0, explicitKeyCount);
+  }
+
+  private void materializeOrder() {
+    materialize(OrderKey.getValues(order));
+  }
+
+  /** Computes {@code values} into slots, which replace them in the later clauses. */
+  private List<Slot> materialize(List<Scalar> values) {
+    Map<Scalar, Slot> slots = plan.addProject(values);
+    mapExpressions(value -> slots.containsKey(value) ? slots.get(value) : value);
+    return List.copyOf(slots.values());
+  }
+
+  private void mapExpressions(UnaryOperator<Scalar> mapper) {
+    outputs =
+        BoundColumn.withValues(outputs, Scalars.mapAll(BoundColumn.getValues(outputs), mapper));
+    order = OrderKey.mapValues(order, mapper);
+    distinctKeys = Scalars.mapAll(distinctKeys, mapper);
+  }
+
+  private BoundQuery finishQuery(Lockable lockable) {
+    if (!query.locking().isEmpty()) {
+      plan.addLocks(LockingBinder.bindLocks(query.locking(), lockable, scope));
+    }
+    if (query.withTies() && order.isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    plan.addLimit(
+        bindRowCount(query.limit(), Clause.LIMIT),
+        bindRowCount(query.offset(), Clause.OFFSET),
+        query.withTies() ? order : List.of());
+    return new BoundQuery(plan.getNode(), outputs, lockable);
+  }
+
+  private @Nullable Scalar bindRowCount(@Nullable Expr expr, Clause clause) {
+    if (expr == null) {
+      return null;
+    }
+    Scalar count = new ExpressionBinder(scope, clause).bindOperand(expr, Types.INT8, clause.name());
+    BitSet slots = Scalars.getSlots(count);
+    if (!slots.isEmpty() && slots.intersects(plan.getNode().getProducedSlots())) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "argument of " + clause + " must not contain variables");
+    }
+    return count;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.BoundTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An item of FROM, as name resolution sees it.
+ *
+ * @param name null for a join that has no alias
+ * @param relation the catalog relation, if the item is one
+ * @param isQualifiedOnly whether an enclosing join supplies the unqualified column names
+ * @param isScalar whether the item is a function whose whole-row value is its only column
+ */
+record Source(
+    @Nullable String name,
+    @Nullable Relation relation,
+    List<BoundColumn> columns,
+    Lockable lockable,
+    boolean isQualifiedOnly,
+    boolean isScalar) {
+  static Source of(@Nullable String name, List<BoundColumn> columns, Lockable lockable) {
+    return new Source(name, null, columns, lockable, false, false);
+  }
+
+  /** Returns the source of {@code relation}, which has one value for each position. */
+  static Source ofRelation(
+      String name, Relation relation, List<? extends Scalar> values, Lockable lockable) {
+    List<BoundColumn> columns = new ArrayList<>(values.size());
+    for (int position = 0; position < relation.columns().size(); position++) {
+      Column column = relation.columns().get(position);
+      if (!column.dropped()) {
+        columns.add(new BoundColumn(column.name(), values.get(position), relation.oid(), position));
+      }
+    }
+    return new Source(name, relation, columns, lockable, false, false);
+  }
+
+  static Source ofTable(BoundTable table) {
+    return ofRelation(
+        table.getName(), table.getTable(), table.getColumns(), new Lockable(List.of(table), null));
+  }
+
+  Source withAlias(FromItem.@Nullable Alias alias) {
+    if (alias == null) {
+      return this;
+    }
+    List<BoundColumn> renamed =
+        BoundColumn.rename(columns, alias.columnNames(), "table \"" + alias.name() + "\"");
+    return new Source(alias.name(), relation, renamed, lockable, isQualifiedOnly, isScalar);
+  }
+
+  Source asJoinMember(boolean isNullable) {
+    return new Source(
+        name, relation, columns, isNullable ? lockable.asNullable() : lockable, true, isScalar);
+  }
+}

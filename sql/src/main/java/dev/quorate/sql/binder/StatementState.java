@@ -1,0 +1,93 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.SlotAllocator;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What all the scopes of one statement share. */
+final class StatementState {
+  private static final int MAX_PARAMETER_COUNT = 65535;
+
+  final Binder binder;
+  final ExecutionContext context;
+  final NameResolver resolver;
+  final FunctionRegistry functions;
+  final ModificationPlanner modificationPlanner;
+  final SlotAllocator slots = new SlotAllocator();
+  final Coercions coercions = new Coercions(this);
+  final Map<Integer, BitSet> usedColumns = new HashMap<>();
+
+  /** The scans of the data-modifying common table expressions, in order. */
+  final List<LogicalNode> modifications = new ArrayList<>();
+
+  /** The scope around the statement itself, once it is known. */
+  @Nullable Scope topLevelScope;
+
+  boolean locksRows;
+
+  /** Null for a parameter that is neither declared nor referenced. */
+  private final List<@Nullable DataType> parameterTypes = new ArrayList<>();
+
+  StatementState(
+      Binder binder,
+      ExecutionContext context,
+      NameResolver resolver,
+      List<DataType> declaredTypes,
+      ModificationPlanner modificationPlanner) {
+    this.binder = binder;
+    this.context = context;
+    this.resolver = resolver;
+    this.functions = context.getEnvironment().functions();
+    this.modificationPlanner = modificationPlanner;
+    declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
+  }
+
+  /** Returns the parameter at {@code index} with the type that is known so far. */
+  Parameter referenceParameter(int index) {
+    if (index < 0 || index >= MAX_PARAMETER_COUNT) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+    }
+    while (parameterTypes.size() <= index) {
+      parameterTypes.add(null);
+    }
+    DataType type = Objects.requireNonNullElse(parameterTypes.get(index), Types.UNKNOWN);
+    parameterTypes.set(index, type);
+    return new Parameter(type, index);
+  }
+
+  /** Gives the parameter at {@code index} the type {@code type}, unless it already has one. */
+  Parameter inferParameter(int index, DataType type) {
+    if (referenceParameter(index).type().is(Types.UNKNOWN)) {
+      parameterTypes.set(index, type.withoutTypmod());
+    }
+    return referenceParameter(index);
+  }
+
+  List<DataType> getParameterTypes(int minimumCount) {
+    List<DataType> types = new ArrayList<>();
+    for (int index = 0; index < Math.max(minimumCount, parameterTypes.size()); index++) {
+      DataType type = index < parameterTypes.size() ? parameterTypes.get(index) : null;
+      if (type == null) {
+        throw new SqlException(
+            SqlState.INDETERMINATE_DATATYPE,
+            "could not determine data type of parameter $" + (index + 1));
+      }
+      types.add(type.is(Types.UNKNOWN) ? Types.TEXT : type);
+    }
+    return types;
+  }
+}

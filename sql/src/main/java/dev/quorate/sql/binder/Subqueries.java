@@ -1,0 +1,57 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.Subquery;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+
+/** Binds the subqueries that appear in expressions. */
+final class Subqueries {
+  private Subqueries() {}
+
+  static BoundQuery bindQuery(Query query, Scope scope) {
+    if (scope.clause.isRowExpression()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot use subquery in " + scope.clause);
+    }
+    return QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope);
+  }
+
+  static Scalar bindScalar(Query query, Scope scope) {
+    BoundQuery bound = bindQuery(query, scope);
+    Scalar value = getOnlyValue(bound);
+    return new Subquery(Subplan.Kind.SCALAR, value.type(), bound.node(), value);
+  }
+
+  static Scalar bindExists(Query query, Scope scope) {
+    return new Subquery(
+        Subplan.Kind.EXISTS, Types.BOOL, bindQuery(query, scope).node(), Constant.TRUE);
+  }
+
+  static Scalar bindArray(Query query, Scope scope) {
+    BoundQuery bound = bindQuery(query, scope);
+    Scalar value = getOnlyValue(bound);
+    return new Subquery(Subplan.Kind.ARRAY, value.type().getArrayType(), bound.node(), value);
+  }
+
+  /** Returns the columns of the only row of {@code query}. They share one execution. */
+  static List<Scalar> bindRow(Query query, Scope scope) {
+    BoundQuery bound = bindQuery(query, scope);
+    Scalar row = new ExpressionBinder(scope).createRow(bound.getValues());
+    return BoundColumn.getValues(
+        ExpressionBinder.expandFields(
+            new Subquery(Subplan.Kind.SCALAR, row.type(), bound.node(), row)));
+  }
+
+  private static Scalar getOnlyValue(BoundQuery query) {
+    if (query.columns().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return query.columns().getFirst().value();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.type.DataType;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates {@code operand} once for each state of the slots that {@code cache} depends on. */
+public record CachedScalar(Scalar operand, FrameCache cache) implements Scalar {
+  @Override
+  public DataType type() {
+    return operand.type();
+  }
+
+  @Override
+  public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
+    FrameCache.Entry entry = cache.findEntry(frame);
+    if (entry != null) {
+      return entry.value();
+    }
+    Object value = operand.evaluate(frame, context);
+    cache.putValue(frame, value);
+    return value;
+  }
+
+  @Override
+  public String toString() {
+    return operand.toString();
+  }
+
+  @Override
+  public Volatility getOwnVolatility() {
+    return Volatility.STABLE;
+  }
+
+  @Override
+  public void collectSlots(BitSet slots) {
+    operand.collectSlots(slots);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Produces the input rows whose keys equal {@code probeKeys}, from a transient index that is built
+ * when it is first needed, and again only if a slot on which the input depends has changed. With no
+ * key, it materializes the input.
+ */
+public final class HashLookup implements Operator {
+  private final Operator input;
+  private final RowLayout layout;
+  private final RowOrder keys;
+  private final Scalar[] probeKeys;
+  private final FrameCache cache;
+
+  /** {@code layout} starts with the slots of {@code keys}. */
+  public HashLookup(
+      Operator input, RowLayout layout, RowOrder keys, List<Scalar> probeKeys, FrameCache cache) {
+    this.input = input;
+    this.layout = layout;
+    this.keys = keys;
+    this.probeKeys = probeKeys.toArray(Scalar[]::new);
+    this.cache = cache;
+  }
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    return new Matches(getIndex(frame, context), frame, context);
+  }
+
+  RowIndex getIndex(Object[] frame, QueryContext context) {
+    FrameCache.Entry entry = cache.findEntry(frame);
+    if (entry != null && entry.value() instanceof RowIndex index) {
+      return index;
+    }
+    RowIndex index = new RowIndex(layout, keys, context);
+    try (Cursor source = input.open(frame, context)) {
+      while (source.next()) {
+        index.add(layout.captureRow(frame));
+      }
+    }
+    index.finishBuild();
+    cache.putValue(frame, index);
+    return index;
+  }
+
+  /**
+   * Returns {@code probeKeys IN (input)}. {@code equality} compares the probe keys with the current
+   * row; it tells false from null when there is no match and a key has a null.
+   */
+  @Nullable Boolean testMembership(Scalar equality, Object[] frame, QueryContext context) {
+    RowIndex index = getIndex(frame, context);
+    if (index.getRowCount() == 0) {
+      return false;
+    }
+    Matches matches = new Matches(index, frame, context);
+    if (matches.next()) {
+      return true;
+    }
+    if (!matches.hasNullKey && !index.hasNullKey()) {
+      return false;
+    }
+    if (probeKeys.length == 1) {
+      return null;
+    }
+    for (long rowNumber = 0; rowNumber < index.getRowCount(); rowNumber++) {
+      context.getTransaction().countWork(1);
+      layout.restoreRow(index.getRow(rowNumber), frame);
+      if (equality.evaluate(frame, context) == null) {
+        return null;
+      }
+    }
+    return false;
+  }
+
+  int getKeyCount() {
+    return probeKeys.length;
+  }
+
+  RowLayout getLayout() {
+    return layout;
+  }
+
+  @Override
+  public Description describe() {
+    List<String> conditions = new ArrayList<>();
+    for (int i = 0; i < probeKeys.length; i++) {
+      conditions.add("(" + keys.getKeys().get(i) + " = " + probeKeys[i] + ")");
+    }
+    return Description.of(probeKeys.length == 0 ? "Materialize" : "Hash", input)
+        .withDetail("Hash Cond", conditions);
+  }
+
+  /** The rows that match the current values of the probe keys. */
+  final class Matches implements Cursor {
+    private final RowIndex index;
+    private final Object[] frame;
+    private final Transaction transaction;
+    private final Object[] key = new Object[probeKeys.length];
+    private boolean hasNullKey;
+    private long rowNumber = -1;
+
+    Matches(RowIndex index, Object[] frame, QueryContext context) {
+      this.index = index;
+      this.frame = frame;
+      this.transaction = context.getTransaction();
+      for (int i = 0; i < key.length; i++) {
+        key[i] = probeKeys[i].evaluate(frame, context);
+        hasNullKey |= key[i] == null;
+      }
+    }
+
+    @Override
+    public boolean next() {
+      if (key.length == 0) {
+        rowNumber = rowNumber + 1 < index.getRowCount() ? rowNumber + 1 : -1;
+      } else if (!hasNullKey) {
+        rowNumber = rowNumber < 0 ? index.findFirst(key) : index.findNext(rowNumber, key);
+      }
+      if (rowNumber < 0) {
+        return false;
+      }
+      transaction.countWork(1);
+      layout.restoreRow(index.getRow(rowNumber), frame);
+      return true;
+    }
+
+    long getRowNumber() {
+      return rowNumber;
+    }
+  }
+}

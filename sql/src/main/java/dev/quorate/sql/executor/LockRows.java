@@ -1,0 +1,84 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
+
+/**
+ * Locks the current row of one table for each input row, and decodes its newest version. Rows that
+ * were deleted meanwhile, or that the statement has written, are skipped.
+ *
+ * @param recheck the conditions that a row must still satisfy if it changed since it was scanned
+ * @param recheckReader decodes the columns of {@code recheck}
+ */
+public record LockRows(
+    Operator input, Lock lock, TableReader reader, Scalar recheck, TableReader recheckReader)
+    implements Operator {
+  /** See {@link Transaction#getForUpdate} for {@code revealedMask}. */
+  public record Lock(
+      int tableOid,
+      String tableName,
+      LockMode mode,
+      Query.WaitPolicy waitPolicy,
+      long revealedMask) {}
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    context.getTransaction().lockTable(lock.tableOid, TableLockMode.WRITE);
+    return new PipelineCursor(input.open(frame, context)) {
+      @Override
+      public boolean next() {
+        while (source.next()) {
+          if (lockRow(frame, context)) {
+            return true;
+          }
+        }
+        return false;
+      }
+    };
+  }
+
+  private boolean lockRow(Object[] frame, QueryContext context) {
+    Transaction transaction = context.getTransaction();
+    byte[] key = (byte[]) frame[reader.keySlot()];
+    byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
+    if (transaction.isWrittenByStatement(key) || !tryLock(key, transaction)) {
+      return false;
+    }
+    byte[] value =
+        lock.waitPolicy == Query.WaitPolicy.SKIP_LOCKED
+            ? transaction.getForUpdate(key, lock.mode, lock.revealedMask)
+            : transaction.lockAndReread(key, scannedValue, lock.mode, lock.revealedMask);
+    if (value == null) {
+      return false;
+    }
+    reader.loadRow(key, value, frame);
+    if (Arrays.equals(value, scannedValue)) {
+      return true;
+    }
+    recheckReader.loadRow(key, value, frame);
+    return recheck.test(frame, context);
+  }
+
+  private boolean tryLock(byte[] key, Transaction transaction) {
+    if (lock.waitPolicy == Query.WaitPolicy.WAIT || transaction.tryLock(key, lock.mode)) {
+      return true;
+    }
+    if (lock.waitPolicy == Query.WaitPolicy.NOWAIT) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on row in relation \"" + lock.tableName + "\"");
+    }
+    return false;
+  }
+
+  @Override
+  public Description describe() {
+    return Description.of("LockRows", input);
+  }
+}

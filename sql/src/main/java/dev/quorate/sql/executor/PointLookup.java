@@ -1,0 +1,70 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row that has one primary key.
+ *
+ * @param lock if not null, the key is locked and its newest version is read
+ */
+public record PointLookup(
+    TableReader reader,
+    KeyBounds bounds,
+    @Nullable Scalar filter,
+    LockRows.@Nullable Lock lock,
+    Supplier<Description> description)
+    implements Operator {
+  /** Returns a lookup that locks the key, and decodes the columns of {@code lockedReader}. */
+  public PointLookup withLock(LockRows.Lock newLock, TableReader lockedReader) {
+    return new PointLookup(
+        lockedReader, bounds, filter, newLock, () -> describe().withDetail("Lock", newLock.mode()));
+  }
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    return new Cursor() {
+      private boolean isFinished;
+
+      @Override
+      public boolean next() {
+        if (isFinished) {
+          return false;
+        }
+        isFinished = true;
+        return readRow(frame, context);
+      }
+    };
+  }
+
+  private boolean readRow(Object[] frame, QueryContext context) {
+    Transaction transaction = context.getTransaction();
+    byte[] key = bounds.computeKey(frame, context);
+    if (key == null) {
+      return false;
+    }
+    byte[] value;
+    if (lock == null) {
+      value = transaction.get(key, reader.columnMask());
+    } else {
+      transaction.lockTable(lock.tableOid(), TableLockMode.WRITE);
+      value =
+          transaction.isWrittenByStatement(key)
+              ? null
+              : transaction.getForUpdate(key, lock.mode(), lock.revealedMask());
+    }
+    if (value == null) {
+      return false;
+    }
+    reader.loadRow(key, value, frame);
+    return filter == null || filter.test(frame, context);
+  }
+
+  @Override
+  public Description describe() {
+    return description.get();
+  }
+}

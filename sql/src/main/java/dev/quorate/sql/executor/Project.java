@@ -1,0 +1,39 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import java.util.List;
+
+/** Computes slots for each input row. */
+public final class Project implements Operator {
+  private final Operator input;
+  private final int[] slots;
+  private final Scalar[] values;
+
+  public Project(Operator input, List<Slot> slots, List<Scalar> values) {
+    this.input = input;
+    this.slots = Slot.toIndexes(slots);
+    this.values = values.toArray(Scalar[]::new);
+  }
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    return new PipelineCursor(input.open(frame, context)) {
+      @Override
+      public boolean next() {
+        if (!source.next()) {
+          return false;
+        }
+        for (int i = 0; i < slots.length; i++) {
+          frame[slots[i]] = values[i].evaluate(frame, context);
+        }
+        return true;
+      }
+    };
+  }
+
+  @Override
+  public Description describe() {
+    return Description.of("Project", input).withDetail("Output", List.of(values));
+  }
+}

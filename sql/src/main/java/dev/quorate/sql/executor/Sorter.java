@@ -1,0 +1,188 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.type.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stable external merge sort. Add all rows, then take them in order. Sorted runs are written when
+ * the buffer reaches the memory limit, and merged {@link #MERGE_WIDTH} at a time.
+ */
+final class Sorter implements AutoCloseable {
+  static final long UNBOUNDED = Long.MAX_VALUE;
+  private static final int MERGE_WIDTH = 64;
+  private static final int MIN_TRUNCATED_ROWS = 64;
+
+  /** A sorted run; one of {@code level} n holds {@code MERGE_WIDTH ^ n} buffers. */
+  private record Run(RowStore rows, int level) {}
+
+  private final RowLayout layout;
+  private final Comparator<Object[]> order;
+  private final QueryContext context;
+  private final long rowLimit;
+  private final long memoryLimitBytes;
+  private final List<Object[]> buffer = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
+  private long bufferBytes;
+
+  /** A row that at least {@code rowLimit} rows precede or equal. */
+  private Object @Nullable [] cutoff;
+
+  private boolean isSorted;
+  private int nextBufferIndex;
+  private @Nullable Merge merge;
+
+  /** Only the first {@code rowLimit} rows will be taken, so later ones may be dropped. */
+  Sorter(RowLayout layout, Comparator<Object[]> order, long rowLimit, QueryContext context) {
+    this.layout = layout;
+    this.order = order;
+    this.rowLimit = Math.max(rowLimit, 1);
+    this.context = context;
+    this.memoryLimitBytes = context.getWorkspace().getMemoryLimitBytes();
+  }
+
+  void add(Object[] row) {
+    if (cutoff != null && order.compare(row, cutoff) >= 0) {
+      return;
+    }
+    buffer.add(row);
+    bufferBytes += Values.estimateRowBytes(row);
+    if (buffer.size() >= MIN_TRUNCATED_ROWS && buffer.size() / 2 >= rowLimit) {
+      truncateBuffer();
+    } else if (bufferBytes >= memoryLimitBytes) {
+      writeRun();
+    }
+  }
+
+  /** Returns the next row in order, or null after the last. No row may be added afterwards. */
+  Object @Nullable [] takeRow() {
+    if (!isSorted) {
+      isSorted = true;
+      if (runs.isEmpty()) {
+        buffer.sort(order);
+      } else {
+        writeRun();
+        merge = new Merge(runs);
+      }
+    }
+    if (merge != null) {
+      return merge.takeRow();
+    }
+    return nextBufferIndex < buffer.size() ? buffer.get(nextBufferIndex++) : null;
+  }
+
+  /** Returns a cursor that takes the rows, and that closes this sorter. */
+  Cursor createCursor(Object[] frame) {
+    return new Cursor() {
+      @Override
+      public boolean next() {
+        Object[] row = takeRow();
+        if (row == null) {
+          return false;
+        }
+        layout.restoreRow(row, frame);
+        return true;
+      }
+
+      @Override
+      public void close() {
+        Sorter.this.close();
+      }
+    };
+  }
+
+  private void truncateBuffer() {
+    buffer.sort(order);
+    buffer.subList((int) rowLimit, buffer.size()).clear();
+    cutoff = buffer.getLast();
+    bufferBytes = 0;
+    for (Object[] row : buffer) {
+      bufferBytes += Values.estimateRowBytes(row);
+    }
+  }
+
+  private void writeRun() {
+    buffer.sort(order);
+    RowStore rows = createRunStore();
+    buffer.forEach(rows::add);
+    buffer.clear();
+    bufferBytes = 0;
+    runs.add(new Run(rows, 0));
+    while (runs.size() >= MERGE_WIDTH
+        && runs.get(runs.size() - MERGE_WIDTH).level() == runs.getLast().level()) {
+      mergeLastRuns();
+    }
+  }
+
+  private void mergeLastRuns() {
+    List<Run> inputs = runs.subList(runs.size() - MERGE_WIDTH, runs.size());
+    Run merged = new Run(createRunStore(), inputs.getFirst().level() + 1);
+    Merge inputMerge = new Merge(inputs);
+    for (Object[] row = inputMerge.takeRow(); row != null; row = inputMerge.takeRow()) {
+      merged.rows().add(row);
+    }
+    inputs.forEach(run -> run.rows().close());
+    inputs.clear();
+    runs.add(merged);
+  }
+
+  private RowStore createRunStore() {
+    return new RowStore(layout, context.getWorkspace(), 0, RowStore.DEFAULT_BLOCK_ROWS);
+  }
+
+  @Override
+  public void close() {
+    for (Run run : runs) {
+      run.rows().close();
+    }
+  }
+
+  private static final class RunPosition {
+    final int runIndex;
+    final RowStore.Reader reader;
+    final long rowCount;
+    long rowIndex;
+    Object[] row;
+
+    RunPosition(int runIndex, RowStore rows) {
+      this.runIndex = runIndex;
+      this.reader = rows.createReader();
+      this.rowCount = rows.getRowCount();
+      this.row = reader.getRow(0);
+    }
+  }
+
+  private final class Merge {
+    private final PriorityQueue<RunPosition> heap = new PriorityQueue<>(this::comparePositions);
+
+    Merge(List<Run> inputs) {
+      for (Run run : inputs) {
+        if (run.rows().getRowCount() > 0) {
+          heap.add(new RunPosition(heap.size(), run.rows()));
+        }
+      }
+    }
+
+    private int comparePositions(RunPosition left, RunPosition right) {
+      int result = order.compare(left.row, right.row);
+      return result != 0 ? result : Integer.compare(left.runIndex, right.runIndex);
+    }
+
+    Object @Nullable [] takeRow() {
+      context.getTransaction().countWork(1);
+      RunPosition first = heap.poll();
+      if (first == null) {
+        return null;
+      }
+      Object[] row = first.row;
+      if (++first.rowIndex < first.rowCount) {
+        first.row = first.reader.getRow(first.rowIndex);
+        heap.add(first);
+      }
+      return row;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.expression.DetachedContext;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads spans of a table, or of a secondary index and the rows that its entries locate.
+ *
+ * @param secondaryIndex null if the spans are of the table itself
+ * @param validationFilter the part of {@code filter} that can be evaluated after the statement
+ * @param isValidated false for SKIP LOCKED, whose result a commit does not validate
+ */
+public record TableScan(
+    TableReader reader,
+    List<KeyBounds> bounds,
+    @Nullable SecondaryIndex secondaryIndex,
+    boolean isReverse,
+    @Nullable Scalar filter,
+    @Nullable Scalar validationFilter,
+    boolean isValidated,
+    Supplier<Description> description)
+    implements Operator {
+  /**
+   * How index entries become rows.
+   *
+   * @param isCovering whether entries hold every column that is read, so no row is fetched
+   * @param keySlots for a covering index, the slot of each index column, or {@link Slot#NO_INDEX}
+   * @param primaryKeySlots the same for the primary key's columns; empty if none is read
+   */
+  public record SecondaryIndex(
+      KeyCodec codec, boolean isCovering, int[] keySlots, int[] primaryKeySlots) {}
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    List<KeyBounds.Span> spans = KeyBounds.computeSpans(bounds, frame, context);
+    return new ScanCursor(this, isReverse ? spans.reversed() : spans, frame, context);
+  }
+
+  @Override
+  public Description describe() {
+    return description.get();
+  }
+
+  private static final class ScanCursor implements Cursor {
+    private final TableScan scan;
+    private final TableReader reader;
+    private final List<KeyBounds.Span> spans;
+    private final Object[] frame;
+    private final QueryContext context;
+    private final Transaction transaction;
+    private final long spanMask;
+    private int nextSpanIndex;
+    private @Nullable KeyCursor keys;
+    private @Nullable RowPredicate predicate;
+
+    ScanCursor(TableScan scan, List<KeyBounds.Span> spans, Object[] frame, QueryContext context) {
+      this.scan = scan;
+      this.reader = scan.reader;
+      this.spans = spans;
+      this.frame = frame;
+      this.context = context;
+      this.transaction = context.getTransaction();
+      this.spanMask = scan.secondaryIndex == null ? reader.columnMask() : ColumnMasks.ALL;
+    }
+
+    @Override
+    public boolean next() {
+      while (true) {
+        while (keys != null && keys.next()) {
+          if (acceptEntry(keys.getKey(), keys.getValue())) {
+            return true;
+          }
+        }
+        close();
+        if (nextSpanIndex == spans.size()) {
+          return false;
+        }
+        KeyBounds.Span span = spans.get(nextSpanIndex++);
+        if (span.isPoint()) {
+          byte[] value = readValue(span.from(), spanMask);
+          if (value != null && acceptEntry(span.from(), value)) {
+            return true;
+          }
+        } else if (scan.isValidated) {
+          keys = transaction.scan(span.from(), span.to(), scan.isReverse, spanMask, getPredicate());
+        } else {
+          keys = transaction.scanWithoutValidation(span.from(), span.to(), scan.isReverse);
+        }
+      }
+    }
+
+    private byte @Nullable [] readValue(byte[] key, long columnMask) {
+      if (scan.isValidated) {
+        return transaction.get(key, columnMask);
+      }
+      try (KeyCursor entry =
+          transaction.scanWithoutValidation(key, Arrays.copyOf(key, key.length + 1), false)) {
+        return entry.next() ? entry.getValue() : null;
+      }
+    }
+
+    private boolean acceptEntry(byte[] key, byte[] value) {
+      SecondaryIndex index = scan.secondaryIndex;
+      if (index == null) {
+        reader.loadRow(key, value, frame);
+      } else if (index.isCovering) {
+        loadKeyColumns(index.codec, key, index.keySlots);
+        if (index.primaryKeySlots.length > 0) {
+          TableLayout layout = reader.layout();
+          loadKeyColumns(layout.getKeyCodec(), layout.toRowKey(value), index.primaryKeySlots);
+        }
+      } else {
+        byte[] rowKey = reader.layout().toRowKey(value);
+        byte[] row = readValue(rowKey, reader.columnMask());
+        if (row == null) {
+          // Locking an earlier row advanced the snapshot past this entry's deletion.
+          return false;
+        }
+        reader.loadRow(rowKey, row, frame);
+      }
+      return scan.filter == null || scan.filter.test(frame, context);
+    }
+
+    private void loadKeyColumns(KeyCodec codec, byte[] key, int[] slots) {
+      Object[] values = codec.decode(key);
+      for (int i = 0; i < slots.length; i++) {
+        if (slots[i] != Slot.NO_INDEX) {
+          frame[slots[i]] = values[i];
+        }
+      }
+    }
+
+    private @Nullable RowPredicate getPredicate() {
+      if (predicate == null && scan.validationFilter != null && !transaction.isReadOnly()) {
+        predicate = createPredicate(scan.validationFilter, reader, frame, context.getParameters());
+      }
+      return predicate;
+    }
+
+    /** The predicate outlives the statement, so it keeps only the outer values that it reads. */
+    private static RowPredicate createPredicate(
+        Scalar condition, TableReader reader, Object[] frame, Object[] parameters) {
+      BitSet slots = Scalars.getSlots(condition);
+      Object[] outerValues = new Object[Math.max(slots.length(), reader.getValueSlot() + 1)];
+      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+        outerValues[slot] = frame[slot];
+      }
+      return (key, value) -> {
+        Object[] privateFrame = outerValues.clone();
+        reader.loadRow(key, value, privateFrame);
+        return condition.test(privateFrame, new DetachedContext(parameters));
+      };
+    }
+
+    @Override
+    public void close() {
+      if (keys != null) {
+        keys.close();
+        keys = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import java.util.Arrays;
+import java.util.List;
+
+/** Produces rows of expressions: VALUES, and the one empty row of a SELECT with no FROM. */
+public final class ValuesScan implements Operator {
+  private final int[] slots;
+  private final Scalar[][] rows;
+
+  public ValuesScan(List<Slot> slots, List<List<Scalar>> rows) {
+    this.slots = Slot.toIndexes(slots);
+    this.rows = new Scalar[rows.size()][];
+    Arrays.setAll(this.rows, i -> rows.get(i).toArray(Scalar[]::new));
+  }
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    return new Cursor() {
+      private int rowIndex;
+
+      @Override
+      public boolean next() {
+        if (rowIndex == rows.length) {
+          return false;
+        }
+        context.getTransaction().countWork(1);
+        Scalar[] row = rows[rowIndex++];
+        for (int i = 0; i < slots.length; i++) {
+          frame[slots[i]] = row[i].evaluate(frame, context);
+        }
+        return true;
+      }
+    };
+  }
+
+  @Override
+  public Description describe() {
+    return Description.of(slots.length == 0 ? "Result" : "Values Scan");
+  }
+}

@@ -1,0 +1,28 @@
+package dev.quorate.sql.executor;
+
+/** Reads the rows of the previous iteration of a {@link RecursiveUnion}. */
+public record WorkTableScan(int workTableSlot, RowLayout layout) implements Operator {
+  @Override
+  public Cursor open(Object[] frame, QueryContext context) {
+    RowStore rows = (RowStore) frame[workTableSlot];
+    RowStore.Reader reader = rows.createReader();
+    return new Cursor() {
+      private long rowIndex;
+
+      @Override
+      public boolean next() {
+        if (rowIndex == rows.getRowCount()) {
+          return false;
+        }
+        context.getTransaction().countWork(1);
+        layout.restoreRow(reader.getRow(rowIndex++), frame);
+        return true;
+      }
+    };
+  }
+
+  @Override
+  public Description describe() {
+    return Description.of("WorkTable Scan");
+  }
+}

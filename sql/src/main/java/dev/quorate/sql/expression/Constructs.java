@@ -1,0 +1,148 @@
+package dev.quorate.sql.expression;
+
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RecordValue;
+import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The SQL constructs that evaluate all their operands and that no index serves, as calls. */
+public final class Constructs {
+  private static final String ARRAY_NAME = "ARRAY";
+  private static final String ROW_NAME = "ROW";
+
+  private Constructs() {}
+
+  /** Returns {@code ARRAY[elements]}, which has one more dimension if they are arrays. */
+  public static Scalar createArray(DataType arrayType, List<Scalar> elements) {
+    boolean isNested = !elements.isEmpty() && elements.getFirst().type().isArray();
+    return createCall(
+        ARRAY_NAME,
+        arrayType,
+        elements,
+        (_, values) -> isNested ? ArrayValue.stack(values) : ArrayValue.of(values.clone()));
+  }
+
+  /** Returns the number of elements of a constant array or of {@code ARRAY[...]}, or else -1. */
+  public static int getArrayLength(Scalar array) {
+    if (array instanceof Constant constant && constant.value() instanceof ArrayValue value) {
+      return value.elements().length;
+    }
+    return array instanceof Call call && call.getRoutine().name().equals(ARRAY_NAME)
+        ? call.getChildren().size()
+        : -1;
+  }
+
+  /** Returns the elements of {@code array} in ascending order, with nulls last. */
+  public static Scalar createSortedArray(Scalar array) {
+    DataType elementType = array.type().getElementType();
+    return createStrictCall(
+        "sort",
+        array.type(),
+        List.of(array),
+        (_, values) -> {
+          Object[] elements = ((ArrayValue) values[0]).elements().clone();
+          Arrays.sort(elements, (left, right) -> Values.compareNullsLast(elementType, left, right));
+          return ArrayValue.of(elements);
+        });
+  }
+
+  public static Scalar createRow(List<String> names, List<Scalar> fields) {
+    List<DataType.Field> definitions = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      definitions.add(new DataType.Field(names.get(i), fields.get(i).type()));
+    }
+    DataType type = DataType.createRecord(definitions);
+    return createCall(ROW_NAME, type, fields, (_, values) -> new RecordValue(type, values.clone()));
+  }
+
+  public static Scalar createFieldAccess(Scalar row, int fieldIndex) {
+    DataType.Field field = row.type().getFields().get(fieldIndex);
+    return createStrictCall(
+        "field" + (fieldIndex + 1),
+        field.type(),
+        List.of(row),
+        (_, values) -> ((RecordValue) values[0]).values()[fieldIndex]);
+  }
+
+  /** Returns {@code array[s1][s2]...}; {@code operands} is the array and then the subscripts. */
+  public static Scalar createSubscript(List<Scalar> operands) {
+    return createStrictCall(
+        "subscript",
+        operands.getFirst().type().getElementType(),
+        operands,
+        (_, values) -> ((ArrayValue) values[0]).getElement(toLongs(values, 1, 1)));
+  }
+
+  /** Returns {@code array[l1:u1]...}; {@code operands} is the array, l1, u1, and so on. */
+  public static Scalar createSlice(List<Scalar> operands) {
+    return createStrictCall(
+        "slice",
+        operands.getFirst().type().getElementType().getArrayType(),
+        operands,
+        (_, values) ->
+            ((ArrayValue) values[0]).getSlice(toLongs(values, 1, 2), toLongs(values, 2, 2)));
+  }
+
+  /** Returns GREATEST or LEAST of {@code operands}, which ignores nulls. */
+  public static Scalar createExtremum(boolean isGreatest, DataType type, List<Scalar> operands) {
+    Comparison isBetter = isGreatest ? Comparison.GREATER : Comparison.LESS;
+    return createCall(
+        isGreatest ? "GREATEST" : "LEAST",
+        type,
+        operands,
+        (_, values) -> {
+          Object best = null;
+          for (Object value : values) {
+            if (value != null && (best == null || isBetter.test(type.compare(value, best)))) {
+              best = value;
+            }
+          }
+          return best;
+        });
+  }
+
+  public static Scalar createNullIf(Compare equality) {
+    DataType type = equality.operandType();
+    return createCall(
+        "NULLIF",
+        equality.left().type(),
+        equality.getChildren(),
+        (_, values) -> Values.compareNullsLast(type, values[0], values[1]) == 0 ? null : values[0]);
+  }
+
+  /** Returns {@code IS DISTINCT FROM} for the operands of {@code equality}. */
+  public static Scalar createDistinctTest(Compare equality) {
+    DataType type = equality.operandType();
+    return createCall(
+        "is_distinct",
+        Types.BOOL,
+        equality.getChildren(),
+        (_, values) -> Values.compareNullsLast(type, values[0], values[1]) != 0);
+  }
+
+  /** Returns an immutable call of {@code body}, which also receives null operands. */
+  public static Scalar createCall(
+      String name, DataType type, List<Scalar> operands, Implementation.Nary body) {
+    return Call.create(
+        new Routine(name, List.of(), type, Volatility.IMMUTABLE, false, body), operands);
+  }
+
+  private static Scalar createStrictCall(
+      String name, DataType type, List<Scalar> operands, Implementation.Nary body) {
+    return Call.create(
+        new Routine(name, List.of(), type, Volatility.IMMUTABLE, true, body), operands);
+  }
+
+  private static long[] toLongs(Object[] values, int first, int step) {
+    long[] longs = new long[(values.length - first + step - 1) / step];
+    Arrays.setAll(longs, i -> (Long) values[first + i * step]);
+    return longs;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.quorate.sql.expression;
+
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.type.DataType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Traversal and rewriting of expressions. */
+public final class Scalars {
+  private Scalars() {}
+
+  public static BitSet getSlots(Scalar scalar) {
+    BitSet slots = new BitSet();
+    scalar.collectSlots(slots);
+    return slots;
+  }
+
+  public static BitSet getSlots(Collection<? extends Scalar> scalars) {
+    BitSet slots = new BitSet();
+    for (Scalar scalar : scalars) {
+      scalar.collectSlots(slots);
+    }
+    return slots;
+  }
+
+  public static boolean anyMatch(Scalar scalar, Predicate<Scalar> predicate) {
+    if (predicate.test(scalar)) {
+      return true;
+    }
+    for (Scalar child : scalar.getChildren()) {
+      if (anyMatch(child, predicate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code scalar} has more than {@code limit} nodes, in time O(limit). */
+  public static boolean hasMoreNodes(Scalar scalar, int limit) {
+    int[] nodeCount = {0};
+    return anyMatch(scalar, _ -> ++nodeCount[0] > limit);
+  }
+
+  public static boolean isVolatile(Scalar scalar) {
+    return anyMatch(scalar, node -> node.getOwnVolatility() == Volatility.VOLATILE);
+  }
+
+  public static boolean isImmutable(Scalar scalar) {
+    return !anyMatch(scalar, node -> node.getOwnVolatility() != Volatility.IMMUTABLE);
+  }
+
+  /** Returns {@code scalar} with {@code mapper} applied to each direct child. */
+  public static Scalar mapChildren(Scalar scalar, UnaryOperator<Scalar> mapper) {
+    List<Scalar> children = scalar.getChildren();
+    return children.isEmpty() ? scalar : scalar.withChildren(mapAll(children, mapper));
+  }
+
+  public static List<Scalar> mapAll(List<? extends Scalar> scalars, UnaryOperator<Scalar> mapper) {
+    List<Scalar> mapped = new ArrayList<>(scalars.size());
+    for (Scalar scalar : scalars) {
+      mapped.add(mapper.apply(scalar));
+    }
+    return mapped;
+  }
+
+  /** Replaces the outermost subexpressions that are keys of {@code replacements}. */
+  public static Scalar substitute(
+      Scalar scalar, Map<? extends Scalar, ? extends Scalar> replacements) {
+    Scalar replacement = replacements.get(scalar);
+    return replacement != null
+        ? replacement
+        : mapChildren(scalar, child -> substitute(child, replacements));
+  }
+
+  public static Object[] evaluateAll(
+      List<Scalar> scalars, Object[] frame, EvaluationContext context) {
+    Object[] values = new Object[scalars.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = scalars.get(i).evaluate(frame, context);
+    }
+    return values;
+  }
+
+  public static List<DataType> getTypes(List<? extends Scalar> scalars) {
+    List<DataType> types = new ArrayList<>(scalars.size());
+    for (Scalar scalar : scalars) {
+      types.add(scalar.type());
+    }
+    return types;
+  }
+
+  public static String join(List<?> items, String separator) {
+    StringJoiner joiner = new StringJoiner(separator);
+    items.forEach(item -> joiner.add(item.toString()));
+    return joiner.toString();
+  }
+}

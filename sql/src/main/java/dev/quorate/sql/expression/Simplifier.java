@@ -1,0 +1,116 @@
+package dev.quorate.sql.expression;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rewrites an expression to the form that the planner analyzes: constants are folded, relabels are
+ * removed, junctions are flattened and NOT is moved inward. The result has the same values, but its
+ * type may be another with the same representation.
+ */
+public final class Simplifier {
+  private static final Object[] EMPTY = {};
+
+  private Simplifier() {}
+
+  public static Scalar simplify(Scalar scalar) {
+    Scalar node = Scalars.mapChildren(scalar, Simplifier::simplify);
+    return switch (node) {
+      case Relabel relabel when relabel.operand() instanceof Constant constant ->
+          new Constant(relabel.type(), constant.value());
+      case Relabel(DataType type, Scalar operand) when hasSameOrder(type, operand.type()) ->
+          operand;
+      case Junction junction -> simplifyJunction(junction.isAnd(), junction.operands());
+      case Not not -> negate(not.operand());
+      case Call _, Compare _, ArrayCompare _, NullTest _, Case _, Coalesce _ -> foldConstants(node);
+      default -> node;
+    };
+  }
+
+  private static boolean hasSameOrder(DataType first, DataType second) {
+    return first.getRepresentation() == second.getRepresentation()
+        && (!first.isArray() || hasSameOrder(first.getElementType(), second.getElementType()));
+  }
+
+  private static Scalar foldConstants(Scalar node) {
+    if (node.getOwnVolatility() != Volatility.IMMUTABLE) {
+      return node;
+    }
+    for (Scalar child : node.getChildren()) {
+      if (!(child instanceof Constant)) {
+        return node;
+      }
+    }
+    try {
+      return new Constant(node.type(), node.evaluate(EMPTY, new DetachedContext(EMPTY)));
+    } catch (SqlException _) {
+      // The error is raised again if execution reaches the expression.
+      return node;
+    }
+  }
+
+  private static Scalar simplifyJunction(boolean isAnd, List<Scalar> operands) {
+    List<Scalar> flattened = new ArrayList<>();
+    for (Scalar operand : operands) {
+      if (operand instanceof Junction nested && nested.isAnd() == isAnd) {
+        flattened.addAll(nested.operands());
+      } else if (operand instanceof Constant constant && constant.value() instanceof Boolean bit) {
+        if (bit != isAnd) {
+          return constant;
+        }
+      } else {
+        flattened.add(operand);
+      }
+    }
+    return isAnd || flattened.size() < 2 ? Junction.create(isAnd, flattened) : factorOr(flattened);
+  }
+
+  /** Turns {@code (a AND b) OR (a AND c)} into {@code a AND (b OR c)}, to expose join keys. */
+  private static Scalar factorOr(List<Scalar> alternatives) {
+    List<Scalar> common = new ArrayList<>(Junction.getConjuncts(alternatives.getFirst()));
+    for (Scalar alternative : alternatives) {
+      common.retainAll(Junction.getConjuncts(alternative));
+    }
+    common.removeIf(Scalars::isVolatile);
+    if (common.isEmpty()) {
+      return Junction.or(alternatives);
+    }
+    List<Scalar> remainders = new ArrayList<>();
+    for (Scalar alternative : alternatives) {
+      List<Scalar> remainder = new ArrayList<>(Junction.getConjuncts(alternative));
+      remainder.removeAll(common);
+      remainders.add(Junction.and(remainder));
+    }
+    common.add(simplifyJunction(false, remainders));
+    return simplifyJunction(true, common);
+  }
+
+  private static Scalar negate(Scalar condition) {
+    return switch (condition) {
+      case Not not -> not.operand();
+      case Compare(Comparison comparison, DataType type, Scalar left, Scalar right) ->
+          new Compare(invertComparison(comparison), type, left, right);
+      case Junction(boolean isAnd, List<Scalar> operands) ->
+          simplifyJunction(!isAnd, Scalars.mapAll(operands, Simplifier::negate));
+      case NullTest test when !test.operand().type().is(Types.RECORD) ->
+          new NullTest(test.operand(), !test.isNegated());
+      default -> foldConstants(new Not(condition));
+    };
+  }
+
+  private static Comparison invertComparison(Comparison comparison) {
+    return switch (comparison) {
+      case EQUAL -> Comparison.NOT_EQUAL;
+      case NOT_EQUAL -> Comparison.EQUAL;
+      case LESS -> Comparison.GREATER_OR_EQUAL;
+      case LESS_OR_EQUAL -> Comparison.GREATER;
+      case GREATER -> Comparison.LESS_OR_EQUAL;
+      case GREATER_OR_EQUAL -> Comparison.LESS;
+    };
+  }
+}

@@ -1,0 +1,163 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.executor.Append;
+import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Chooses how to read a table. */
+final class AccessPlanner {
+  /** The assumed size of the only table of a statement, whose size does not affect the choice. */
+  private static final double SINGLE_TABLE_ROWS = 100_000;
+
+  private final Planner planner;
+  private final QueryContext context;
+  private final Planner.IndexBinder indexBinder;
+  private final Map<BoundTable, List<BoundIndex>> indexesByTable = new HashMap<>();
+  private final Map<Integer, Double> rowCountsByTableOid = new HashMap<>();
+  private final Set<BoundTable> unvalidatedTables = new HashSet<>();
+
+  AccessPlanner(Planner planner, QueryContext context, Planner.IndexBinder indexBinder) {
+    this.planner = planner;
+    this.context = context;
+    this.indexBinder = indexBinder;
+  }
+
+  /** Makes the scans of {@code table} record no reads, for SKIP LOCKED. */
+  void skipValidation(BoundTable table) {
+    unvalidatedTables.add(table);
+  }
+
+  Plan planScan(BoundTable table, Request request) {
+    List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
+    request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
+    AccessPath best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (IndexMatch match : matchIndexes(table, conjuncts)) {
+      AccessPath path = new AccessPath(table, List.of(match), request, estimateRowCount(table));
+      if (match.isSingleRow()) {
+        return planPath(path, table);
+      }
+      double cost = path.estimate().getCost(request);
+      if (best == null || cost < bestCost) {
+        best = path;
+        bestCost = cost;
+      }
+    }
+    List<AccessPath> bestUnion = List.of(Objects.requireNonNull(best));
+    for (Scalar conjunct : request.conjuncts()) {
+      if (conjunct instanceof Junction(boolean isAnd, List<Scalar> alternatives)
+          && !isAnd
+          && !Scalars.isVolatile(conjunct)) {
+        List<AccessPath> union = matchAlternatives(table, alternatives, request);
+        double cost =
+            union.isEmpty()
+                ? bestCost
+                : appendPlans(union.stream().map(AccessPath::estimate).toList()).getCost(request);
+        if (cost < bestCost) {
+          bestUnion = union;
+          bestCost = cost;
+        }
+      }
+    }
+    return appendPlans(bestUnion.stream().map(path -> planPath(path, table)).toList());
+  }
+
+  private Plan planPath(AccessPath path, BoundTable table) {
+    return planner.measure(path.plan(planner.compiler, !unvalidatedTables.contains(table)));
+  }
+
+  private List<IndexMatch> matchIndexes(BoundTable table, List<Scalar> conjuncts) {
+    BitSet tableSlots = Scalars.getSlots(table.getAllSlots());
+    List<IndexMatch> matches = new ArrayList<>();
+    for (BoundIndex index :
+        indexesByTable.computeIfAbsent(table, _ -> BoundIndex.bindAll(table, indexBinder))) {
+      if (index.coversRows(conjuncts)) {
+        matches.add(new IndexMatch(index, conjuncts, tableSlots));
+      }
+    }
+    return matches;
+  }
+
+  /**
+   * Returns disjoint paths, one for each index that an alternative of an OR uses, or none if an
+   * alternative needs a full scan.
+   */
+  private List<AccessPath> matchAlternatives(
+      BoundTable table, List<Scalar> alternatives, Request request) {
+    double rowCount = estimateRowCount(table);
+    Map<BoundIndex, List<IndexMatch>> rangesByIndex = new LinkedHashMap<>();
+    Map<BoundIndex, List<Scalar>> alternativesByIndex = new HashMap<>();
+    for (Scalar alternative : alternatives) {
+      List<Scalar> conjuncts = new ArrayList<>(Junction.getConjuncts(alternative));
+      conjuncts.addAll(request.conjuncts());
+      Optional<IndexMatch> best =
+          matchIndexes(table, conjuncts).stream()
+              .filter(IndexMatch::isBounded)
+              .min(Comparator.comparingDouble(match -> match.estimateEntryCount(rowCount)));
+      if (best.isEmpty() || !best.get().index.coversRows(request.conjuncts())) {
+        return List.of();
+      }
+      rangesByIndex.computeIfAbsent(best.get().index, _ -> new ArrayList<>()).add(best.get());
+      alternativesByIndex
+          .computeIfAbsent(best.get().index, _ -> new ArrayList<>())
+          .add(alternative);
+    }
+    List<AccessPath> paths = new ArrayList<>();
+    List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
+    rangesByIndex.forEach((index, ranges) -> {
+      Scalar own = Junction.or(alternativesByIndex.getOrDefault(index, List.of()));
+      List<Scalar> pathConjuncts = new ArrayList<>(conjuncts);
+      if (rangesByIndex.size() > 1) {
+        pathConjuncts.add(own);
+      }
+      Request pathRequest = rangesByIndex.size() > 1 ? request.withoutOrder() : request;
+      paths.add(new AccessPath(table, ranges, pathRequest.withConjuncts(pathConjuncts), rowCount));
+      conjuncts.add(new Not(new Coalesce(Types.BOOL, List.of(own, Constant.FALSE))));
+    });
+    return paths;
+  }
+
+  private static Plan appendPlans(List<Plan> plans) {
+    if (plans.size() == 1) {
+      return plans.getFirst();
+    }
+    return new Plan(
+        new Append(plans.stream().map(Plan::operator).toList()),
+        plans.stream().mapToDouble(Plan::rowCount).sum(),
+        plans.getFirst().startupCost(),
+        plans.stream().mapToDouble(Plan::totalCost).sum(),
+        false,
+        false);
+  }
+
+  private double estimateRowCount(BoundTable table) {
+    if (planner.slots.getTableCount() == 1) {
+      return SINGLE_TABLE_ROWS;
+    }
+    TableLayout layout = table.getLayout();
+    return rowCountsByTableOid.computeIfAbsent(
+        table.getTable().oid(),
+        _ ->
+            Math.max(
+                context.getTransaction().estimateKeyCount(layout.getStartKey(), layout.getEndKey()),
+                Costs.MIN_TABLE_ROWS));
+  }
+}

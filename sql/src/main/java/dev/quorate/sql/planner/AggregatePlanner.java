@@ -1,0 +1,168 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.executor.Aggregate;
+import dev.quorate.sql.executor.AggregateCall;
+import dev.quorate.sql.executor.Join;
+import dev.quorate.sql.executor.Limit;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.Project;
+import dev.quorate.sql.executor.RowLayout;
+import dev.quorate.sql.executor.RowOrder;
+import dev.quorate.sql.executor.ValuesScan;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans grouping: from an index for min and max, over sorted input if possible, or by hashing. */
+final class AggregatePlanner {
+  private final Planner planner;
+
+  AggregatePlanner(Planner planner) {
+    this.planner = planner;
+  }
+
+  Plan plan(LogicalNode.Aggregate node, Request request) {
+    return planner.planBelowFilter(
+        request,
+        conjunct -> Planner.readsOnlyKeys(conjunct, node, node.keys()),
+        rest -> {
+          Plan grouping = planGrouping(node, rest);
+          Plan extremes = tryPlanExtremes(node, rest);
+          return extremes != null && extremes.totalCost() < grouping.totalCost()
+              ? extremes
+              : grouping;
+        });
+  }
+
+  private Plan planGrouping(LogicalNode.Aggregate node, Request request) {
+    List<OrderKey> order = chooseOrder(node.keys(), request);
+    Request inputRequest =
+        request
+            .withRequiredSlots(Scalars.getSlots(node.keys()))
+            .requiring(node.dependents())
+            .requiring(node.getExpressions())
+            .withOrder(
+                order,
+                !order.isEmpty() && request.isSatisfiedBy(order)
+                    ? request.rowGoal() * Costs.MAX_DUPLICATES
+                    : Request.ALL_ROWS);
+    boolean needsSort =
+        !order.isEmpty() && node.calls().stream().anyMatch(AggregateCall::needsSort);
+    Plan input =
+        needsSort
+            ? planner.planSort(node.input(), order, inputRequest, Slot.NO_INDEX)
+            : planner.planNode(node.input(), inputRequest);
+    boolean isSorted = input.satisfiesOrder(inputRequest);
+    List<Slot> groupSlots = new ArrayList<>(node.keys());
+    groupSlots.addAll(node.dependents());
+    Aggregate.Grouping grouping =
+        new Aggregate.Grouping(
+            new RowOrder(OrderKey.createAscending(node.keys())),
+            new RowLayout(groupSlots),
+            planner.createLayout(groupSlots, node.input(), inputRequest),
+            isSorted);
+    List<AggregateCall> calls =
+        node.calls().stream().map(call -> call.mapInputs(planner::compile)).toList();
+    Operator operator = new Aggregate(input.operator(), grouping, calls, node.results());
+    double cost =
+        input.totalCost() + input.rowCount() * (isSorted ? Costs.EXPRESSION : Costs.HASHED_ROW);
+    boolean isSingleRow =
+        node.keys().isEmpty() || input.isSingleRow() || areKeysFixed(node, request);
+    double rowCount =
+        isSingleRow
+            ? 1
+            : Math.max(input.rowCount() / (calls.isEmpty() ? 2 : Costs.MAX_DUPLICATES), 1);
+    return new Plan(
+        operator,
+        rowCount,
+        isSorted && !isSingleRow ? input.startupCost() : cost,
+        cost,
+        isSorted && request.isSatisfiedBy(order),
+        isSingleRow);
+  }
+
+  /** Returns whether a conjunct equates each key with a value from outside the node. */
+  private static boolean areKeysFixed(LogicalNode.Aggregate node, Request request) {
+    Set<Scalar> freeKeys = new HashSet<>(node.keys());
+    for (Scalar conjunct : request.conjuncts()) {
+      Compare equality = LookupPlanner.orientEquality(conjunct, Scalars.getSlots(node.keys()));
+      if (equality != null) {
+        freeKeys.remove(equality.left());
+      }
+    }
+    return freeKeys.isEmpty();
+  }
+
+  /** Any order of the keys groups the rows, so the parent's order is used where it can be. */
+  private static List<OrderKey> chooseOrder(List<Slot> keys, Request request) {
+    List<Scalar> remainingKeys = new ArrayList<>(keys);
+    List<OrderKey> order = new ArrayList<>();
+    for (OrderKey key : request.order()) {
+      if (!remainingKeys.remove(key.value())) {
+        return OrderKey.createAscending(keys);
+      }
+      order.add(key);
+    }
+    order.addAll(OrderKey.createAscending(remainingKeys));
+    return order;
+  }
+
+  /** Reads each min or max as the first row of an ordered scan, if all the calls allow that. */
+  private @Nullable Plan tryPlanExtremes(LogicalNode.Aggregate node, Request request) {
+    LogicalNode source =
+        node.input() instanceof LogicalNode.Filter filter ? filter.input() : node.input();
+    if (!node.keys().isEmpty()
+        || !(source instanceof LogicalNode.TableScan)
+        || node.calls().isEmpty()
+        || node.hasSideEffects()) {
+      return null;
+    }
+    Plan result = null;
+    for (int i = 0; i < node.calls().size(); i++) {
+      AggregateCall call = node.calls().get(i);
+      boolean isMax = call.routine().name().equals("max");
+      if ((!isMax && !call.routine().name().equals("min"))
+          || !call.filter().equals(Constant.TRUE)) {
+        return null;
+      }
+      Scalar argument = Simplifier.simplify(call.arguments().getFirst());
+      Request scanRequest =
+          request
+              .withRequiredSlots(Scalars.getSlots(argument))
+              .withConjuncts(List.of(new NullTest(argument, true)))
+              .withOrder(List.of(new OrderKey(argument, isMax, isMax)), 1);
+      Plan scan = planner.planNode(node.input(), scanRequest);
+      if (!scan.isOrdered()) {
+        return null;
+      }
+      Operator first =
+          new Project(
+              new Limit(scan.operator(), new Constant(Types.INT8, 1L), null, null, Slot.NO_INDEX),
+              List.of(node.results().get(i)),
+              List.of(planner.compile(argument)));
+      Operator outer =
+          result == null ? new ValuesScan(List.of(), List.of(List.of())) : result.operator();
+      double cost = scan.getCost(scanRequest) + (result == null ? 0 : result.totalCost());
+      result =
+          new Plan(
+              new Join(outer, first, new int[] {node.results().get(i).index()}, false),
+              1,
+              cost,
+              cost,
+              false,
+              true);
+    }
+    return result;
+  }
+}

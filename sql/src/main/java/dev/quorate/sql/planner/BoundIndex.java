@@ -1,0 +1,127 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index as the planner sees it, with its keys as expressions over the slots of one table.
+ *
+ * @param definition null for the hidden row ID of a table that has no primary key
+ * @param order the keys, followed by those of the primary key, by which equal keys are ordered
+ * @param predicate the conjuncts of a partial index
+ */
+record BoundIndex(
+    @Nullable Index definition,
+    KeyCodec codec,
+    List<OrderKey> keys,
+    List<OrderKey> order,
+    List<Scalar> predicate) {
+  /** Returns the usable indexes of {@code table}, starting with the table itself. */
+  static List<BoundIndex> bindAll(BoundTable table, Planner.IndexBinder binder) {
+    Index primaryKey = table.getTable().findPrimaryKey();
+    List<OrderKey> primaryKeys =
+        primaryKey == null ? List.of() : bindKeys(primaryKey, table, binder);
+    List<BoundIndex> indexes = new ArrayList<>();
+    indexes.add(
+        new BoundIndex(
+            primaryKey, table.getLayout().getKeyCodec(), primaryKeys, primaryKeys, List.of()));
+    for (Index index : table.getTable().indexes()) {
+      if (index.valid() && !index.isPrimary()) {
+        List<OrderKey> keys = bindKeys(index, table, binder);
+        List<OrderKey> order = new ArrayList<>(keys);
+        order.addAll(primaryKeys);
+        List<Scalar> predicate =
+            index.predicate() == null
+                ? List.of()
+                : Junction.getConjuncts(binder.bindExpression(table, index.predicate()));
+        indexes.add(
+            new BoundIndex(index, TableLayout.createKeyCodec(index), keys, order, predicate));
+      }
+    }
+    return indexes;
+  }
+
+  private static List<OrderKey> bindKeys(
+      Index index, BoundTable table, Planner.IndexBinder binder) {
+    List<OrderKey> keys = new ArrayList<>();
+    for (Index.Key key : index.keys()) {
+      Scalar value =
+          key.expression() == null
+              ? table.getColumns().get(key.position())
+              : binder.bindExpression(table, key.expression());
+      keys.add(new OrderKey(value, key.descending(), key.nullsFirst()));
+    }
+    return keys;
+  }
+
+  boolean isTable() {
+    return definition == null || definition.isPrimary();
+  }
+
+  boolean isUnique() {
+    return definition != null && definition.isUnique();
+  }
+
+  /** Returns whether every row that satisfies {@code conjuncts} has an entry. */
+  boolean coversRows(List<Scalar> conjuncts) {
+    return predicate.stream()
+        .allMatch(required -> conjuncts.stream().anyMatch(known -> implies(known, required)));
+  }
+
+  private static boolean implies(Scalar known, Scalar required) {
+    if (known.equals(required)) {
+      return true;
+    }
+    if (required instanceof Junction(boolean isAnd, List<Scalar> operands) && !isAnd) {
+      return operands.stream().anyMatch(operand -> implies(known, operand));
+    }
+    if (!(known instanceof Compare compare)) {
+      return false;
+    }
+    if (required instanceof NullTest test
+        && test.isNegated()
+        && !test.operand().type().is(Types.RECORD)) {
+      return compare.getChildren().contains(test.operand());
+    }
+    Compare oriented = compare.left() instanceof Constant ? compare.commute() : compare;
+    if (oriented.equals(required) || oriented.commute().equals(required)) {
+      return true;
+    }
+    // A comparison holds for all the values of a range if it holds for the range's nearer end.
+    boolean isDecidedByConstant =
+        oriented.comparison() == Comparison.EQUAL
+            ? required instanceof Compare || required instanceof ArrayCompare
+            : required instanceof Compare other
+                && getDirection(other) != 0
+                && getDirection(other) == getDirection(oriented);
+    return isDecidedByConstant
+        && oriented.right() instanceof Constant
+        && required.getChildren().getFirst().equals(oriented.left())
+        && Simplifier.simplify(
+                required.withChildren(List.of(oriented.right(), required.getChildren().getLast())))
+            .equals(Constant.TRUE);
+  }
+
+  /** Returns 1 if the right operand is a lower bound, -1 if it is an upper bound, and else 0. */
+  static int getDirection(Compare compare) {
+    return switch (compare.comparison()) {
+      case GREATER, GREATER_OR_EQUAL -> 1;
+      case LESS, LESS_OR_EQUAL -> -1;
+      case EQUAL, NOT_EQUAL -> 0;
+    };
+  }
+}

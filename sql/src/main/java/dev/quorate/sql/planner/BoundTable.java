@@ -1,0 +1,103 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.executor.TableReader;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.ColumnMasks;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One reference to a stored table, with a slot for each column, its key and its stored value. */
+public final class BoundTable {
+  private final Table table;
+  private final String name;
+  private final List<Slot> slots = new ArrayList<>();
+  private @Nullable TableLayout layout;
+
+  public BoundTable(Table table, String name, SlotAllocator allocator) {
+    this.table = table;
+    this.name = name;
+    for (Column column : table.columns()) {
+      slots.add(allocator.allocate(column.type(), column.name()));
+    }
+    slots.add(allocator.allocate(Types.BYTEA, "row key"));
+    slots.add(allocator.allocate(Types.BYTEA, "row value"));
+    allocator.countTable();
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  /** Returns the alias, or else the table's name. */
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the slot of each column by position. They are consecutive. */
+  public List<Slot> getColumns() {
+    return slots.subList(0, slots.size() - 2);
+  }
+
+  public int getFirstSlot() {
+    return slots.getFirst().index();
+  }
+
+  public int getKeySlot() {
+    return getValueSlot() - 1;
+  }
+
+  public int getValueSlot() {
+    return slots.getLast().index();
+  }
+
+  /** Returns the ascending positions of the columns that {@code scalars} read. */
+  public int[] getColumnPositions(List<Scalar> scalars) {
+    return getColumnPositions(Scalars.getSlots(scalars));
+  }
+
+  /** Returns the mask of the columns that {@code scalars} read. */
+  public long getColumnMask(List<Scalar> scalars) {
+    return getColumnMask(Scalars.getSlots(scalars));
+  }
+
+  List<Slot> getAllSlots() {
+    return slots;
+  }
+
+  int[] getColumnPositions(BitSet slotIndexes) {
+    return slotIndexes.get(getFirstSlot(), getKeySlot()).stream().toArray();
+  }
+
+  long getColumnMask(BitSet slotIndexes) {
+    long mask = ColumnMasks.NONE;
+    for (int position : getColumnPositions(slotIndexes)) {
+      mask |= ColumnMasks.of(position);
+    }
+    return mask;
+  }
+
+  TableLayout getLayout() {
+    if (layout == null) {
+      layout = new TableLayout(table);
+    }
+    return layout;
+  }
+
+  /** Returns a reader of the columns in {@code slotIndexes}. */
+  TableReader createReader(BitSet slotIndexes) {
+    return new TableReader(
+        getLayout(),
+        getFirstSlot(),
+        getKeySlot(),
+        getColumnPositions(slotIndexes),
+        getColumnMask(slotIndexes));
+  }
+}

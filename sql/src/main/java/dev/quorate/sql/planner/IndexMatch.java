@@ -1,0 +1,176 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.codec.KeyColumn;
+import dev.quorate.sql.executor.KeyBounds;
+import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The conjuncts that bound the keys of one index, and the number of entries that they leave. */
+final class IndexMatch {
+  final BoundIndex index;
+
+  /** The conjuncts that the bounds enforce exactly. */
+  final List<Scalar> usedConjuncts = new ArrayList<>();
+
+  private final List<Scalar> conjuncts;
+  private final BitSet tableSlots;
+  private final List<@Nullable Scalar> prefix = new ArrayList<>();
+  private int listColumn = -1;
+  private boolean hasRange;
+  private KeyBounds.@Nullable Limit lower;
+  private KeyBounds.@Nullable Limit upper;
+
+  IndexMatch(BoundIndex index, List<Scalar> conjuncts, BitSet tableSlots) {
+    this.index = index;
+    this.conjuncts = conjuncts;
+    this.tableSlots = tableSlots;
+    for (OrderKey key : index.keys()) {
+      if (!matchEquality(key.value()) && !matchList(key.value())) {
+        matchRange(key.value());
+        break;
+      }
+    }
+  }
+
+  /** Returns {@code conjunct} as a comparison of {@code key} with a value known before the scan. */
+  static @Nullable Compare orientComparison(Scalar conjunct, Scalar key, BitSet tableSlots) {
+    if (key.type().is(Types.BOOL) && (conjunct.equals(key) || conjunct.equals(new Not(key)))) {
+      return new Compare(
+          Comparison.EQUAL, Types.BOOL, key, conjunct.equals(key) ? Constant.TRUE : Constant.FALSE);
+    }
+    if (!(conjunct instanceof Compare compare)) {
+      return null;
+    }
+    Compare oriented = compare.left().equals(key) ? compare : compare.commute();
+    return oriented.left().equals(key) && isKnownBeforeScan(oriented.right(), tableSlots)
+        ? oriented
+        : null;
+  }
+
+  private static boolean isKnownBeforeScan(Scalar value, BitSet tableSlots) {
+    return !Scalars.getSlots(value).intersects(tableSlots) && !Scalars.isVolatile(value);
+  }
+
+  private boolean matchEquality(Scalar key) {
+    for (Scalar conjunct : conjuncts) {
+      Compare compare = orientComparison(conjunct, key, tableSlots);
+      boolean isEquality = compare != null && compare.comparison() == Comparison.EQUAL;
+      if (isEquality || conjunct.equals(new NullTest(key, false))) {
+        prefix.add(compare == null ? null : compare.right());
+        usedConjuncts.add(conjunct);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Only one column takes a list, so the number of spans is linear in the size of the query. */
+  private boolean matchList(Scalar key) {
+    for (Scalar conjunct : conjuncts) {
+      if (listColumn < 0
+          && conjunct instanceof ArrayCompare compare
+          && compare.isMembershipTest()
+          && !compare.isAll()
+          && compare.operand().equals(key)
+          && isKnownBeforeScan(compare.array(), tableSlots)) {
+        listColumn = prefix.size();
+        prefix.add(compare.array());
+        usedConjuncts.add(conjunct);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void matchRange(Scalar key) {
+    for (Scalar conjunct : conjuncts) {
+      Compare compare = orientComparison(conjunct, key, tableSlots);
+      int direction = compare == null ? 0 : BoundIndex.getDirection(compare);
+      if (compare != null && direction > 0 && lower == null) {
+        lower = new KeyBounds.Limit(compare.right(), compare.comparison().test(0));
+      } else if (compare != null && direction < 0 && upper == null) {
+        upper = new KeyBounds.Limit(compare.right(), compare.comparison().test(0));
+      } else if (!conjunct.equals(new NullTest(key, true))) {
+        continue;
+      }
+      hasRange = true;
+      usedConjuncts.add(conjunct);
+    }
+  }
+
+  boolean isBounded() {
+    return !prefix.isEmpty() || lower != null || upper != null;
+  }
+
+  /** Returns whether each span is one whole key of a unique index. */
+  boolean isUnique() {
+    return index.isUnique() && prefix.size() == index.keys().size() && !prefix.contains(null);
+  }
+
+  boolean isSingleRow() {
+    return isUnique() && listColumn < 0;
+  }
+
+  double estimateSpanCount() {
+    return listColumn < 0
+        ? 1
+        : Costs.estimateLength(Objects.requireNonNull(prefix.get(listColumn)));
+  }
+
+  double estimateEntryCount(double tableRowCount) {
+    if (isUnique()) {
+      return estimateSpanCount();
+    }
+    double entryCount = tableRowCount * Costs.estimateSelectivity(index.predicate());
+    for (Scalar value : prefix) {
+      if (value == null || Costs.hasFewValues(value.type())) {
+        entryCount *= value == null ? 0.1 : Costs.INEQUALITY_SELECTIVITY;
+      } else {
+        entryCount = Math.min(entryCount / 2, Costs.MAX_DUPLICATES);
+      }
+    }
+    if (lower != null && upper != null) {
+      entryCount *= entryCount > Costs.MAX_DUPLICATES ? Costs.RANGE_SELECTIVITY : 0.25;
+    } else if (lower != null || upper != null) {
+      // Less than the usual guess: an open range on an indexed column mostly selects recent rows.
+      entryCount *= entryCount > Costs.MAX_DUPLICATES ? 10 * Costs.RANGE_SELECTIVITY : 0.5;
+    }
+    return Math.max(entryCount, 1.1) * estimateSpanCount();
+  }
+
+  KeyBounds toBounds(ScalarCompiler compiler) {
+    Scalar[] values = new Scalar[prefix.size()];
+    for (int i = 0; i < values.length; i++) {
+      Scalar value = prefix.get(i);
+      values[i] = value == null ? null : compiler.compileSimplified(value);
+    }
+    KeyBounds.Range range = null;
+    if (hasRange) {
+      OrderKey key = index.keys().get(prefix.size());
+      KeyColumn column = new KeyColumn(key.value().type(), key.isDescending(), key.isNullsFirst());
+      range =
+          new KeyBounds.Range(column, compileLimit(lower, compiler), compileLimit(upper, compiler));
+    }
+    return new KeyBounds(index.codec(), values, listColumn, isUnique(), range);
+  }
+
+  private static KeyBounds.@Nullable Limit compileLimit(
+      KeyBounds.@Nullable Limit limit, ScalarCompiler compiler) {
+    return limit == null
+        ? null
+        : new KeyBounds.Limit(compiler.compileSimplified(limit.value()), limit.isInclusive());
+  }
+}

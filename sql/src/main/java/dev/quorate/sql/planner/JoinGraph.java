@@ -1,0 +1,141 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A tree of filters, inner joins and left joins, flattened to members and conjuncts. */
+final class JoinGraph {
+  /**
+   * An input of the join.
+   *
+   * @param outerConjuncts for the right side of a left join, its ON condition; otherwise null
+   */
+  record Member(
+      LogicalNode node, BitSet slots, BitSet freeSlots, @Nullable List<Scalar> outerConjuncts) {}
+
+  final List<Member> members = new ArrayList<>();
+  final List<Scalar> conjuncts = new ArrayList<>();
+
+  /** The slots of all members. */
+  final BitSet slots = new BitSet();
+
+  JoinGraph(LogicalNode root, List<Scalar> pushedConjuncts, SlotAllocator allocator) {
+    if (root instanceof LogicalNode.Filter filter) {
+      addConjuncts(filter.condition());
+      conjuncts.addAll(pushedConjuncts);
+      addNode(filter.input());
+    } else {
+      conjuncts.addAll(pushedConjuncts);
+      addNode(root);
+    }
+    for (Scalar conjunct : List.copyOf(conjuncts)) {
+      if (conjunct instanceof Subquery subquery && tryJoinSubquery(subquery, allocator)) {
+        conjuncts.remove(conjunct);
+      }
+    }
+  }
+
+  private void addNode(LogicalNode node) {
+    switch (node) {
+      case LogicalNode.Filter filter when !Scalars.isVolatile(filter.condition()) -> {
+        addConjuncts(filter.condition());
+        addNode(filter.input());
+      }
+      case LogicalNode.Join join when join.type() != FromItem.JoinType.FULL -> {
+        if (join.type() == FromItem.JoinType.INNER
+            || rejectsNulls(join.right().getProducedSlots())) {
+          addConjuncts(join.condition());
+          addNode(join.left());
+          addNode(join.right());
+        } else {
+          addNode(join.left());
+          addMember(join.right(), Junction.getConjuncts(Simplifier.simplify(join.condition())));
+        }
+      }
+      default -> addMember(node, null);
+    }
+  }
+
+  private void addConjuncts(Scalar condition) {
+    conjuncts.addAll(Junction.getConjuncts(Simplifier.simplify(condition)));
+  }
+
+  private void addMember(LogicalNode node, @Nullable List<Scalar> outerConjuncts) {
+    Member member = new Member(node, node.getProducedSlots(), node.getFreeSlots(), outerConjuncts);
+    members.add(member);
+    slots.or(member.slots());
+  }
+
+  /**
+   * Returns whether a conjunct fails if all of {@code nullSlots} are null: no outer row survives.
+   */
+  private boolean rejectsNulls(BitSet nullSlots) {
+    for (Scalar conjunct : conjuncts) {
+      List<Scalar> operands =
+          switch (conjunct) {
+            case Compare compare -> compare.getChildren();
+            case ArrayCompare compare when !compare.isAll() -> List.of(compare.operand());
+            case NullTest test when test.isNegated() -> test.getChildren();
+            default -> List.of(conjunct);
+          };
+      if (operands.stream()
+          .anyMatch(operand -> operand instanceof Slot slot && nullSlots.get(slot.index()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Turns {@code x IN (query)}, or an EXISTS that is correlated by equalities alone, into a join
+   * with the distinct keys of the query. The query can then drive the join, be hashed, or be
+   * probed.
+   */
+  private boolean tryJoinSubquery(Subquery subquery, SlotAllocator allocator) {
+    LogicalNode node = subquery.getNode();
+    List<Scalar> tests = new ArrayList<>();
+    if (subquery.getKind() == Subplan.Kind.ANY) {
+      tests.add(subquery.getValue());
+    } else if (subquery.getKind() == Subplan.Kind.EXISTS
+        && node instanceof LogicalNode.Filter filter
+        && !node.hasSideEffects()) {
+      List<Scalar> local = new ArrayList<>();
+      for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(filter.condition()))) {
+        (Scalars.getSlots(conjunct).intersects(slots) ? tests : local).add(conjunct);
+      }
+      node = new LogicalNode.Filter(filter.input(), Junction.and(local));
+    }
+    List<Compare> equalities =
+        LookupPlanner.findEqualities(
+            Simplifier.simplify(Junction.and(tests)), node.getProducedSlots());
+    if (equalities == null
+        || node.getFreeSlots().intersects(slots)
+        || !Scalars.getSlots(subquery).intersects(slots)) {
+      return false;
+    }
+    List<Slot> keys = new ArrayList<>();
+    LogicalNode keyed = LookupPlanner.projectKeys(node, equalities, keys, allocator);
+    if (keyed.getProducedSlots().intersects(slots)) {
+      // The same subquery occurs twice, and two members cannot share slots.
+      return false;
+    }
+    addMember(LogicalNode.createDistinct(keyed, keys), null);
+    for (int i = 0; i < keys.size(); i++) {
+      conjuncts.add(
+          equalities.get(i).withChildren(List.of(keys.get(i), equalities.get(i).right())));
+    }
+    return true;
+  }
+}

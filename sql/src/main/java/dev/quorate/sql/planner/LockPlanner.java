@@ -1,0 +1,93 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.executor.LockRows;
+import dev.quorate.sql.executor.Measured;
+import dev.quorate.sql.executor.PointLookup;
+import dev.quorate.sql.executor.TableReader;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Plans row locks. The columns that only later nodes read are decoded after the lock is taken, so
+ * they stay out of the scan's column mask, and a concurrent change to them forces no rerun.
+ */
+final class LockPlanner {
+  private final Planner planner;
+
+  LockPlanner(Planner planner) {
+    this.planner = planner;
+  }
+
+  Plan plan(LogicalNode.Lock node, Request request) {
+    RowLock rowLock = node.lock();
+    BoundTable table = rowLock.table();
+    List<Scalar> conditions = new ArrayList<>(request.conjuncts());
+    collectConditions(node.input(), conditions);
+    BitSet conditionSlots = Scalars.getSlots(conditions);
+    BitSet inputSlots = SlotSets.unite(request.requiredSlots(), conditionSlots);
+    inputSlots.clear(table.getFirstSlot(), table.getKeySlot());
+    inputSlots.set(table.getKeySlot(), table.getValueSlot() + 1);
+    if (rowLock.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED) {
+      planner.access.skipValidation(table);
+    }
+    Plan input = planner.planNode(node.input(), request.withRequiredSlots(inputSlots));
+    BitSet revealedSlots =
+        Objects.requireNonNullElse(rowLock.revealedSlots(), request.requiredSlots());
+    LockRows.Lock lock =
+        new LockRows.Lock(
+            table.getTable().oid(),
+            table.getTable().name(),
+            rowLock.mode(),
+            rowLock.waitPolicy(),
+            table.getColumnMask(SlotSets.unite(revealedSlots, conditionSlots)));
+    TableReader reader = table.createReader(request.requiredSlots());
+    // With another condition, the key is not locked until the row is known to satisfy it.
+    if (Measured.unwrap(input.operator()) instanceof PointLookup lookup
+        && lookup.filter() == null
+        && lookup.lock() == null
+        && rowLock.waitPolicy() == Query.WaitPolicy.WAIT) {
+      return input.extend(lookup.withLock(lock, reader), 1);
+    }
+    Scalar recheck = planner.compile(Junction.and(conditions));
+    return input.extend(
+        new LockRows(input.operator(), lock, reader, recheck, table.createReader(conditionSlots)),
+        1);
+  }
+
+  /** Collects the repeatable conditions that every row of {@code node} satisfies. */
+  private static void collectConditions(LogicalNode node, List<Scalar> conditions) {
+    switch (node) {
+      case LogicalNode.Filter filter -> {
+        addConjuncts(filter.condition(), conditions);
+        collectConditions(filter.input(), conditions);
+      }
+      case LogicalNode.Join join -> {
+        collectConditions(join.left(), conditions);
+        if (join.type() == FromItem.JoinType.INNER) {
+          addConjuncts(join.condition(), conditions);
+          collectConditions(join.right(), conditions);
+        }
+      }
+      case LogicalNode.Sort _, LogicalNode.Project _, LogicalNode.Lock _, LogicalNode.Limit _ ->
+          collectConditions(node.getInputs().getFirst(), conditions);
+      default -> {}
+    }
+  }
+
+  /** A subquery is left out: it may be running as a member of the join, and cannot run twice. */
+  private static void addConjuncts(Scalar condition, List<Scalar> conditions) {
+    for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(condition))) {
+      if (!Scalars.isVolatile(conjunct) && !(conjunct instanceof Subquery)) {
+        conditions.add(conjunct);
+      }
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.executor.FullJoin;
+import dev.quorate.sql.executor.HashLookup;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.RowOrder;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.Comparison;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a node that runs many times, as the inner side of a join or in a correlated subquery. */
+final class LookupPlanner {
+  /** A plan whose costs are averages over the runs, and whether it probes a transient index. */
+  record Choice(Plan plan, boolean isHashed) {}
+
+  private record Lookup(HashLookup operator, Plan build) {}
+
+  private final Planner planner;
+
+  LookupPlanner(Planner planner) {
+    this.planner = planner;
+  }
+
+  /**
+   * Chooses between running {@code node} each time with the conditions pushed into it, and running
+   * it once into a transient index, which is probed by the equalities with the varying slots.
+   */
+  Choice planRepeated(LogicalNode node, Request request) {
+    boolean mustRunOnce = node.hasSideEffects();
+    Plan direct = null;
+    if (!mustRunOnce && !planner.isOverBudget()) {
+      direct = planner.planNode(node, request);
+      if (direct.totalCost() * request.loopCount() < Costs.MIN_TABLE_ROWS * Costs.SCANNED_ROW
+          && node instanceof LogicalNode.TableScan) {
+        return new Choice(direct, false);
+      }
+    }
+    BitSet producedSlots = node.getProducedSlots();
+    List<Scalar> constant = new ArrayList<>();
+    List<Compare> equalities = new ArrayList<>();
+    List<Scalar> residual = new ArrayList<>();
+    for (Scalar conjunct : request.conjuncts()) {
+      Compare equality = orientEquality(conjunct, producedSlots);
+      if (!Scalars.isVolatile(conjunct)
+          && !Scalars.getSlots(conjunct).intersects(request.varyingSlots())) {
+        constant.add(conjunct);
+      } else if (equality != null) {
+        equalities.add(equality);
+      } else {
+        residual.add(conjunct);
+      }
+    }
+    Lookup lookup =
+        planLookup(
+            node,
+            equalities,
+            Request.of(request.requiredSlots()).withConjuncts(constant).requiring(residual));
+    Plan hashed = planner.addFilter(estimateProbe(lookup, equalities, direct, request), residual);
+    return direct != null && direct.getCost(request) <= hashed.getCost(request)
+        ? new Choice(direct, false)
+        : new Choice(hashed, !equalities.isEmpty());
+  }
+
+  private Plan estimateProbe(
+      Lookup lookup, List<Compare> equalities, @Nullable Plan direct, Request request) {
+    Plan build = lookup.build();
+    double rowCount = build.rowCount();
+    if (!equalities.isEmpty()) {
+      rowCount = Math.min(rowCount * Costs.EQUALITY_SELECTIVITY, Costs.MAX_DUPLICATES);
+      rowCount = direct == null ? rowCount : Math.min(rowCount, direct.rowCount());
+    }
+    double startupCost =
+        (build.totalCost() + build.rowCount() * Costs.HASHED_ROW) / request.loopCount();
+    double totalCost = startupCost + Costs.HASH_PROBE + rowCount * Costs.EXPRESSION;
+    boolean isSingleRow = build.isSingleRow() || (direct != null && direct.isSingleRow());
+    return planner.measure(
+        new Plan(lookup.operator(), rowCount, startupCost, totalCost, false, isSingleRow));
+  }
+
+  /** Plans an uncorrelated subquery of ANY, hashed if {@code test} consists of equalities. */
+  Operator planMembership(LogicalNode node, Scalar test, Request request) {
+    List<Compare> equalities = findEqualities(test, node.getProducedSlots());
+    return planLookup(node, equalities == null ? List.of() : equalities, request).operator();
+  }
+
+  Plan planFullJoin(LogicalNode.Join join, Request request) {
+    BitSet rightSlots = join.right().getProducedSlots();
+    List<Compare> equalities = new ArrayList<>();
+    List<Scalar> residual = new ArrayList<>();
+    for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(join.condition()))) {
+      Compare equality = orientEquality(conjunct, rightSlots);
+      if (equality != null) {
+        equalities.add(equality);
+      } else {
+        residual.add(conjunct);
+      }
+    }
+    Request inputRequest = request.withoutOrder().requiring(List.of(join.condition()));
+    Plan outer = planner.planNode(join.left(), inputRequest);
+    Lookup inner = planLookup(join.right(), equalities, inputRequest);
+    int[] outerSlots =
+        SlotSets.intersect(request.requiredSlots(), join.left().getProducedSlots()).stream()
+            .toArray();
+    Operator operator =
+        new FullJoin(
+            outer.operator(),
+            outerSlots,
+            inner.operator(),
+            planner.compiler.compileConjuncts(residual));
+    double rowCount = outer.rowCount() + inner.build().rowCount();
+    double startupCost = inner.build().totalCost();
+    return new Plan(
+        operator,
+        rowCount,
+        startupCost,
+        startupCost + outer.totalCost() + rowCount * Costs.HASHED_ROW,
+        false,
+        false);
+  }
+
+  private Lookup planLookup(LogicalNode node, List<Compare> equalities, Request request) {
+    List<Slot> keys = new ArrayList<>();
+    List<Scalar> probeKeys = new ArrayList<>();
+    LogicalNode keyed = projectKeys(node, equalities, keys, planner.slots);
+    equalities.forEach(
+        equality -> probeKeys.add(planner.compiler.compileSimplified(equality.right())));
+    Plan build = planner.planNode(keyed, request.requiring(keys));
+    BitSet dependencies =
+        SlotSets.subtract(
+            SlotSets.unite(keyed.getFreeSlots(), Scalars.getSlots(request.conjuncts())),
+            keyed.getProducedSlots());
+    HashLookup lookup =
+        new HashLookup(
+            build.operator(),
+            planner.createLayout(keys, keyed, request),
+            new RowOrder(OrderKey.createAscending(keys)),
+            probeKeys,
+            planner.slots.allocateCache(dependencies));
+    return new Lookup(lookup, build);
+  }
+
+  /**
+   * Adds a slot for the left operand of each equality to {@code keys}, and returns their source.
+   */
+  static LogicalNode projectKeys(
+      LogicalNode node, List<Compare> equalities, List<Slot> keys, SlotAllocator allocator) {
+    List<Slot> computedSlots = new ArrayList<>();
+    List<Scalar> values = new ArrayList<>();
+    for (Compare equality : equalities) {
+      if (equality.left() instanceof Slot slot) {
+        keys.add(slot);
+      } else {
+        keys.add(allocator.allocateFor(equality.left()));
+        computedSlots.add(keys.getLast());
+        values.add(equality.left());
+      }
+    }
+    return LogicalNode.createProject(node, computedSlots, values);
+  }
+
+  /** Returns the conjuncts of {@code test} oriented, or null if one is not such an equality. */
+  static @Nullable List<Compare> findEqualities(Scalar test, BitSet ownSlots) {
+    List<Compare> equalities = new ArrayList<>();
+    for (Scalar conjunct : Junction.getConjuncts(test)) {
+      Compare equality = orientEquality(conjunct, ownSlots);
+      if (equality == null) {
+        return null;
+      }
+      equalities.add(equality);
+    }
+    return equalities.isEmpty() ? null : equalities;
+  }
+
+  /**
+   * Returns {@code conjunct} as an equality whose left operand reads only {@code ownSlots} and
+   * whose right operand reads none of them, or null if it is not one.
+   */
+  static @Nullable Compare orientEquality(Scalar conjunct, BitSet ownSlots) {
+    if (!(conjunct instanceof Compare compare)
+        || compare.comparison() != Comparison.EQUAL
+        || Scalars.isVolatile(compare)) {
+      return null;
+    }
+    for (Compare candidate : List.of(compare, compare.commute())) {
+      BitSet leftSlots = Scalars.getSlots(candidate.left());
+      if (!leftSlots.isEmpty()
+          && SlotSets.containsAll(ownSlots, leftSlots)
+          && !Scalars.getSlots(candidate.right()).intersects(ownSlots)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+}

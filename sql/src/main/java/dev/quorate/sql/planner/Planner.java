@@ -1,0 +1,436 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.executor.Append;
+import dev.quorate.sql.executor.CteScan;
+import dev.quorate.sql.executor.Filter;
+import dev.quorate.sql.executor.FrameCache;
+import dev.quorate.sql.executor.Limit;
+import dev.quorate.sql.executor.Measured;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.Project;
+import dev.quorate.sql.executor.ProjectSet;
+import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.executor.RecursiveUnion;
+import dev.quorate.sql.executor.Repeat;
+import dev.quorate.sql.executor.RowLayout;
+import dev.quorate.sql.executor.RowOrder;
+import dev.quorate.sql.executor.SetCall;
+import dev.quorate.sql.executor.Sort;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.executor.Unique;
+import dev.quorate.sql.executor.ValuesScan;
+import dev.quorate.sql.executor.WindowAggregate;
+import dev.quorate.sql.executor.WorkTableScan;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Plans the logical nodes of one statement. */
+public final class Planner {
+  /** An operator, and executable forms of the expressions that read its rows. */
+  public record Result(Operator root, List<Scalar> outputs) {}
+
+  /** Binds the text of an index expression over the slots of a table. */
+  @FunctionalInterface
+  public interface IndexBinder {
+    Scalar bindExpression(BoundTable table, String text);
+  }
+
+  /** After this many nodes, the planner stops comparing alternatives for nested queries. */
+  private static final int SEARCH_BUDGET = 20_000;
+
+  private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
+  private static final double PLANNED_ROW_COUNT = 1000;
+  private static final double RECURSION_DEPTH = 10;
+
+  private record SharedBody(Plan plan, FrameCache cache) {}
+
+  final SlotAllocator slots;
+  final ScalarCompiler compiler = new ScalarCompiler(this);
+  final AccessPlanner access;
+  private final QueryContext context;
+  private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
+  private boolean isMeasured;
+  private int plannedNodeCount;
+
+  public Planner(SlotAllocator slots, QueryContext context, IndexBinder indexBinder) {
+    this.slots = slots;
+    this.context = context;
+    this.access = new AccessPlanner(this, context, indexBinder);
+  }
+
+  /** Plans {@code node} to produce the slots that {@code consumers} read. */
+  public Operator plan(LogicalNode node, List<Scalar> consumers) {
+    return planNode(node, Request.of(Scalars.getSlots(consumers))).operator();
+  }
+
+  public Result planOutputs(LogicalNode node, List<Scalar> outputs) {
+    return new Result(plan(node, outputs), Scalars.mapAll(outputs, compiler::compile));
+  }
+
+  /** Returns an executable form of {@code scalar}; its type may be another of the same values. */
+  public Scalar compile(Scalar scalar) {
+    return compiler.compile(scalar);
+  }
+
+  /** Makes later plans consist of {@link Measured} operators. */
+  public void enableMeasurement() {
+    isMeasured = true;
+  }
+
+  public List<Subplan> getSubplans() {
+    return compiler.getSubplans();
+  }
+
+  boolean isOverBudget() {
+    return plannedNodeCount > SEARCH_BUDGET;
+  }
+
+  Plan planNode(LogicalNode node, Request request) {
+    if (++plannedNodeCount % 64 == 0) {
+      context.chargeWork(64);
+    }
+    return measure(
+        switch (node) {
+          case LogicalNode.TableScan scan -> access.planScan(scan.table(), request);
+          case LogicalNode.Join join when join.type() == FromItem.JoinType.FULL ->
+              planBelowFilter(
+                  request, _ -> false, rest -> new LookupPlanner(this).planFullJoin(join, rest));
+          case LogicalNode.Join _, LogicalNode.Filter _ ->
+              new JoinPlanner(this, node, request).plan();
+          case LogicalNode.Project project -> planProject(project, request);
+          case LogicalNode.Aggregate aggregate ->
+              new AggregatePlanner(this).plan(aggregate, request);
+          case LogicalNode.Sort sort ->
+              planSort(sort.input(), sort.order(), request, Slot.NO_INDEX);
+          case LogicalNode.Lock lock -> new LockPlanner(this).plan(lock, request);
+          case LogicalNode.Append append -> planAppend(append, request);
+          case LogicalNode.CommonTableScan(CommonTable table, List<Slot> columns)
+              when table.isInlined() ->
+              planNode(
+                  new LogicalNode.Project(
+                      table.getBody(), columns, List.copyOf(table.getColumns())),
+                  request);
+          default ->
+              planBelowFilter(
+                  request, conjunct -> commutesWith(node, conjunct), rest -> planOther(node, rest));
+        });
+  }
+
+  Plan measure(Plan plan) {
+    if (!isMeasured || plan.operator() instanceof Measured) {
+      return plan;
+    }
+    Measured.Estimate estimate =
+        new Measured.Estimate(plan.rowCount(), plan.startupCost(), plan.totalCost());
+    return new Plan(
+        new Measured(plan.operator(), estimate),
+        plan.rowCount(),
+        plan.startupCost(),
+        plan.totalCost(),
+        plan.isOrdered(),
+        plan.isSingleRow());
+  }
+
+  /** Plans with the conjuncts that are {@code isPushable}, and filters the result by the others. */
+  Plan planBelowFilter(
+      Request request, Predicate<Scalar> isPushable, Function<Request, Plan> planInput) {
+    List<Scalar> pushed = new ArrayList<>();
+    List<Scalar> retained = new ArrayList<>();
+    for (Scalar conjunct : request.conjuncts()) {
+      (!Scalars.isVolatile(conjunct) && isPushable.test(conjunct) ? pushed : retained)
+          .add(conjunct);
+    }
+    return addFilter(planInput.apply(request.withConjuncts(pushed).requiring(retained)), retained);
+  }
+
+  Plan addFilter(Plan input, List<Scalar> conjuncts) {
+    if (conjuncts.isEmpty()) {
+      return input;
+    }
+    Operator filter = new Filter(measure(input).operator(), compiler.compileConjuncts(conjuncts));
+    return measure(input.extend(filter, Costs.estimateSelectivity(conjuncts)));
+  }
+
+  /**
+   * Returns whether the only slots of {@code node} that {@code conjunct} reads are {@code keys}.
+   */
+  static boolean readsOnlyKeys(Scalar conjunct, LogicalNode node, List<? extends Scalar> keys) {
+    return !keys.isEmpty()
+        && !SlotSets.subtract(Scalars.getSlots(conjunct), Scalars.getSlots(keys))
+            .intersects(node.getProducedSlots());
+  }
+
+  /** Returns whether {@code conjunct} can be applied to the input of {@code node} instead. */
+  private static boolean commutesWith(LogicalNode node, Scalar conjunct) {
+    return switch (node) {
+      case LogicalNode.Repeat _ -> true;
+      case LogicalNode.Unique unique -> readsOnlyKeys(conjunct, node, unique.keys());
+      case LogicalNode.WindowAggregate window ->
+          readsOnlyKeys(conjunct, node, OrderKey.getValues(getPartitionKeys(window)));
+      case LogicalNode.ProjectSet _ ->
+          !Scalars.getSlots(conjunct).intersects(Scalars.getSlots(node.getOwnSlots()));
+      default -> false;
+    };
+  }
+
+  private Plan planOther(LogicalNode node, Request request) {
+    return switch (node) {
+      case LogicalNode.Planned planned ->
+          createLeaf(planned.operator(), PLANNED_ROW_COUNT, Costs.SCANNED_ROW);
+      case LogicalNode.Values values -> planValues(values);
+      case LogicalNode.CommonTableScan scan -> planSharedScan(scan);
+      case LogicalNode.WorkTableScan scan ->
+          createLeaf(
+              new WorkTableScan(scan.workTable().index(), new RowLayout(scan.slots())),
+              Costs.UNKNOWN_COUNT,
+              Costs.EXPRESSION);
+      case LogicalNode.RecursiveUnion union -> planRecursiveUnion(union, request);
+      case LogicalNode.WindowAggregate window -> planWindow(window, request);
+      case LogicalNode.ProjectSet projectSet -> planProjectSet(projectSet, request);
+      case LogicalNode.Limit limit -> planLimit(limit, request);
+      case LogicalNode.Unique unique -> {
+        Plan input = planNode(unique.input(), request.requiring(unique.keys()));
+        RowOrder keys = new RowOrder(OrderKey.createAscending(unique.keys()));
+        yield input.extend(new Unique(input.operator(), keys), 1 / Costs.MAX_DUPLICATES);
+      }
+      case LogicalNode.Repeat repeat -> {
+        Plan input = planNode(repeat.input(), request.requiring(List.of(repeat.count())));
+        yield input.extend(new Repeat(input.operator(), repeat.count()), 1.1);
+      }
+      default -> throw new IllegalArgumentException("unexpected node " + node.getClass());
+    };
+  }
+
+  private static Plan createLeaf(Operator operator, double rowCount, double costPerRow) {
+    return new Plan(operator, rowCount, 0, rowCount * costPerRow, false, false);
+  }
+
+  private Plan planValues(LogicalNode.Values values) {
+    List<List<Scalar>> rows = new ArrayList<>(values.rows().size());
+    values.rows().forEach(row -> rows.add(Scalars.mapAll(row, compiler::compile)));
+    Operator scan = new ValuesScan(values.slots(), rows);
+    return new Plan(scan, rows.size(), 0, rows.size() * Costs.EXPRESSION, false, rows.size() == 1);
+  }
+
+  private Plan planProject(LogicalNode.Project project, Request request) {
+    Map<Scalar, Scalar> definitions = new HashMap<>();
+    for (int i = 0; i < project.slots().size(); i++) {
+      Scalar value = project.values().get(i);
+      if (!Scalars.isVolatile(value) && !Subquery.isPartOf(value)) {
+        definitions.put(project.slots().get(i), value);
+      }
+    }
+    BitSet ownSlots = Scalars.getSlots(project.slots());
+    UnaryOperator<Scalar> expand =
+        item -> Simplifier.simplify(Scalars.substitute(item, definitions));
+    Predicate<Scalar> isExpandable =
+        item -> {
+          Scalar expanded = expand.apply(item);
+          return !Scalars.getSlots(expanded).intersects(ownSlots)
+              && (expanded.equals(item)
+                  || !Scalars.hasMoreNodes(expanded, MAX_SUBSTITUTED_NODE_COUNT));
+        };
+    return planBelowFilter(
+        request,
+        isExpandable,
+        rest -> {
+          List<Scalar> conjuncts = new ArrayList<>();
+          rest.conjuncts()
+              .forEach(item -> conjuncts.addAll(Junction.getConjuncts(expand.apply(item))));
+          Request below = rest.withConjuncts(conjuncts);
+          return OrderKey.getValues(rest.order()).stream().allMatch(isExpandable)
+              ? planComputation(
+                  project,
+                  below.withOrder(OrderKey.mapValues(rest.order(), expand), rest.rowGoal()))
+              : planComputation(project, below.withoutOrder()).withOrdered(false);
+        });
+  }
+
+  /** Computes the slots of {@code project} that are required, or whose values are volatile. */
+  private Plan planComputation(LogicalNode.Project project, Request request) {
+    List<Slot> computedSlots = new ArrayList<>();
+    List<Scalar> values = new ArrayList<>();
+    for (int i = 0; i < project.slots().size(); i++) {
+      Scalar value = project.values().get(i);
+      if (request.requiredSlots().get(project.slots().get(i).index())
+          || Scalars.isVolatile(value)) {
+        computedSlots.add(project.slots().get(i));
+        values.add(value);
+      }
+    }
+    Plan input = planNode(project.input(), request.requiring(values));
+    if (values.isEmpty()) {
+      return input;
+    }
+    return input.extend(
+        new Project(input.operator(), computedSlots, Scalars.mapAll(values, compiler::compile)), 1);
+  }
+
+  /** Plans {@code node} in {@code order}, sorting it unless it has a plan that is in that order. */
+  Plan planSort(LogicalNode node, List<OrderKey> order, Request request, int rowLimitSlot) {
+    List<Scalar> keys = OrderKey.getValues(order);
+    Request inputRequest = request.requiring(keys).withOrder(order, request.rowGoal());
+    Plan input = planNode(node, inputRequest);
+    if (input.satisfiesOrder(inputRequest)) {
+      return input.withOrdered(request.isSatisfiedBy(order));
+    }
+    RowLayout layout = createLayout(keys, node, request);
+    Operator sort = new Sort(input.operator(), layout, new RowOrder(order), rowLimitSlot);
+    double cost = input.getCost(inputRequest);
+    return measure(
+        new Plan(sort, input.rowCount(), cost, cost, request.isSatisfiedBy(order), false));
+  }
+
+  /** Returns the layout of {@code keys} and of the other required slots of {@code node}. */
+  RowLayout createLayout(List<? extends Scalar> keys, LogicalNode node, Request request) {
+    return slots.createLayout(
+        keys, SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()));
+  }
+
+  private Plan planLimit(LogicalNode.Limit limit, Request request) {
+    double count = limit.count() == null ? Request.ALL_ROWS : Costs.estimateCount(limit.count());
+    double rowGoal = count + (limit.offset() == null ? 0 : Costs.estimateCount(limit.offset()));
+    Request inputRequest = request.requiring(OrderKey.getValues(limit.ties()));
+    int rowLimitSlot = Slot.NO_INDEX;
+    Plan input;
+    if (limit.input() instanceof LogicalNode.Sort sort) {
+      if (limit.ties().isEmpty()) {
+        rowLimitSlot = slots.allocate(Types.INT8, "row limit").index();
+      }
+      input =
+          planSort(
+              sort.input(),
+              sort.order(),
+              inputRequest.withOrder(request.order(), rowGoal),
+              rowLimitSlot);
+    } else {
+      input =
+          planNode(limit.input(), inputRequest.withOrder(List.of(), rowGoal)).withOrdered(false);
+    }
+    Operator operator =
+        new Limit(
+            input.operator(),
+            limit.count() == null ? null : compiler.compile(limit.count()),
+            limit.offset() == null ? null : compiler.compile(limit.offset()),
+            limit.ties().isEmpty() ? null : new RowOrder(limit.ties()),
+            rowLimitSlot);
+    return new Plan(
+        operator,
+        Math.min(input.rowCount(), count),
+        input.startupCost(),
+        Costs.interpolate(input.startupCost(), input.totalCost(), input.rowCount(), rowGoal),
+        input.isOrdered(),
+        input.isSingleRow() || (count <= 1 && limit.ties().isEmpty()));
+  }
+
+  private Plan planAppend(LogicalNode.Append append, Request request) {
+    return planBelowFilter(
+        request,
+        _ -> true,
+        rest -> {
+          Request inputRequest = rest.order().isEmpty() ? rest : rest.withoutOrder();
+          List<Operator> inputs = new ArrayList<>();
+          double rowCount = 0;
+          double cost = 0;
+          for (LogicalNode node : append.inputs()) {
+            Plan input = planNode(node, inputRequest);
+            inputs.add(input.operator());
+            rowCount += input.rowCount();
+            cost += input.totalCost();
+          }
+          return new Plan(new Append(inputs), rowCount, 0, cost, false, false);
+        });
+  }
+
+  private Plan planProjectSet(LogicalNode.ProjectSet node, Request request) {
+    Plan input = planNode(node.input(), request.withoutOrder().requiring(node.getExpressions()));
+    List<SetCall> calls =
+        node.calls().stream().map(call -> call.mapArguments(compiler::compile)).toList();
+    int ordinalitySlot = node.ordinality() == null ? Slot.NO_INDEX : node.ordinality().index();
+    Operator operator =
+        new ProjectSet(input.operator(), calls, Slot.toIndexes(node.slots()), ordinalitySlot);
+    double fanOut = node.calls().stream().mapToDouble(Costs::estimateRowCount).max().orElseThrow();
+    return input.extend(operator, fanOut).withOrdered(false);
+  }
+
+  private Plan planWindow(LogicalNode.WindowAggregate window, Request request) {
+    List<Scalar> keys = OrderKey.getValues(window.order());
+    Request inputRequest =
+        request.withoutOrder().requiring(keys).requiring(window.getExpressions());
+    Plan input = planNode(window.input(), inputRequest);
+    Operator operator =
+        new WindowAggregate(
+            input.operator(),
+            createLayout(keys, window.input(), inputRequest),
+            new RowOrder(getPartitionKeys(window)),
+            new RowOrder(window.order()),
+            window.calls().stream()
+                .map(call -> call.mapInputs(UnaryOperator.identity(), compiler::compile))
+                .toList(),
+            Slot.toIndexes(window.results()));
+    return input.extend(operator, 1).withOrdered(request.isSatisfiedBy(window.order()));
+  }
+
+  private static List<OrderKey> getPartitionKeys(LogicalNode.WindowAggregate window) {
+    return window.order().subList(0, window.partitionKeyCount());
+  }
+
+  private Plan planSharedScan(LogicalNode.CommonTableScan scan) {
+    CommonTable table = scan.table();
+    SharedBody body = sharedBodies.get(table);
+    if (body == null) {
+      Plan plan = planNode(table.getBody(), Request.of(Scalars.getSlots(table.getColumns())));
+      body = new SharedBody(plan, slots.allocateCache(table.getFreeSlots()));
+      sharedBodies.put(table, body);
+    }
+    Operator operator =
+        new CteScan(
+            table.getName(),
+            body.plan().operator(),
+            new RowLayout(table.getColumns()),
+            body.cache(),
+            new RowLayout(scan.slots()));
+    double rowCount = body.plan().rowCount();
+    return new Plan(
+        operator, rowCount, 0, rowCount * Costs.HASH_PROBE, false, body.plan().isSingleRow());
+  }
+
+  private Plan planRecursiveUnion(LogicalNode.RecursiveUnion union, Request request) {
+    Request inputRequest = request.withoutOrder().requiring(union.slots());
+    Plan anchor = planNode(union.anchor(), inputRequest);
+    BitSet varyingSlots =
+        SlotSets.unite(request.varyingSlots(), Scalars.getSlots(union.workTable()));
+    Plan step =
+        planNode(
+            union.step(),
+            inputRequest.withLoops(request.loopCount() * RECURSION_DEPTH, varyingSlots));
+    Operator operator =
+        new RecursiveUnion(
+            anchor.operator(),
+            step.operator(),
+            new RowLayout(union.slots()),
+            union.workTable().index(),
+            union.isDistinct() ? new RowOrder(OrderKey.createAscending(union.slots())) : null);
+    return new Plan(
+        operator,
+        anchor.rowCount() + RECURSION_DEPTH * step.rowCount(),
+        anchor.startupCost(),
+        anchor.totalCost() + RECURSION_DEPTH * step.totalCost(),
+        false,
+        false);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.executor.CachedScalar;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.function.Volatility;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Makes expressions executable: plans their subqueries, and caches what is the same for all rows.
+ */
+final class ScalarCompiler {
+  /**
+   * The assumed number of runs of a correlated subquery: enough that a transient index beats
+   * repeated scans, and too few for it to beat a stored index.
+   */
+  private static final double CORRELATED_LOOP_COUNT = 20;
+
+  private static final int MAX_SCANNED_LIST_LENGTH = 8;
+
+  private final Planner planner;
+  private final Map<Subquery, Scalar> compiledSubqueries = new HashMap<>();
+  private final List<Subplan> subplans = new ArrayList<>();
+
+  ScalarCompiler(Planner planner) {
+    this.planner = planner;
+  }
+
+  List<Subplan> getSubplans() {
+    return subplans;
+  }
+
+  Scalar compile(Scalar scalar) {
+    return compileSimplified(Simplifier.simplify(scalar));
+  }
+
+  /** Compiles the AND of simplified {@code conjuncts}, testing those with subqueries last. */
+  Scalar compileConjuncts(List<Scalar> conjuncts) {
+    List<Scalar> ordered = new ArrayList<>(conjuncts);
+    ordered.sort(Comparator.comparing(Subquery::isPartOf));
+    return Junction.and(Scalars.mapAll(ordered, this::compileSimplified));
+  }
+
+  Scalar compileSimplified(Scalar scalar) {
+    return switch (scalar) {
+      case Subquery subquery -> compileSubquery(subquery);
+      case ArrayCompare compare when isSameForAllRows(compare.array()) ->
+          compileArrayCompare(compare);
+      case Call call when call.getOwnVolatility() == Volatility.STABLE && isSameForAllRows(call) ->
+          cacheValue(Scalars.mapChildren(call, this::compileSimplified), new BitSet());
+      default -> Scalars.mapChildren(scalar, this::compileSimplified);
+    };
+  }
+
+  private static boolean isSameForAllRows(Scalar scalar) {
+    return Scalars.getSlots(scalar).isEmpty() && !Scalars.isVolatile(scalar);
+  }
+
+  private Scalar cacheValue(Scalar scalar, BitSet dependencies) {
+    return scalar instanceof Constant || scalar instanceof Parameter
+        ? scalar
+        : new CachedScalar(scalar, planner.slots.allocateCache(dependencies));
+  }
+
+  private Scalar compileArrayCompare(ArrayCompare compare) {
+    int length = Constructs.getArrayLength(compare.array());
+    boolean isSorted =
+        compare.isMembershipTest() && (length < 0 || length > MAX_SCANNED_LIST_LENGTH);
+    Scalar array = compileSimplified(compare.array());
+    return new ArrayCompare(
+        compare.operator(),
+        compare.comparison(),
+        compare.isAll(),
+        compileSimplified(compare.operand()),
+        cacheValue(isSorted ? Constructs.createSortedArray(array) : array, new BitSet()),
+        isSorted);
+  }
+
+  private Scalar compileSubquery(Subquery subquery) {
+    Scalar compiled = compiledSubqueries.get(subquery);
+    if (compiled == null) {
+      Scalar value = Simplifier.simplify(subquery.getValue());
+      BitSet freeSlots = Scalars.getSlots(subquery);
+      Operator input = planInput(subquery, value, freeSlots);
+      Subplan subplan =
+          new Subplan(
+              subquery.getKind(),
+              subquery.type(),
+              input,
+              compileSimplified(value),
+              freeSlots,
+              subplans.size() + 1);
+      subplans.add(subplan);
+      boolean isCached =
+          freeSlots.isEmpty()
+              || (subquery.getKind() != Subplan.Kind.ANY && !Scalars.isVolatile(subquery));
+      compiled = isCached ? cacheValue(subplan, freeSlots) : subplan;
+      compiledSubqueries.put(subquery, compiled);
+    }
+    return compiled;
+  }
+
+  private Operator planInput(Subquery subquery, Scalar value, BitSet freeSlots) {
+    LogicalNode node = subquery.getNode();
+    Request request = Request.of(Scalars.getSlots(value));
+    if (subquery.getKind() == Subplan.Kind.EXISTS) {
+      request = request.withOrder(List.of(), 1);
+    }
+    if (freeSlots.isEmpty()) {
+      return planner.planNode(node, request).operator();
+    }
+    if (subquery.getKind() == Subplan.Kind.ANY && node.getFreeSlots().isEmpty()) {
+      return new LookupPlanner(planner).planMembership(node, value, request);
+    }
+    return planner.planNode(node, request.withLoops(CORRELATED_LOOP_COUNT, freeSlots)).operator();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.quorate.sql.planner;
+
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.type.DataType;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A subquery in an expression, before it is planned. It equals only itself. Its slots are the outer
+ * ones that it reads, and no rewrite of the enclosing expression reaches into it.
+ */
+public final class Subquery implements Scalar {
+  private final Subplan.Kind kind;
+  private final DataType type;
+  private final LogicalNode node;
+  private final Scalar value;
+  private final BitSet freeSlots;
+  private final boolean hasSideEffects;
+
+  /** {@code value} is what {@code kind} combines over the rows of {@code node}. */
+  public Subquery(Subplan.Kind kind, DataType type, LogicalNode node, Scalar value) {
+    this.kind = kind;
+    this.type = type;
+    this.node = node;
+    this.value = value;
+    this.freeSlots =
+        SlotSets.unite(
+            node.getFreeSlots(),
+            SlotSets.subtract(Scalars.getSlots(value), node.getProducedSlots()));
+    this.hasSideEffects = node.hasSideEffects() || Scalars.isVolatile(value);
+  }
+
+  static boolean isPartOf(Scalar scalar) {
+    return Scalars.anyMatch(scalar, Subquery.class::isInstance);
+  }
+
+  Subplan.Kind getKind() {
+    return kind;
+  }
+
+  LogicalNode getNode() {
+    return node;
+  }
+
+  Scalar getValue() {
+    return value;
+  }
+
+  @Override
+  public DataType type() {
+    return type;
+  }
+
+  /** The operand of ANY, which belongs to the enclosing query, is part of the value. */
+  @Override
+  public List<Scalar> getChildren() {
+    return kind == Subplan.Kind.ANY ? List.of(value) : List.of();
+  }
+
+  @Override
+  public Scalar withChildren(List<Scalar> children) {
+    return children.getFirst().equals(value)
+        ? this
+        : new Subquery(kind, type, node, children.getFirst());
+  }
+
+  /** A subquery that reads no outer slot runs once, so its value is stable whatever it calls. */
+  @Override
+  public Volatility getOwnVolatility() {
+    return hasSideEffects && !freeSlots.isEmpty() ? Volatility.VOLATILE : Volatility.STABLE;
+  }
+
+  @Override
+  public void collectSlots(BitSet slots) {
+    slots.or(freeSlots);
+  }
+
+  @Override
+  public Object evaluate(Object[] frame, EvaluationContext context) {
+    throw new IllegalStateException("a subquery must be planned before it is evaluated");
+  }
+
+  @Override
+  public String toString() {
+    return "(SubPlan)";
+  }
+}

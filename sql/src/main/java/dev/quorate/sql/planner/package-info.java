@@ -1,0 +1,10 @@
+/**
+ * Turns logical plans into physical ones.
+ *
+ * <p>Planning is top-down: a node receives a {@link dev.quorate.sql.planner.Request} with the
+ * conditions to apply, the slots to produce and a useful order, and passes on what it can. Joins
+ * are ordered greedily by cost. Estimates use table sizes and index definitions, but no statistics
+ * about values, because a plan is shared by all parameter values and outlives changes to the data.
+ * So an equality join is never quadratic, however wrong an estimate is.
+ */
+package dev.quorate.sql.planner;

@@ -24,7 +24,7 @@ public record WindowAggregate(
       private final WindowEvaluator[] evaluators = new WindowEvaluator[resultSlots.length];
       private @Nullable WindowPartition partition;
 
-      /** The first row of the next partition. */
+      // The first row of the next partition.
       private Object @Nullable [] nextRow = source.next() ? layout.captureRow(frame) : null;
 
       @Override

@@ -1,6 +1,7 @@
 package dev.quorate.sql.expression;
 
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,8 @@ public record Case(DataType type, @Nullable Scalar operand, List<Scalar> branche
           operand == null
               ? test.test(frame, context)
               : value != null
-                  && test.evaluate(frame, context) instanceof Object candidate
-                  && operand.type().compare(value, candidate) == 0;
+                  && Values.compareNullsLast(operand.type(), value, test.evaluate(frame, context))
+                      == 0;
       if (isSelected) {
         return branches.get(i + 1).evaluate(frame, context);
       }

@@ -21,7 +21,7 @@ public record Compare(Comparison comparison, DataType operandType, Scalar left, 
 
   /** Returns the equivalent comparison with its operands swapped. */
   public Compare commute() {
-    return new Compare(comparison.commute(), operandType, right, left);
+    return new Compare(comparison.commute(), operandType, /* left= */ right, /* right= */ left);
   }
 
   @Override

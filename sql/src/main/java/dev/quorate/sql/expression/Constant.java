@@ -24,9 +24,11 @@ public record Constant(DataType type, @Nullable Object value) implements Scalar 
     if (!(other instanceof Constant constant) || !type.equals(constant.type)) {
       return false;
     }
-    return value instanceof ArrayValue array && constant.value instanceof ArrayValue otherArray
-        ? array.hasShapeOf(otherArray) && Arrays.deepEquals(array.elements(), otherArray.elements())
-        : Objects.deepEquals(value, constant.value);
+    if (value instanceof ArrayValue array && constant.value instanceof ArrayValue otherArray) {
+      return array.hasShapeOf(otherArray)
+          && Arrays.deepEquals(array.elements(), otherArray.elements());
+    }
+    return Objects.deepEquals(value, constant.value);
   }
 
   @Override

@@ -157,7 +157,10 @@ final class AccessPlanner {
         table.getTable().oid(),
         _ ->
             Math.max(
-                context.getTransaction().estimateKeyCount(layout.getStartKey(), layout.getEndKey()),
+                (double)
+                    context
+                        .getTransaction()
+                        .estimateKeyCount(layout.getStartKey(), layout.getEndKey()),
                 Costs.MIN_TABLE_ROWS));
   }
 }

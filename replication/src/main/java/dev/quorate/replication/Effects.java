@@ -23,8 +23,8 @@ public interface Effects {
   /** Removes the events after {@code lastKeptLsn}, durably, before any later append is written. */
   void truncateLog(long lastKeptLsn);
 
-  /** Removes all events, durably, before any later append, which starts at {@code nextLsn}. */
-  void resetLog(long nextLsn);
+  /** Removes all events, durably, before any later append, which follows {@code previous}. */
+  void resetLog(LogPosition previous);
 
   /** Permits the deletion of the events before {@code firstKeptLsn}, oldest first. */
   void trimLog(long firstKeptLsn);

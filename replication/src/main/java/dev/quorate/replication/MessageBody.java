@@ -19,11 +19,9 @@ public sealed interface MessageBody {
   /**
    * A durable vote. A refusal is not sent.
    *
-   * @param candidateIncarnation the incarnation that asked for the vote
    * @param undecided the transactions whose decision the voter does not know to be committed
    */
-  record Vote(long candidateIncarnation, Ballot ballot, List<TransactionEntry> undecided)
-      implements MessageBody {}
+  record Vote(Ballot ballot, List<TransactionEntry> undecided) implements MessageBody {}
 
   /**
    * Ships the events that follow {@code previous}; with none, probes the follower's log.

@@ -89,7 +89,6 @@ public final class MessageCodec {
       case VoteRequest body -> putType(out, Type.VOTE_REQUEST).putPosition(body.logEnd());
       case Vote body ->
           putType(out, Type.VOTE)
-              .putLong(body.candidateIncarnation())
               .putBallot(body.ballot())
               .putList(body.undecided(), WireWriter::putTransaction);
       case Append body ->
@@ -140,8 +139,7 @@ public final class MessageCodec {
       case PRE_VOTE_REPLY ->
           new PreVoteReply(in.getBoolean(), in.getBallot(), in.getEnum(Readiness.values()));
       case VOTE_REQUEST -> new VoteRequest(in.getPosition());
-      case VOTE ->
-          new Vote(in.getNonNegativeLong(), in.getBallot(), in.getList(WireReader::getTransaction));
+      case VOTE -> new Vote(in.getBallot(), in.getList(WireReader::getTransaction));
       case APPEND -> readAppend(in);
       case APPEND_REJECTION -> new AppendRejection(in.getNonNegativeLong(), in.getPosition());
       case HEARTBEAT ->

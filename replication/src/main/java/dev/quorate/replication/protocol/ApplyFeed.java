@@ -1,0 +1,93 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Effects;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.SnapshotDescriptor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers committed, locally durable events to the applier, except during an installation. */
+final class ApplyFeed {
+  private final ReplicatedLog log;
+  private final ReplicaSettings settings;
+  private final LogCursor cursor;
+  private final StallTimer stallTimer = new StallTimer();
+
+  /** It trails the store's applied LSN while the applier replays undecided transactions. */
+  private long consumedLsn;
+
+  private @Nullable SnapshotDescriptor installingSnapshot;
+
+  ApplyFeed(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
+    this.log = log;
+    this.settings = settings;
+    consumedLsn = log.getIndex().snapshot.replayLsn() - 1;
+    cursor = new LogCursor(log, settings, consumedLsn + 1, effects::apply);
+  }
+
+  long getNextLsn() {
+    return cursor.getNextLsn();
+  }
+
+  long getConsumedLsn() {
+    return consumedLsn;
+  }
+
+  long getAppliedLsn() {
+    return Math.max(consumedLsn, log.getIndex().snapshot.appliedLsn());
+  }
+
+  /** Returns true if the undelivered events are about to outgrow the cache. */
+  boolean isBacklogFull() {
+    return !cursor.isInMemory()
+        || log.getCache().getBytesFrom(getNextLsn()) > settings.maxCacheBytes() / 4 * 3;
+  }
+
+  /** Returns true if a takeover by this node would wait for its applier. */
+  boolean isLagging(long nowMillis) {
+    return log.getCommitLsn() - consumedLsn > settings.maxApplyLagEvents()
+        || stallTimer.getStallMillis(nowMillis) > settings.electionTimeoutMillis() / 2;
+  }
+
+  void flush(long nowMillis) {
+    if (installingSnapshot == null) {
+      cursor.feed(Math.min(log.getCommitLsn(), log.getDurableLsn()));
+      log.getIndex().transactions.releaseThrough(getNextLsn() - 1);
+    }
+    stallTimer.update(nowMillis, consumedLsn < getNextLsn() - 1, consumedLsn);
+  }
+
+  void onLogRead(long readId, List<LogEvent> events) {
+    cursor.onLogRead(readId, events);
+  }
+
+  void cancelRead() {
+    cursor.seek(getNextLsn());
+  }
+
+  void onApplied(long lsn) {
+    consumedLsn = lsn;
+    cursor.onConsumed(lsn);
+  }
+
+  boolean isInstalling() {
+    return installingSnapshot != null;
+  }
+
+  void startInstallation(SnapshotDescriptor snapshot) {
+    installingSnapshot = snapshot;
+    cancelRead();
+  }
+
+  SnapshotDescriptor finishInstallation() {
+    SnapshotDescriptor snapshot = installingSnapshot;
+    if (snapshot == null) {
+      throw new IllegalStateException("no snapshot is being installed");
+    }
+    installingSnapshot = null;
+    cursor.seek(snapshot.replayLsn());
+    onApplied(snapshot.replayLsn() - 1);
+    return snapshot;
+  }
+}

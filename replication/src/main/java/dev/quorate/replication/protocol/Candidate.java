@@ -1,0 +1,188 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody.Ballot;
+import dev.quorate.replication.MessageBody.PreVoteReply;
+import dev.quorate.replication.MessageBody.PreVoteRequest;
+import dev.quorate.replication.MessageBody.Readiness;
+import dev.quorate.replication.MessageBody.Vote;
+import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.PeerMessage;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs pre-votes, which change no state, and then elections. The pre-vote replies rank the nodes,
+ * and all but the best defer, so that one election is the norm. An election that times out stays
+ * open beside the next pre-vote, so slow disks delay it but do not defeat it.
+ */
+final class Candidate implements Role {
+  private record Rank(Readiness readiness, LogPosition logEnd, int nodeId) {
+    static final Comparator<Rank> ORDER =
+        Comparator.comparing(Rank::readiness)
+            .thenComparing(Rank::logEnd)
+            .thenComparing(Rank::nodeId, Comparator.reverseOrder());
+  }
+
+  private record Response(Rank rank, long receivedMillis) {}
+
+  /** An election in the current term; {@code voteVersion} is the metadata with the own vote. */
+  private record Election(Electorate electorate, Map<Integer, Vote> votes, long voteVersion) {}
+
+  private final NodeContext node;
+  private final String reason;
+
+  /** The node whose failure caused the candidacy, whose reply is not worth waiting for. */
+  private final int suspectId;
+
+  private final Map<Integer, Response> responses = new TreeMap<>();
+  private Electorate preVoters;
+  private @Nullable Election election;
+  private long preVoteStartMillis;
+  private long deferenceMillis;
+  private long nextRequestMillis;
+
+  Candidate(NodeContext node, String reason, int suspectId) {
+    this.node = node;
+    this.reason = reason;
+    this.suspectId = suspectId;
+    preVoters = new Electorate(node);
+    schedulePreVote(node.nowMillis);
+  }
+
+  private void schedulePreVote(long startMillis) {
+    preVoteStartMillis = startMillis;
+    long maxMillis = node.settings.electionTimeoutMillis() * 2 / 5;
+    deferenceMillis = maxMillis - node.random.nextLong(maxMillis / 2);
+  }
+
+  @Override
+  public int getCoordinatorId() {
+    return Member.NO_NODE;
+  }
+
+  @Override
+  public boolean isEngaged() {
+    return node.nowMillis < preVoteStartMillis;
+  }
+
+  @Override
+  public void tick(long pauseMillis) {
+    if (election != null && !node.state.isDurable(election.voteVersion())) {
+      schedulePreVote(node.drawElectionDeadline());
+    }
+    for (Map.Entry<Integer, Response> entry : Map.copyOf(responses).entrySet()) {
+      long ageMillis = node.nowMillis - entry.getValue().receivedMillis();
+      if (ageMillis > node.settings.electionTimeoutMillis() / 2) {
+        forgetResponse(entry.getKey());
+      }
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(int peerId) {
+    forgetResponse(peerId);
+  }
+
+  private void forgetResponse(int peerId) {
+    responses.remove(peerId);
+    preVoters.remove(peerId);
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    int senderId = message.senderId();
+    switch (message.body()) {
+      case PreVoteRequest _ -> {
+        // The sender has lost the coordinator too, so an earlier refusal is obsolete.
+        if (!isEngaged() && responses.containsKey(senderId) && !preVoters.contains(senderId)) {
+          responses.remove(senderId);
+          node.send(senderId, new PreVoteRequest(node.log.getEnd()));
+        }
+      }
+      case PreVoteReply reply when node.isAddressedToThisIncarnation(message) -> {
+        Rank rank = new Rank(reply.readiness(), reply.ballot().logEnd(), senderId);
+        responses.put(senderId, new Response(rank, node.nowMillis));
+        if (reply.granted()) {
+          preVoters.add(message, reply.ballot());
+        } else {
+          preVoters.remove(senderId);
+        }
+      }
+      case Vote vote when election != null && node.isAddressedToThisIncarnation(message) -> {
+        election.electorate().add(message, vote.ballot());
+        election.votes().put(senderId, vote);
+      }
+      default -> {} // Replies to an earlier role or incarnation of this node.
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (election != null
+        && node.state.isDurable(election.voteVersion())
+        && election.electorate().isQuorum()) {
+      takeOver(election);
+      return;
+    }
+    boolean preVoting = !isEngaged() && node.getReadiness() != Readiness.INELIGIBLE;
+    if (preVoting && preVoters.isQuorum() && !shouldDefer()) {
+      startElection();
+      preVoting = false;
+    }
+    if (node.nowMillis >= nextRequestMillis) {
+      nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+      if (election != null) {
+        node.sendToVoters(node.getConfiguration(), new VoteRequest(node.log.getEnd()));
+      }
+      if (preVoting) {
+        node.sendToVoters(node.getConfiguration(), new PreVoteRequest(node.log.getEnd()));
+      }
+    }
+  }
+
+  /** Waits briefly for the remaining replies, and longer for a better node to stand. */
+  private boolean shouldDefer() {
+    long elapsedMillis = node.nowMillis - preVoteStartMillis;
+    int silentCount =
+        node.getConfiguration()
+            .countVoters(id -> id != node.nodeId && id != suspectId && !responses.containsKey(id));
+    if (silentCount > 0 && elapsedMillis < node.settings.getHeartbeatIntervalMillis() / 2) {
+      return true;
+    }
+    Rank ownRank = new Rank(node.getReadiness(), node.log.getEnd(), node.nodeId);
+    return elapsedMillis < deferenceMillis
+        && responses.values().stream()
+            .anyMatch(response -> Rank.ORDER.compare(response.rank(), ownRank) > 0);
+  }
+
+  /** Votes for this node in a new term; the requests go out while that vote is being written. */
+  void startElection() {
+    node.state.advanceTerm(node.state.getTerm() + 1);
+    node.state.setVote(node.nodeId);
+    election = new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion());
+    responses.clear();
+    preVoters = new Electorate(node);
+    schedulePreVote(node.drawElectionDeadline());
+    nextRequestMillis = node.nowMillis;
+    node.effects.logNotice(
+        "standing for term %d with log end %s, because %s"
+            .formatted(node.state.getTerm(), node.log.getEnd(), reason));
+  }
+
+  private void takeOver(Election won) {
+    won.votes().keySet().removeIf(voterId -> !won.electorate().contains(voterId));
+    Coordinator coordinator = new Coordinator(node, won.votes(), won.electorate().isUnanimous());
+    node.transitionTo(coordinator);
+  }
+
+  String describeWait() {
+    Configuration configuration = node.getConfiguration();
+    return "no coordinator (%s); %d of the %d required proven voters support this node"
+        .formatted(reason, preVoters.countBallots(Ballot::proven), configuration.getMajority());
+  }
+}

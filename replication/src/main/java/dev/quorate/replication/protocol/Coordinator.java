@@ -1,0 +1,262 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Backpressure;
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody.Acknowledgment;
+import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.ReadRequest;
+import dev.quorate.replication.MessageBody.Resignation;
+import dev.quorate.replication.MessageBody.Vote;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.ReplicaStatus.Takeover;
+import dev.quorate.replication.RequestRefusedException;
+import dev.quorate.replication.TakeoverDecision;
+import dev.quorate.replication.TransactionIds;
+import java.util.Comparator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Appends, ships and commits the events of one term. It is always a voter. */
+final class Coordinator implements Role {
+  private record Handover(int successorId, long deadlineMillis) {}
+
+  final FollowerGroup followers;
+  final ReplicaMargin margin;
+
+  private final NodeContext node;
+  private final long term;
+  private final Takeover takeover;
+  private final ReadConfirmer readConfirmer;
+  private final Watchdog watchdog;
+
+  /** Whether the opening event is committed and applied; nothing is served before. */
+  private boolean ready;
+
+  private long nextHeartbeatMillis;
+  private boolean applyLagExceeded;
+  private @Nullable Handover handover;
+
+  /** Takes over: compares the voters' tables and logs, and appends the opening event. */
+  Coordinator(NodeContext node, Map<Integer, Vote> votes, boolean unanimous) {
+    this.node = node;
+    term = node.state.getTerm();
+    followers = new FollowerGroup(node, unanimous);
+    for (FollowerStream stream : followers.getStreams()) {
+      Vote vote = votes.get(stream.followerId);
+      if (vote != null) {
+        stream.rewind(vote.ballot().logEnd());
+      }
+    }
+    TakeoverDecision decision = TakeoverPlanner.decide(node.nodeId, node.log, votes);
+    long openingLsn = appendEvent(TransactionIds.NONE, EventStatus.OPENING, decision.encode());
+    takeover = new Takeover(term, openingLsn, decision);
+    Configuration configuration = node.getConfiguration();
+    if (configuration.clusterId() == Configuration.NO_CLUSTER) {
+      long clusterId = node.random.nextLong(1, Long.MAX_VALUE);
+      appendConfiguration(new Configuration(clusterId, configuration.members()));
+    }
+    readConfirmer = new ReadConfirmer(node, followers, openingLsn);
+    watchdog = new Watchdog(node, followers);
+    margin = new ReplicaMargin(node, followers, openingLsn);
+  }
+
+  @Override
+  public int getCoordinatorId() {
+    return node.nodeId;
+  }
+
+  @Override
+  public boolean isEngaged() {
+    return true;
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  long appendEvent(long transactionId, EventStatus status, byte[] payload) {
+    long lsn = node.log.getLastLsn() + 1;
+    node.log.append(LogEvent.of(term, lsn, transactionId, status, payload));
+    return lsn;
+  }
+
+  private long appendConfiguration(Configuration configuration) {
+    long lsn = appendEvent(TransactionIds.NONE, EventStatus.CONFIGURATION, configuration.encode());
+    followers.refresh();
+    return lsn;
+  }
+
+  Backpressure getBackpressure() {
+    if (handover != null || applyLagExceeded || node.applyFeed.isBacklogFull()) {
+      return Backpressure.ALL_WORK;
+    }
+    return margin.isCatchUpUrgent() ? Backpressure.BATCH_WORK : Backpressure.NONE;
+  }
+
+  @Override
+  public void tick(long pauseMillis) {
+    if (watchdog.hasLostQuorum()) {
+      long timeoutMillis = node.settings.electionTimeoutMillis();
+      resign("no majority was heard for " + timeoutMillis + " ms", Member.NO_NODE);
+      return;
+    }
+    String stall = watchdog.findStall(ready);
+    if (stall != null) {
+      node.ineligibleUntilMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+      resign(stall, Member.NO_NODE);
+      return;
+    }
+    if (handover != null && node.nowMillis >= handover.deadlineMillis()) {
+      node.effects.logNotice("the handover to node " + handover.successorId() + " timed out");
+      handover = null;
+      node.effects.onHandoverAbandoned();
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(int peerId) {
+    // A probe finds whatever the connection lost.
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    FollowerStream stream = followers.find(message.senderId());
+    if (stream == null) {
+      return;
+    }
+    switch (message.body()) {
+      case Acknowledgment acknowledgment -> stream.onAcknowledgment(acknowledgment);
+      case AppendRejection rejection -> stream.onRejection(rejection);
+      case ReadRequest request -> readConfirmer.add(message.senderId(), request);
+      default -> {} // Late votes and pre-votes.
+    }
+  }
+
+  @Override
+  public void flush() {
+    advanceCommit();
+    ReadRequest ownRequest = node.readRounds.pollRequest(node.nowMillis);
+    if (ownRequest != null) {
+      readConfirmer.add(node.nodeId, ownRequest);
+    }
+    sendHeartbeats();
+    readConfirmer.answerConfirmedReads();
+    for (FollowerStream stream : followers.getStreams()) {
+      stream.flush();
+    }
+    long majorityAppliedLsn =
+        followers.getMajorityValue(node.applyFeed.getAppliedLsn(), FollowerStream::getAppliedLsn);
+    applyLagExceeded =
+        node.log.getCommitLsn() - majorityAppliedLsn > node.settings.maxApplyLagEvents();
+    if (!ready && node.applyFeed.getConsumedLsn() >= takeover.openingLsn()) {
+      ready = true;
+      margin.update();
+      node.effects.logNotice(takeover.describe());
+      node.effects.onCoordinatorReady(term);
+    }
+    if (handover != null && holdsWholeLog(handover.successorId())) {
+      resign("it hands over to node " + handover.successorId(), handover.successorId());
+    }
+  }
+
+  private void advanceCommit() {
+    long ownDurableLsn = node.log.getDurableLsn();
+    if (!node.state.isProven() && ownDurableLsn >= takeover.openingLsn()) {
+      node.markProven("elected by every voter");
+    }
+    long majorityLsn =
+        followers.getMajorityValue(
+            ownDurableLsn, stream -> stream.isProven() ? stream.getDurableLsn() : 0);
+    // Copies of an earlier term's events prove nothing: a later last term could still outrank them.
+    if (majorityLsn >= takeover.openingLsn()) {
+      node.advanceCommit(majorityLsn);
+    }
+  }
+
+  private void sendHeartbeats() {
+    boolean intervalElapsed = node.nowMillis >= nextHeartbeatMillis;
+    if (!intervalElapsed && !readConfirmer.needsRound()) {
+      return;
+    }
+    long round = readConfirmer.startRound();
+    ReplicatedLog log = node.log;
+    for (FollowerStream stream :
+        intervalElapsed ? followers.getStreams() : followers.getVoterStreams()) {
+      node.send(
+          stream.followerId,
+          new Heartbeat(round, log.getCommitLsn(), log.getLastLsn(), stream.unanimous));
+    }
+    if (intervalElapsed) {
+      nextHeartbeatMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+      followers.getStreams().forEach(FollowerStream::probeIfUnconfirmed);
+      margin.update();
+    }
+  }
+
+  /** Requires a ready coordinator, whose own term's commit has settled all inherited changes. */
+  long changeMembership(MembershipChange change) throws RequestRefusedException {
+    if (node.log.getIndex().getConfigurationLsn() > node.log.getCommitLsn()) {
+      throw new RequestRefusedException("the previous membership change is not yet committed");
+    }
+    if (handover != null) {
+      throw new RequestRefusedException("a handover is in progress");
+    }
+    return appendConfiguration(
+        MembershipRules.applyChange(node.getConfiguration(), change, node.nodeId, this::isCurrent));
+  }
+
+  private boolean isCurrent(int memberId) {
+    FollowerStream stream = followers.find(memberId);
+    return memberId == node.nodeId || (stream != null && margin.isCurrent(stream));
+  }
+
+  int startHandover(int requestedId) throws RequestRefusedException {
+    FollowerStream successor =
+        followers.getVoterStreams().stream()
+            .filter(stream -> requestedId == Member.NO_NODE || stream.followerId == requestedId)
+            .filter(margin::isCurrent)
+            .max(Comparator.comparingLong(FollowerStream::getAppliedLsn))
+            .orElse(null);
+    if (successor == null) {
+      throw new RequestRefusedException(
+          requestedId == Member.NO_NODE
+              ? "no other voter is current"
+              : "node " + requestedId + " is not another voter that is current");
+    }
+    long deadlineMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+    handover = new Handover(successor.followerId, deadlineMillis);
+    return successor.followerId;
+  }
+
+  private boolean holdsWholeLog(int followerId) {
+    FollowerStream stream = followers.find(followerId);
+    long lastLsn = node.log.getLastLsn();
+    return stream != null
+        && stream.isProven()
+        && stream.getDurableLsn() == lastLsn
+        && node.log.getCommitLsn() == lastLsn;
+  }
+
+  private void resign(String reason, int successorId) {
+    node.effects.logNotice("resigning in term " + term + ", because " + reason);
+    for (FollowerStream stream : followers.getStreams()) {
+      node.send(stream.followerId, new Resignation(successorId));
+    }
+    node.transitionTo(
+        successorId == Member.NO_NODE
+            ? new Follower(node)
+            : Follower.ofCandidate(node, successorId));
+  }
+
+  @Override
+  public void exit() {
+    if (ready) {
+      node.effects.onCoordinatorEnded(term);
+    }
+  }
+}

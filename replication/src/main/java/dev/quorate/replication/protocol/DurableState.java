@@ -1,0 +1,168 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Effects;
+import dev.quorate.replication.HighWaterMark;
+import dev.quorate.replication.IncarnationVector;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.Metadata;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Startup;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node's promises: its term, vote, crash vector and durable log end. Each change reaches the
+ * high-water mark at once, if the node is proven, and the metadata file at the next flush.
+ */
+final class DurableState {
+  private record HeldMessage(long version, int recipientId, PeerMessage message) {}
+
+  private final Effects effects;
+  private final List<HeldMessage> heldMessages = new ArrayList<>();
+  private final StallTimer writeTimer = new StallTimer();
+
+  private Metadata metadata;
+  private LogPosition durableEnd;
+  private boolean proven;
+
+  /** Counts metadata changes: durable ≤ writing ≤ current. */
+  private long version;
+
+  private long writingVersion;
+  private long durableVersion;
+
+  DurableState(Startup startup, TermIndex terms, Effects effects) {
+    this.effects = effects;
+    metadata = startup.metadata();
+    durableEnd = terms.getEnd();
+    HighWaterMark mark = startup.highWaterMark();
+    if (mark != null && isSameCluster(mark.metadata()) && terms.covers(mark.durableEnd())) {
+      proven = true;
+      update(mark.metadata());
+    }
+  }
+
+  private boolean isSameCluster(Metadata marked) {
+    // The mark is written first, so it never trails the metadata of its own data directory.
+    return marked.term() >= metadata.term()
+        && (!isInitialized() || marked.clusterId() == metadata.clusterId());
+  }
+
+  long getClusterId() {
+    return metadata.clusterId();
+  }
+
+  boolean isInitialized() {
+    return metadata.clusterId() != Configuration.NO_CLUSTER;
+  }
+
+  long getTerm() {
+    return metadata.term();
+  }
+
+  int getVotedFor() {
+    return metadata.votedFor();
+  }
+
+  IncarnationVector getIncarnations() {
+    return metadata.incarnations();
+  }
+
+  boolean isProven() {
+    return proven;
+  }
+
+  void setProven(boolean proven) {
+    this.proven = proven;
+    if (proven) {
+      writeMark();
+    } else {
+      heldMessages.clear();
+      effects.writeHighWaterMark(null);
+    }
+  }
+
+  void setClusterId(long clusterId) {
+    update(new Metadata(clusterId, getTerm(), getVotedFor(), getIncarnations()));
+  }
+
+  /** Returns true if {@code term} is new, which clears the vote. */
+  boolean advanceTerm(long term) {
+    if (term <= getTerm()) {
+      return false;
+    }
+    update(new Metadata(getClusterId(), term, Member.NO_NODE, getIncarnations()));
+    return true;
+  }
+
+  void setVote(int candidateId) {
+    update(new Metadata(getClusterId(), getTerm(), candidateId, getIncarnations()));
+  }
+
+  void setIncarnations(IncarnationVector incarnations) {
+    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations));
+  }
+
+  /** Must precede the acknowledgment of a higher end, and the cut to a lower one. */
+  void setDurableEnd(LogPosition position) {
+    if (!position.equals(durableEnd)) {
+      durableEnd = position;
+      writeMark();
+    }
+  }
+
+  private void update(Metadata changed) {
+    if (!changed.equals(metadata)) {
+      metadata = changed;
+      version++;
+      writeMark();
+    }
+  }
+
+  private void writeMark() {
+    if (proven) {
+      effects.writeHighWaterMark(new HighWaterMark(metadata, durableEnd));
+    }
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  boolean isDurable(long requiredVersion) {
+    return durableVersion >= requiredVersion;
+  }
+
+  /** Returns the age of the outstanding metadata write, or 0. */
+  long getWriteWaitMillis(long nowMillis) {
+    return writeTimer.getStallMillis(nowMillis);
+  }
+
+  /** Sends once the current metadata is durable. A retry replaces its predecessor's message. */
+  void sendWhenDurable(int recipientId, PeerMessage message) {
+    long requiredVersion = version;
+    heldMessages.removeIf(held ->
+        held.version() == requiredVersion
+            && held.recipientId() == recipientId
+            && held.message().body().getClass() == message.body().getClass());
+    heldMessages.add(new HeldMessage(requiredVersion, recipientId, message));
+  }
+
+  void flush(long nowMillis) {
+    if (writingVersion == durableVersion && version > durableVersion) {
+      writingVersion = version;
+      effects.writeMetadata(metadata);
+    }
+    writeTimer.update(nowMillis, writingVersion > durableVersion, durableVersion);
+    while (!heldMessages.isEmpty() && isDurable(heldMessages.getFirst().version())) {
+      HeldMessage held = heldMessages.removeFirst();
+      effects.send(held.recipientId(), held.message());
+    }
+  }
+
+  void onMetadataWritten() {
+    durableVersion = writingVersion;
+  }
+}

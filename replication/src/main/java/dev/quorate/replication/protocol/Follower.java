@@ -1,0 +1,211 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody.Acknowledgment;
+import dev.quorate.replication.MessageBody.Append;
+import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.ReadReply;
+import dev.quorate.replication.MessageBody.ReadRequest;
+import dev.quorate.replication.MessageBody.Readiness;
+import dev.quorate.replication.MessageBody.Resignation;
+import dev.quorate.replication.PeerMessage;
+
+/** Copies a coordinator's log, or waits for one to be elected. Learners have this role too. */
+final class Follower implements Role {
+  private final NodeContext node;
+  private final int coordinatorId;
+
+  /** The coordinator, or the candidate that received this node's vote, or none. */
+  private final int supportedId;
+
+  private final String timeoutReason;
+  private long deadlineMillis;
+
+  /** The end of the prefix that is verified to equal the coordinator's log. */
+  private long matchedLsn;
+
+  private long coordinatorCommitLsn;
+  private long round;
+  private boolean heartbeatUnanswered;
+  private long reportedDurableLsn;
+  private long reportedAppliedLsn;
+
+  /** Creates a follower that supports no one. */
+  Follower(NodeContext node) {
+    this(node, Member.NO_NODE, Member.NO_NODE, "no coordinator is known");
+  }
+
+  private Follower(NodeContext node, int coordinatorId, int supportedId, String timeoutReason) {
+    this.node = node;
+    this.coordinatorId = coordinatorId;
+    this.supportedId = supportedId;
+    this.timeoutReason = timeoutReason;
+    deadlineMillis = node.drawElectionDeadline();
+  }
+
+  static Follower ofCoordinator(NodeContext node, int coordinatorId) {
+    long timeoutMillis = node.settings.electionTimeoutMillis();
+    String reason = "coordinator " + coordinatorId + " was silent for " + timeoutMillis + " ms";
+    return new Follower(node, coordinatorId, coordinatorId, reason);
+  }
+
+  static Follower ofCandidate(NodeContext node, int candidateId) {
+    return new Follower(
+        node, Member.NO_NODE, candidateId, "candidate " + candidateId + " did not win");
+  }
+
+  @Override
+  public int getCoordinatorId() {
+    return coordinatorId;
+  }
+
+  @Override
+  public boolean isEngaged() {
+    return supportedId != Member.NO_NODE;
+  }
+
+  @Override
+  public void tick(long pauseMillis) {
+    // This node's own pause, or the write of its own vote, is not another node's silence.
+    deadlineMillis += pauseMillis;
+    if (isEngaged()
+        && coordinatorId == Member.NO_NODE
+        && !node.state.isDurable(node.state.getVersion())) {
+      deadlineMillis = node.drawElectionDeadline();
+    }
+    if (node.nowMillis >= deadlineMillis) {
+      stand(timeoutReason, supportedId);
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(int peerId) {
+    if (peerId == supportedId) {
+      stand("the connection to node " + peerId + " closed", peerId);
+    }
+  }
+
+  /** Becomes a candidate if eligible, and in any case stops supporting {@code suspectId}. */
+  void stand(String reason, int suspectId) {
+    if (node.getReadiness() != Readiness.INELIGIBLE) {
+      node.transitionTo(new Candidate(node, reason, suspectId));
+    } else if (isEngaged()) {
+      node.transitionTo(new Follower(node));
+    }
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    if (message.senderId() != coordinatorId) {
+      return;
+    }
+    switch (message.body()) {
+      case Heartbeat heartbeat -> onHeartbeat(message, heartbeat);
+      case Append append -> onAppend(append);
+      case ReadReply reply -> {
+        coordinatorCommitLsn = Math.max(coordinatorCommitLsn, reply.readLsn());
+        node.readRounds.onReply(reply);
+      }
+      case Resignation resignation -> onResignation(resignation);
+      default -> {} // Replies to an earlier role of this node.
+    }
+  }
+
+  private void onHeartbeat(PeerMessage message, Heartbeat heartbeat) {
+    deadlineMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+    round = Math.max(round, heartbeat.round());
+    heartbeatUnanswered = true;
+    coordinatorCommitLsn = Math.max(coordinatorCommitLsn, heartbeat.commitLsn());
+    if (node.recovery != null) {
+      node.recovery.onHeartbeat(message, heartbeat);
+    }
+  }
+
+  private void onAppend(Append append) {
+    if (node.applyFeed.isInstalling()) {
+      return;
+    }
+    ReplicatedLog log = node.log;
+    TermIndex terms = log.getTerms();
+    if (!terms.contains(append.previous())) {
+      long hintLsn = Math.max(terms.findMatchBound(append.previous()), terms.getBase().lsn());
+      node.send(coordinatorId, new AppendRejection(append.streamId(), terms.getPosition(hintLsn)));
+      return;
+    }
+    for (LogEvent event : append.events()) {
+      if (event.getLsn() <= log.getLastLsn()) {
+        if (terms.contains(new LogPosition(event.getTerm(), event.getLsn()))) {
+          continue;
+        }
+        if (!cutDivergentTail(event)) {
+          return;
+        }
+      }
+      log.append(event);
+    }
+    matchedLsn = Math.max(matchedLsn, append.previous().lsn() + append.events().size());
+    coordinatorCommitLsn = Math.max(coordinatorCommitLsn, append.commitLsn());
+  }
+
+  /** Returns false if the sender is a deposed coordinator that this node has forgotten to fence. */
+  private boolean cutDivergentTail(LogEvent replacement) {
+    if (replacement.getLsn() <= node.log.getCommitLsn()) {
+      if (node.state.isProven() && !node.isDiskTrusted()) {
+        throw new IllegalStateException(
+            replacement + " conflicts with the log committed up to " + node.log.getCommitLsn());
+      }
+      return false;
+    }
+    node.truncateLog(replacement.getLsn() - 1);
+    return true;
+  }
+
+  private void onResignation(Resignation resignation) {
+    node.resignedTerm = node.state.getTerm();
+    String reason = "coordinator " + coordinatorId + " resigned";
+    if (resignation.successorId() == Member.NO_NODE) {
+      stand(reason, coordinatorId);
+    } else if (resignation.successorId() != node.nodeId) {
+      node.transitionTo(ofCandidate(node, resignation.successorId()));
+    } else {
+      stand(reason + " in favor of this node", coordinatorId);
+      if (node.getRole() instanceof Candidate candidate) {
+        candidate.startElection();
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (coordinatorId == Member.NO_NODE) {
+      return;
+    }
+    node.advanceCommit(Math.min(coordinatorCommitLsn, matchedLsn));
+    long durableLsn = Math.min(node.log.getDurableLsn(), matchedLsn);
+    if (node.recovery != null && node.recovery.isComplete(durableLsn)) {
+      // An earlier incarnation may have voted in this term, which has its coordinator anyway.
+      node.state.setVote(coordinatorId);
+      node.markProven("caught up with coordinator " + coordinatorId);
+      heartbeatUnanswered = true;
+    }
+    long appliedLsn = node.applyFeed.getAppliedLsn();
+    if (heartbeatUnanswered
+        || durableLsn > reportedDurableLsn
+        || appliedLsn - reportedAppliedLsn > node.settings.maxApplyLagEvents() / 8) {
+      heartbeatUnanswered = false;
+      reportedDurableLsn = durableLsn;
+      reportedAppliedLsn = appliedLsn;
+      boolean proven = node.state.isProven();
+      node.send(
+          coordinatorId, new Acknowledgment(round, matchedLsn, durableLsn, appliedLsn, proven));
+    }
+    ReadRequest request =
+        node.state.isProven() ? node.readRounds.pollRequest(node.nowMillis) : null;
+    if (request != null) {
+      node.send(coordinatorId, request);
+    }
+  }
+}

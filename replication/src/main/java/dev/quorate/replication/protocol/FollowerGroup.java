@@ -1,0 +1,94 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's streams to the other members, and the quorum arithmetic over them. */
+final class FollowerGroup {
+  private final NodeContext node;
+  private List<FollowerStream> streams = new ArrayList<>();
+  private List<FollowerStream> voterStreams = new ArrayList<>();
+  private long[] values = new long[0];
+
+  FollowerGroup(NodeContext node, boolean unanimous) {
+    this.node = node;
+    rebuild(unanimous);
+  }
+
+  /** Follows a change of the configuration or of the crash vector. */
+  void refresh() {
+    rebuild(false);
+  }
+
+  private void rebuild(boolean unanimous) {
+    Configuration configuration = node.getConfiguration();
+    List<FollowerStream> rebuilt = new ArrayList<>();
+    for (Member member : configuration.members()) {
+      int id = member.nodeId();
+      if (id == node.nodeId) {
+        continue;
+      }
+      FollowerStream stream = find(id);
+      // What an earlier incarnation acknowledged may be gone.
+      boolean isCurrent = stream != null && stream.incarnation == node.getIncarnation(id);
+      if (stream == null || !isCurrent) {
+        stream = new FollowerStream(node, id, unanimous && member.voter());
+      }
+      rebuilt.add(stream);
+    }
+    streams = rebuilt;
+    voterStreams =
+        rebuilt.stream().filter(stream -> configuration.isVoter(stream.followerId)).toList();
+    values = new long[voterStreams.size() + 1];
+  }
+
+  List<FollowerStream> getStreams() {
+    return streams;
+  }
+
+  List<FollowerStream> getVoterStreams() {
+    return voterStreams;
+  }
+
+  @Nullable FollowerStream find(int followerId) {
+    for (FollowerStream stream : streams) {
+      if (stream.followerId == followerId) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the highest value that a majority has reached, the coordinator included. */
+  long getMajorityValue(long ownValue, ToLongFunction<FollowerStream> followerValue) {
+    for (int i = 0; i < voterStreams.size(); i++) {
+      values[i] = followerValue.applyAsLong(voterStreams.get(i));
+    }
+    values[values.length - 1] = ownValue;
+    Arrays.sort(values);
+    return values[values.length - getMajority()];
+  }
+
+  int getMajority() {
+    return values.length / 2 + 1;
+  }
+
+  int countVoters(Predicate<FollowerStream> condition) {
+    return (int) voterStreams.stream().filter(condition).count();
+  }
+
+  /** Returns the lowest LSN that a responsive follower may yet be sent. */
+  long getNeededLsn() {
+    long lsn = Long.MAX_VALUE;
+    for (FollowerStream stream : streams) {
+      lsn = Math.min(lsn, stream.getNeededLsn());
+    }
+    return lsn;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.MessageBody.Acknowledgment;
+import dev.quorate.replication.MessageBody.Append;
+import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.ReplicaStatus.FollowerStatus;
+import dev.quorate.replication.ReplicaStatus.Source;
+import java.util.List;
+
+/**
+ * The coordinator's pipeline to one incarnation of one follower. It sends optimistically, from
+ * memory, from disk or by snapshot, and rewinds on a rejection. A loss is found with an empty probe
+ * rather than a timeout, so a slow follower is never sent the same events twice.
+ */
+final class FollowerStream {
+  final int followerId;
+  final long incarnation;
+
+  /** Whether this incarnation took part in a unanimous election of the coordinator. */
+  final boolean unanimous;
+
+  private final NodeContext node;
+  private final LogCursor cursor;
+
+  private long streamId;
+  private long matchedLsn;
+  private long durableLsn;
+  private long appliedLsn;
+  private long round;
+  private boolean proven;
+  private long lastHeardMillis;
+  private long lastProgressMillis;
+  private long nextSnapshotMillis;
+
+  FollowerStream(NodeContext node, int followerId, boolean unanimous) {
+    this.node = node;
+    this.followerId = followerId;
+    this.unanimous = unanimous;
+    incarnation = node.getIncarnation(followerId);
+    cursor = new LogCursor(node.log, node.settings, node.log.getWrittenLsn() + 1, this::sendEvents);
+    lastHeardMillis = node.nowMillis;
+  }
+
+  boolean isProven() {
+    return proven;
+  }
+
+  boolean isResponsive() {
+    return node.nowMillis - lastHeardMillis < node.settings.electionTimeoutMillis();
+  }
+
+  /** Returns true if the follower has synced more of the log within the election timeout. */
+  boolean isProgressing() {
+    return node.nowMillis - lastProgressMillis < node.settings.electionTimeoutMillis();
+  }
+
+  boolean isReceivingSnapshot() {
+    return node.retention.isTransferringTo(followerId);
+  }
+
+  long getDurableLsn() {
+    return durableLsn;
+  }
+
+  long getAppliedLsn() {
+    return appliedLsn;
+  }
+
+  long getRound() {
+    return round;
+  }
+
+  /** Returns the first LSN that this stream may yet send, or the maximum if it sends none. */
+  long getNeededLsn() {
+    if (!isResponsive() || cursor.isTrimmed()) {
+      return Long.MAX_VALUE;
+    }
+    return durableLsn > 0 ? durableLsn + 1 : cursor.getNextLsn();
+  }
+
+  void onAcknowledgment(Acknowledgment acknowledgment) {
+    if (acknowledgment.matchedLsn() > node.log.getLastLsn()) {
+      throw new IllegalStateException(
+          "node " + followerId + " sent " + acknowledgment + " beyond " + node.log.getEnd());
+    }
+    lastHeardMillis = node.nowMillis;
+    round = Math.max(round, acknowledgment.round());
+    proven |= acknowledgment.proven();
+    // These two fall when the follower's process restarts; they affect only the flow.
+    matchedLsn = acknowledgment.matchedLsn();
+    appliedLsn = acknowledgment.appliedLsn();
+    if (acknowledgment.durableLsn() > durableLsn) {
+      durableLsn = acknowledgment.durableLsn();
+      lastProgressMillis = node.nowMillis;
+      cursor.onConsumed(durableLsn);
+      if (cursor.getNextLsn() <= durableLsn) {
+        cursor.seek(durableLsn + 1);
+      }
+    }
+  }
+
+  void onRejection(AppendRejection rejection) {
+    if (rejection.streamId() == streamId) {
+      rewind(rejection.hint());
+    }
+  }
+
+  /** Continues from the last point at which a log that contains {@code hint} can match. */
+  void rewind(LogPosition hint) {
+    long boundLsn = Math.min(node.log.getTerms().findMatchBound(hint), node.log.getWrittenLsn());
+    streamId++;
+    cursor.seek(Math.max(boundLsn, durableLsn) + 1);
+  }
+
+  /** Called once per heartbeat interval, with the matched LSN still below what was sent. */
+  void probeIfUnconfirmed() {
+    if (matchedLsn < cursor.getNextLsn() - 1 && isStreaming()) {
+      sendAppend(cursor.getNextLsn() - 1, List.of());
+    }
+  }
+
+  void onSnapshotTransferEnded() {
+    // Whether or not it was installed, the follower's answer to the next append locates its log.
+    rewind(node.log.getEnd());
+    cursor.seek(Math.max(node.log.getTerms().getBase().lsn(), durableLsn) + 1);
+    nextSnapshotMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+  }
+
+  void onLogRead(long readId, List<LogEvent> events) {
+    cursor.onLogRead(readId, events);
+  }
+
+  void flush() {
+    if (isStreaming()) {
+      cursor.feed(node.log.getWrittenLsn());
+    } else if (isResponsive() && !isReceivingSnapshot() && node.nowMillis >= nextSnapshotMillis) {
+      node.effects.logNotice(
+          "sending a snapshot to node %d, which needs the trimmed LSN %d"
+              .formatted(followerId, cursor.getNextLsn()));
+      node.retention.startSnapshotTransfer(followerId);
+    }
+  }
+
+  private boolean isStreaming() {
+    return isResponsive() && !cursor.isTrimmed() && !isReceivingSnapshot();
+  }
+
+  private void sendEvents(List<LogEvent> events) {
+    sendAppend(events.getFirst().getLsn() - 1, events);
+  }
+
+  private void sendAppend(long previousLsn, List<LogEvent> events) {
+    LogPosition previous = node.log.getTerms().getPosition(previousLsn);
+    node.send(followerId, new Append(streamId, previous, events, node.log.getCommitLsn()));
+  }
+
+  FollowerStatus getStatus() {
+    Source source;
+    if (cursor.isTrimmed() || isReceivingSnapshot()) {
+      source = Source.SNAPSHOT;
+    } else {
+      source = cursor.isInMemory() ? Source.MEMORY : Source.DISK;
+    }
+    return new FollowerStatus(followerId, isResponsive(), proven, durableLsn, appliedLsn, source);
+  }
+}

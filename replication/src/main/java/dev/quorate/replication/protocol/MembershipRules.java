@@ -1,0 +1,74 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.RequestRefusedException;
+import java.util.function.IntPredicate;
+
+/** Validates a change of one member, so that the old and the new majorities always overlap. */
+final class MembershipRules {
+  private MembershipRules() {}
+
+  /**
+   * Returns the configuration after {@code change}.
+   *
+   * @param isCurrent tells whether a node is proven, responsive and caught up
+   */
+  static Configuration applyChange(
+      Configuration current, MembershipChange change, int coordinatorId, IntPredicate isCurrent)
+      throws RequestRefusedException {
+    return switch (change) {
+      case MembershipChange.AddLearner(int nodeId, String address) -> {
+        for (Member member : current.members()) {
+          if (member.nodeId() == nodeId || member.address().equals(address)) {
+            throw new RequestRefusedException(
+                "node " + member.nodeId() + " is already a member at " + member.address());
+          }
+        }
+        try {
+          yield current.withMember(new Member(nodeId, address, false));
+        } catch (IllegalArgumentException e) {
+          throw new RequestRefusedException(String.valueOf(e.getMessage()));
+        }
+      }
+      case MembershipChange.Promote(int nodeId) -> {
+        Member learner = getMember(current, nodeId);
+        if (learner.voter()) {
+          throw new RequestRefusedException("node " + nodeId + " is already a voter");
+        }
+        if (!isCurrent.test(nodeId)) {
+          throw new RequestRefusedException("learner " + nodeId + " has not caught up");
+        }
+        yield checkMajority(
+            current.withMember(new Member(nodeId, learner.address(), true)), isCurrent);
+      }
+      case MembershipChange.Remove(int nodeId) -> {
+        if (getMember(current, nodeId).nodeId() == coordinatorId) {
+          throw new RequestRefusedException(
+              "node " + nodeId + " is the coordinator; switch over to another node first");
+        }
+        yield checkMajority(current.withoutMember(nodeId), isCurrent);
+      }
+    };
+  }
+
+  private static Member getMember(Configuration configuration, int nodeId)
+      throws RequestRefusedException {
+    Member member = configuration.findMember(nodeId);
+    if (member == null) {
+      throw new RequestRefusedException("node " + nodeId + " is not a member");
+    }
+    return member;
+  }
+
+  private static Configuration checkMajority(Configuration changed, IntPredicate isCurrent)
+      throws RequestRefusedException {
+    if (!changed.hasMajority(isCurrent)) {
+      throw new RequestRefusedException(
+          "only %d of the %d voters after the change are current, which is no majority"
+              .formatted(changed.countVoters(isCurrent), changed.getVoterCount()));
+    }
+    return changed;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Effects;
+import dev.quorate.replication.MessageBody.ReadReply;
+import dev.quorate.replication.MessageBody.ReadRequest;
+import dev.quorate.replication.ReplicaSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers this node's requests for a read LSN. A read joins a round only before that round's first
+ * request is sent, so any reply to it, even a late one to an earlier attempt, is recent enough.
+ */
+final class ReadRounds {
+  /** A second round in flight shortens the wait; more would only shrink the batches. */
+  static final int MAX_ROUNDS_IN_FLIGHT = 2;
+
+  private final long processId;
+  private final ReplicaSettings settings;
+  private final Effects effects;
+
+  /** Confirmed ≤ started ≤ requested. */
+  private long confirmedRound;
+
+  private long startedRound;
+  private long requestedRound;
+  private long retryMillis;
+
+  ReadRounds(long processId, ReplicaSettings settings, Effects effects) {
+    this.processId = processId;
+    this.settings = settings;
+    this.effects = effects;
+  }
+
+  long joinNextRound() {
+    requestedRound = startedRound + 1;
+    return requestedRound;
+  }
+
+  void retryNow() {
+    retryMillis = 0;
+  }
+
+  /** Returns the request that is due for the coordinator, if any. */
+  @Nullable ReadRequest pollRequest(long nowMillis) {
+    boolean mayStart =
+        requestedRound > startedRound && startedRound - confirmedRound < MAX_ROUNDS_IN_FLIGHT;
+    boolean mustRetry = startedRound > confirmedRound && nowMillis >= retryMillis;
+    if (!mayStart && !mustRetry) {
+      return null;
+    }
+    startedRound = requestedRound;
+    retryMillis = nowMillis + settings.getHeartbeatIntervalMillis();
+    return new ReadRequest(processId, startedRound);
+  }
+
+  void onReply(ReadReply reply) {
+    if (reply.processId() == processId && reply.readRound() > confirmedRound) {
+      confirmedRound = reply.readRound();
+      effects.onReadConfirmed(confirmedRound, reply.readLsn());
+    }
+  }
+}

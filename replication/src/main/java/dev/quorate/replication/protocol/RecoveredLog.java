@@ -1,0 +1,55 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.SnapshotDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** Indexes the log on disk at startup, one event at a time, for a {@link ReplicaStateMachine}. */
+public final class RecoveredLog {
+  final SnapshotDescriptor store;
+  final ReplicaSettings settings;
+
+  private @Nullable LogIndex index;
+  private boolean startsAfterStore;
+
+  public RecoveredLog(SnapshotDescriptor store, ReplicaSettings settings) {
+    this.store = store;
+    this.settings = settings;
+  }
+
+  /** Adds the next event, which must be durable. The first one may have any LSN. */
+  public void add(LogEvent event) {
+    if (index == null) {
+      startsAfterStore |= event.getLsn() > store.replayLsn();
+      if (startsAfterStore) {
+        return;
+      }
+      index = new LogIndex(chooseBase(event), store, settings.maxBatchBytes());
+      if (index.terms.getLastLsn() == event.getLsn()) {
+        return;
+      }
+    }
+    index.append(event);
+    index.cache.evict(Long.MAX_VALUE, settings.retainedCacheBytes());
+  }
+
+  /** Where the term before the first event is unknown, that event itself becomes the base. */
+  private LogPosition chooseBase(LogEvent first) {
+    if (first.getLsn() == store.replayLsn()) {
+      return store.getPositionBeforeReplay();
+    }
+    return first.getLsn() == 1
+        ? LogPosition.ORIGIN
+        : new LogPosition(first.getTerm(), first.getLsn());
+  }
+
+  /**
+   * Returns null if the log does not continue the row store, as after a crash between installing a
+   * snapshot and resetting the log.
+   */
+  @Nullable LogIndex findUsableIndex() {
+    return index != null && index.terms.contains(store.getPositionBeforeReplay()) ? index : null;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.RecoveryReply;
+import dev.quorate.replication.MessageBody.RecoveryRequest;
+import dev.quorate.replication.PeerMessage;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves one incarnation of a node whose disk may be old or empty, in two steps.
+ *
+ * <ol>
+ *   <li>Registration: a majority of the voters, all proven and this node not among them, durably
+ *       records the incarnation and tells the term. A unanimous election does the same.
+ *   <li>Catch-up: the node syncs the log up to where the current term's coordinator had it in
+ *       memory, at a moment when that coordinator knew the incarnation.
+ * </ol>
+ *
+ * <p>Whatever an earlier incarnation promised is then either known to this one or void.
+ */
+final class Recovery {
+
+  private final NodeContext node;
+
+  /** The incarnation of each proven node that has replied. */
+  private final Map<Integer, Long> registrations = new TreeMap<>();
+
+  private @Nullable RecoveryReply bestReply;
+  private boolean registered;
+  private long nextRequestMillis;
+  private long targetTerm;
+  private long targetLsn;
+
+  Recovery(NodeContext node) {
+    this.node = node;
+  }
+
+  void tick() {
+    if (!registered && node.nowMillis >= nextRequestMillis) {
+      nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+      node.sendToVoters(getConfiguration(), new RecoveryRequest());
+    }
+  }
+
+  /** Returns the configuration of the best log known, since the local one may be long obsolete. */
+  Configuration getConfiguration() {
+    return bestReply != null && bestReply.ballot().logEnd().compareTo(node.log.getEnd()) > 0
+        ? bestReply.configuration()
+        : node.getConfiguration();
+  }
+
+  void onReply(PeerMessage message, RecoveryReply reply) {
+    if (!node.isAddressedToThisIncarnation(message) || !reply.ballot().proven()) {
+      return;
+    }
+    int senderId = message.senderId();
+    registrations.put(senderId, node.getIncarnation(senderId));
+    if (bestReply == null || reply.ballot().logEnd().compareTo(bestReply.ballot().logEnd()) > 0) {
+      bestReply = reply;
+    }
+    registered |= getConfiguration().hasMajority(this::hasRecorded);
+  }
+
+  /** A peer that has since lost its state may have forgotten the registration. */
+  private boolean hasRecorded(int peerId) {
+    Long incarnation = registrations.get(peerId);
+    return incarnation != null && incarnation == node.getIncarnation(peerId);
+  }
+
+  /** Takes the catch-up target from a heartbeat of the current term. */
+  void onHeartbeat(PeerMessage message, Heartbeat heartbeat) {
+    if (!node.isAddressedToThisIncarnation(message)) {
+      return;
+    }
+    registered |= heartbeat.unanimous();
+    if (targetTerm != message.term()) {
+      targetTerm = message.term();
+      targetLsn = heartbeat.logEndLsn();
+    }
+  }
+
+  /** Takes the synced prefix that matches the log of the current term's coordinator. */
+  boolean isComplete(long matchedDurableLsn) {
+    return registered && targetTerm == node.state.getTerm() && matchedDurableLsn >= targetLsn;
+  }
+
+  String describeWait() {
+    if (!registered) {
+      Configuration configuration = getConfiguration();
+      return ("the disk is not proven current: %d of the %d required proven voters have answered."
+              + " Without them, an election needs all %d voters, a majority of them with data, or"
+              + " `quorate recover --trust-disk`")
+          .formatted(
+              configuration.countVoters(this::hasRecorded),
+              configuration.getMajority(),
+              configuration.getVoterCount());
+    }
+    return targetTerm == node.state.getTerm()
+        ? "catching up from LSN " + node.log.getDurableLsn() + " to LSN " + targetLsn
+        : "waiting for a coordinator to catch up from";
+  }
+}

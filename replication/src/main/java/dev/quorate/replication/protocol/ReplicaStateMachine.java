@@ -1,0 +1,318 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Backpressure;
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Effects;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.IncarnationVector;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody.Append;
+import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.PreVoteRequest;
+import dev.quorate.replication.MessageBody.RecoveryReply;
+import dev.quorate.replication.MessageBody.RecoveryRequest;
+import dev.quorate.replication.MessageBody.Resignation;
+import dev.quorate.replication.MessageBody.StaleNotice;
+import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.RequestRefusedException;
+import dev.quorate.replication.SnapshotDescriptor;
+import dev.quorate.replication.Startup;
+import dev.quorate.replication.TransactionEntry;
+import java.util.List;
+
+/** Fences each input by term and incarnation, and routes it to the role or a collaborator. */
+public final class ReplicaStateMachine implements Replica {
+  private final NodeContext node;
+  private final Voter voter;
+
+  private boolean clockStarted;
+  private long originMillis;
+  private long nextTrimMillis;
+  private Configuration publishedConfiguration;
+
+  /** Starts a node. It may already issue effects. */
+  public ReplicaStateMachine(Startup startup, RecoveredLog log, Effects effects) {
+    node = new NodeContext(startup, log, effects);
+    voter = new Voter(node);
+    node.adoptClusterId();
+    if (!node.state.isProven()) {
+      node.startIncarnation(
+          startup.highWaterMark() == null
+              ? "there is no high-water mark"
+              : "the disk is older than the high-water mark");
+    }
+    publishedConfiguration = node.getConfiguration();
+    effects.onConfigurationChanged(publishedConfiguration);
+  }
+
+  @Override
+  public void tick(long nowMillis) {
+    if (!clockStarted) {
+      clockStarted = true;
+      originMillis = nowMillis;
+    }
+    long elapsedMillis = nowMillis - originMillis - node.nowMillis;
+    if (elapsedMillis <= 0) {
+      return;
+    }
+    node.nowMillis += elapsedMillis;
+    node.getRole().tick(Math.max(0, elapsedMillis - node.settings.getHeartbeatIntervalMillis()));
+    if (node.recovery != null) {
+      node.recovery.tick();
+    }
+  }
+
+  @Override
+  public void flush() {
+    Role role;
+    do {
+      role = node.getRole();
+      node.log.flush(node.nowMillis);
+      publishConfiguration();
+      role.flush();
+    } while (role != node.getRole());
+    node.state.flush(node.nowMillis);
+    node.applyFeed.flush(node.nowMillis);
+    long neededLsn =
+        role instanceof Coordinator coordinator
+            ? coordinator.followers.getNeededLsn()
+            : Long.MAX_VALUE;
+    node.log.evict(Math.min(neededLsn, node.applyFeed.getNextLsn()));
+    if (node.nowMillis >= nextTrimMillis && !node.applyFeed.isInstalling()) {
+      nextTrimMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+      node.retention.trim(neededLsn);
+    }
+  }
+
+  private void publishConfiguration() {
+    Configuration configuration =
+        node.recovery != null ? node.recovery.getConfiguration() : node.getConfiguration();
+    if (!configuration.equals(publishedConfiguration)) {
+      publishedConfiguration = configuration;
+      node.effects.onConfigurationChanged(configuration);
+    }
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    int senderId = message.senderId();
+    if (senderId == node.nodeId || senderId == Member.NO_NODE) {
+      return;
+    }
+    mergeIncarnations(message.incarnations());
+    if (message.incarnations().getIncarnation(senderId) < node.getIncarnation(senderId)) {
+      sendStaleNotice(message);
+      return;
+    }
+    node.observeTerm(message.term());
+    switch (message.body()) {
+      case RecoveryRequest _ -> {
+        RecoveryReply reply = new RecoveryReply(node.getBallot(), node.getConfiguration());
+        node.state.sendWhenDurable(senderId, node.createMessage(reply));
+      }
+      case RecoveryReply reply -> {
+        if (node.recovery != null) {
+          node.recovery.onReply(message, reply);
+        }
+      }
+      default -> {
+        if (message.term() < node.state.getTerm()) {
+          sendStaleNotice(message);
+        } else {
+          onMessageOfCurrentTerm(message);
+        }
+      }
+    }
+  }
+
+  private void mergeIncarnations(IncarnationVector received) {
+    IncarnationVector merged = node.state.getIncarnations().merge(received);
+    if (merged.equals(node.state.getIncarnations())) {
+      return;
+    }
+    if (merged.getIncarnation(node.nodeId) > node.getIncarnation(node.nodeId)) {
+      // The mark must not adopt an incarnation that this process never registered.
+      node.state.setProven(false);
+      node.state.setIncarnations(merged);
+      node.startIncarnation("a peer knows a later incarnation of this node");
+      return;
+    }
+    node.state.setIncarnations(merged);
+    if (node.getRole() instanceof Coordinator coordinator) {
+      coordinator.followers.refresh();
+    }
+  }
+
+  private void sendStaleNotice(PeerMessage message) {
+    if (!(message.body() instanceof StaleNotice)) {
+      node.send(message.senderId(), new StaleNotice());
+    }
+  }
+
+  private void onMessageOfCurrentTerm(PeerMessage message) {
+    switch (message.body()) {
+      case PreVoteRequest request -> voter.onPreVoteRequest(message.senderId(), request);
+      case VoteRequest request -> voter.onVoteRequest(message.senderId(), request);
+      case Heartbeat _, Append _, Resignation _ -> followCoordinator(message.senderId());
+      default -> {} // The role alone handles the rest.
+    }
+    node.getRole().onMessage(message);
+  }
+
+  private void followCoordinator(int coordinatorId) {
+    int knownId = node.getRole().getCoordinatorId();
+    long term = node.state.getTerm();
+    if (knownId == Member.NO_NODE && term != node.resignedTerm) {
+      node.transitionTo(Follower.ofCoordinator(node, coordinatorId));
+    } else if (knownId != Member.NO_NODE && knownId != coordinatorId) {
+      throw new IllegalStateException(
+          "nodes " + knownId + " and " + coordinatorId + " both coordinate term " + term);
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(int peerId) {
+    node.getRole().onConnectionClosed(peerId);
+  }
+
+  @Override
+  public long append(long term, long transactionId, EventStatus status, byte[] payload) {
+    if (status == EventStatus.OPENING || status == EventStatus.CONFIGURATION) {
+      throw new IllegalArgumentException("status " + status + " is reserved for the protocol");
+    }
+    return node.getRole() instanceof Coordinator coordinator
+            && coordinator.isReady()
+            && term == node.state.getTerm()
+        ? coordinator.appendEvent(transactionId, status, payload)
+        : NOT_APPENDED;
+  }
+
+  @Override
+  public Backpressure getBackpressure() {
+    return node.getRole() instanceof Coordinator coordinator
+        ? coordinator.getBackpressure()
+        : Backpressure.NONE;
+  }
+
+  @Override
+  public long requestRead() {
+    return node.readRounds.joinNextRound();
+  }
+
+  @Override
+  public void onLogSynced(long syncId) {
+    node.log.onSynced(syncId);
+    node.recordDurableEnd();
+  }
+
+  @Override
+  public void onMetadataWritten() {
+    node.state.onMetadataWritten();
+  }
+
+  @Override
+  public void onLogRead(long readId, List<LogEvent> events) {
+    node.applyFeed.onLogRead(readId, events);
+    if (node.getRole() instanceof Coordinator coordinator) {
+      for (FollowerStream stream : coordinator.followers.getStreams()) {
+        stream.onLogRead(readId, events);
+      }
+    }
+  }
+
+  @Override
+  public void onLogDamaged(long readId, long damagedLsn) {
+    onLogRead(readId, List.of());
+    if (damagedLsn < node.applyFeed.getNextLsn()) {
+      // Only a laggard could still need the event, and a snapshot serves it instead.
+      node.effects.logNotice("abandoning the applied log up to the damaged LSN " + damagedLsn);
+      node.log.getIndex().advanceBase(damagedLsn);
+    } else if (damagedLsn <= node.log.getLastLsn()) {
+      node.startIncarnation("the log is damaged at LSN " + damagedLsn);
+      node.applyFeed.cancelRead();
+      node.truncateLog(damagedLsn - 1);
+    }
+  }
+
+  @Override
+  public void onApplied(long lsn) {
+    node.applyFeed.onApplied(lsn);
+  }
+
+  @Override
+  public void onStoreFlushed(long replayLsn) {
+    node.retention.onStoreFlushed(replayLsn);
+  }
+
+  @Override
+  public void onSnapshotTransferEnded(int followerId) {
+    node.retention.onSnapshotTransferEnded(followerId);
+    if (node.getRole() instanceof Coordinator coordinator) {
+      FollowerStream stream = coordinator.followers.find(followerId);
+      if (stream != null) {
+        stream.onSnapshotTransferEnded();
+      }
+    }
+  }
+
+  @Override
+  public boolean offerSnapshot(SnapshotDescriptor snapshot) {
+    // A log that reaches the snapshot may hold acknowledged events beyond it, and must be kept.
+    if (node.log.getTerms().covers(snapshot.getPositionBeforeReplay())
+        || snapshot.appliedLsn() < node.applyFeed.getAppliedLsn()
+        || node.applyFeed.isInstalling()) {
+      return false;
+    }
+    node.observeTerm(snapshot.appliedTerm());
+    if (!(node.getRole() instanceof Follower)) {
+      node.transitionTo(new Follower(node));
+    }
+    node.applyFeed.startInstallation(snapshot);
+    return true;
+  }
+
+  @Override
+  public void onSnapshotInstalled() {
+    SnapshotDescriptor snapshot = node.applyFeed.finishInstallation();
+    node.log.reset(snapshot);
+    node.recordDurableEnd();
+    node.retention.onStoreFlushed(snapshot.replayLsn());
+    node.adoptClusterId();
+    node.effects.logNotice("installed a snapshot at LSN " + snapshot.appliedLsn());
+  }
+
+  @Override
+  public long changeMembership(MembershipChange change) throws RequestRefusedException {
+    return getReadyCoordinator().changeMembership(change);
+  }
+
+  @Override
+  public int startHandover(int successorId) throws RequestRefusedException {
+    return getReadyCoordinator().startHandover(successorId);
+  }
+
+  private Coordinator getReadyCoordinator() throws RequestRefusedException {
+    if (node.getRole() instanceof Coordinator coordinator && coordinator.isReady()) {
+      return coordinator;
+    }
+    throw new RequestRefusedException("node " + node.nodeId + " is not the coordinator");
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return StatusReporter.getStatus(node);
+  }
+
+  @Override
+  public List<TransactionEntry> listUndecidedTransactions() {
+    return node.log
+        .getIndex()
+        .transactions
+        .listUndecided(node.log.getCommitLsn(), Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.Member;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.ReplicaStatus.FollowerStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a node's protocol state for operators. */
+final class StatusReporter {
+  private StatusReporter() {}
+
+  static ReplicaStatus getStatus(NodeContext node) {
+    int currentReplicaCount = 0;
+    List<FollowerStatus> followers = List.of();
+    if (node.getRole() instanceof Coordinator coordinator) {
+      currentReplicaCount = coordinator.margin.getCurrentCount();
+      followers =
+          coordinator.followers.getStreams().stream().map(FollowerStream::getStatus).toList();
+    }
+    ReplicatedLog log = node.log;
+    return new ReplicaStatus(
+        node.nodeId,
+        node.state.getClusterId(),
+        getRole(node),
+        node.state.getTerm(),
+        node.getRole().getCoordinatorId(),
+        log.getTerms().getBase().lsn() + 1,
+        log.getLastLsn(),
+        log.getDurableLsn(),
+        log.getCommitLsn(),
+        node.applyFeed.getAppliedLsn(),
+        node.getConfiguration(),
+        log.getIndex().transactions.getActiveCount(),
+        currentReplicaCount,
+        followers,
+        log.getIndex().findLastTakeover(),
+        describeWait(node));
+  }
+
+  private static ReplicaStatus.Role getRole(NodeContext node) {
+    boolean proven = node.state.isProven();
+    return switch (node.getRole()) {
+      case Coordinator _ -> ReplicaStatus.Role.COORDINATOR;
+      case Candidate _ -> proven ? ReplicaStatus.Role.CANDIDATE : ReplicaStatus.Role.RECOVERING;
+      case Follower _ -> proven ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.RECOVERING;
+    };
+  }
+
+  private static @Nullable String describeWait(NodeContext node) {
+    if (node.getRole() instanceof Coordinator coordinator) {
+      return coordinator.isReady() ? null : "the opening event is not yet committed and applied";
+    }
+    if (node.applyFeed.isInstalling()) {
+      return "installing a snapshot";
+    }
+    if (node.recovery != null) {
+      return node.recovery.describeWait();
+    }
+    if (node.getRole() instanceof Candidate candidate) {
+      return candidate.describeWait();
+    }
+    return node.getRole().getCoordinatorId() == Member.NO_NODE ? "no coordinator is known" : null;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.quorate.replication.protocol;
+
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody.PreVoteReply;
+import dev.quorate.replication.MessageBody.PreVoteRequest;
+import dev.quorate.replication.MessageBody.Readiness;
+import dev.quorate.replication.MessageBody.Vote;
+import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.TransactionEntry;
+import java.util.List;
+
+/**
+ * Answers candidates, in any role. A learner answers too, as it may not have heard of its
+ * promotion; the candidate decides what a ballot is worth.
+ */
+final class Voter {
+  /** Bounds a control message. The winner's log decides, so a partial list loses only detail. */
+  static final int MAX_REPORTED_TRANSACTIONS = 10_000;
+
+  private final NodeContext node;
+
+  Voter(NodeContext node) {
+    this.node = node;
+  }
+
+  void onPreVoteRequest(int candidateId, PreVoteRequest request) {
+    if (node.getRole().isEngaged()) {
+      node.send(candidateId, new PreVoteReply(false, node.getBallot(), Readiness.INELIGIBLE));
+      return;
+    }
+    boolean granted = isAtLeastAsComplete(request.logEnd());
+    node.send(candidateId, new PreVoteReply(granted, node.getBallot(), node.getReadiness()));
+    if (node.getRole() instanceof Follower follower) {
+      // The candidate may defer to this node, which therefore has to stand now.
+      follower.stand("node " + candidateId + " has no coordinator either", Member.NO_NODE);
+    }
+  }
+
+  void onVoteRequest(int candidateId, VoteRequest request) {
+    int votedFor = node.state.getVotedFor();
+    if ((votedFor != Member.NO_NODE && votedFor != candidateId)
+        || node.getRole().getCoordinatorId() != Member.NO_NODE
+        || !isAtLeastAsComplete(request.logEnd())) {
+      return;
+    }
+    if (votedFor == Member.NO_NODE) {
+      node.state.setVote(candidateId);
+      node.transitionTo(Follower.ofCandidate(node, candidateId));
+    }
+    List<TransactionEntry> undecided =
+        node.log
+            .getIndex()
+            .transactions
+            .listUndecided(node.log.getCommitLsn(), MAX_REPORTED_TRANSACTIONS);
+    node.state.sendWhenDurable(
+        candidateId, node.createMessage(new Vote(node.getBallot(), undecided)));
+  }
+
+  private boolean isAtLeastAsComplete(LogPosition candidateLogEnd) {
+    return candidateLogEnd.compareTo(node.log.getEnd()) >= 0;
+  }
+}

@@ -7,5 +7,17 @@ final class BuiltinFunctions {
   static void register(FunctionRegistry.Builder registry) {
     ComparisonOperators.register(registry);
     IntegerFunctions.register(registry);
+    FloatFunctions.register(registry);
+    NumericFunctions.register(registry);
+    TextFunctions.register(registry);
+    TextFormatFunctions.register(registry);
+    LikeFunctions.register(registry);
+    BinaryFunctions.register(registry);
+    DateTimeFunctions.register(registry);
+    TimeFieldFunctions.register(registry);
+    ArrayFunctions.register(registry);
+    SeriesFunctions.register(registry);
+    GeneralAggregates.register(registry);
+    NumericAggregates.register(registry);
   }
 }

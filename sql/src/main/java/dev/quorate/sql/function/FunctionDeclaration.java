@@ -32,6 +32,12 @@ public final class FunctionDeclaration {
     @Nullable Object apply(A first, B second, C third);
   }
 
+  /** A scalar function that also receives the resolved types of its parameters. */
+  @FunctionalInterface
+  public interface TypedBody {
+    @Nullable Object apply(FunctionContext context, List<DataType> types, Object[] arguments);
+  }
+
   private final Signature signature;
   private final Consumer<FunctionDefinition> registry;
   private Volatility volatility = Volatility.IMMUTABLE;
@@ -90,6 +96,13 @@ public final class FunctionDeclaration {
 
   public void asNary(Implementation.Nary body) {
     asPolymorphic(Kind.SCALAR, _ -> body);
+  }
+
+  public void asTyped(TypedBody body) {
+    asPolymorphic(
+        Kind.SCALAR,
+        types ->
+            (Implementation.Nary) (context, arguments) -> body.apply(context, types, arguments));
   }
 
   public void asSetReturning(Implementation.SetReturning body) {

@@ -11,7 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Ordering, hashing and memory accounting of values. */
 public final class Values {
+  /** The greatest estimated heap size of a value that is built from many others. */
+  private static final long MAX_BYTES = 1L << 28;
+
   private Values() {}
+
+  /** Throws 54000 if {@code estimatedBytes} is too large for one value. */
+  public static void checkBytes(long estimatedBytes) {
+    if (estimatedBytes > MAX_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "value size exceeds the maximum of " + MAX_BYTES + " bytes");
+    }
+  }
 
   /** Returns the approximate heap size of {@code value}, for memory limits. */
   public static long estimateBytes(@Nullable Object value) {

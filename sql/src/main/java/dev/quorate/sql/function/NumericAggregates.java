@@ -1,0 +1,127 @@
+package dev.quorate.sql.function;
+
+import dev.quorate.sql.type.Interval;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Sums and averages. */
+final class NumericAggregates {
+  private NumericAggregates() {}
+
+  static void register(FunctionRegistry.Builder registry) {
+    for (IntegerWidth width : IntegerWidth.values()) {
+      boolean isWide = width == IntegerWidth.INT8;
+      registry
+          .define("sum(" + width.typeName + ")" + (isWide ? "numeric" : "int8"))
+          .asAggregate(_ -> new IntegerSum(isWide));
+      registry
+          .define("avg(" + width.typeName + ") numeric")
+          .asAggregate(_ -> new Average(new IntegerSum(true), NumericAggregates::divideNumeric));
+    }
+    BinaryOperator<Object> addDoubles = (left, right) -> Floats.add((Double) left, (Double) right);
+    BinaryOperator<Object> addIntervals =
+        (left, right) -> IntervalArithmetic.add((Interval) left, (Interval) right);
+    GeneralAggregates.defineFold(registry, "sum(numeric) numeric", NumericArithmetic::add);
+    GeneralAggregates.defineFold(
+        registry,
+        "sum(float4) float4",
+        (left, right) -> Floats.narrow((Double) left + (Double) right));
+    GeneralAggregates.defineFold(registry, "sum(float8) float8", addDoubles);
+    GeneralAggregates.defineFold(registry, "sum(interval) interval", addIntervals);
+    registry
+        .define("avg(numeric) numeric")
+        .asAggregate(_ ->
+            new Average(
+                new FoldingAccumulator(NumericArithmetic::add), NumericAggregates::divideNumeric));
+    registry
+        .define("avg(interval) interval")
+        .asAggregate(_ ->
+            new Average(
+                new FoldingAccumulator(addIntervals),
+                (sum, count) -> IntervalArithmetic.divide((Interval) sum, count.doubleValue())));
+    for (String type : List.of("float4", "float8")) {
+      registry
+          .define("avg(" + type + ") float8")
+          .asAggregate(_ ->
+              new Average(
+                  new FoldingAccumulator(addDoubles),
+                  (sum, count) -> ((Double) sum + 0.0) / count.doubleValue()));
+    }
+  }
+
+  private static Object divideNumeric(Object sum, long count) {
+    return NumericArithmetic.divide(sum, BigDecimal.valueOf(count));
+  }
+
+  /** Sums in 128 bits, so that only the result is allocated. */
+  private static final class IntegerSum implements Accumulator {
+    private final boolean isNumericResult;
+    private boolean hasValue;
+    private long low;
+
+    /** The sum is {@code wrapCount} * 2^64 + {@code low}. */
+    private long wrapCount;
+
+    IntegerSum(boolean isNumericResult) {
+      this.isNumericResult = isNumericResult;
+    }
+
+    @Override
+    public void add(Object[] arguments) {
+      if (arguments[0] instanceof Long value) {
+        long sum = low + value;
+        if (((low ^ sum) & (value ^ sum)) < 0) {
+          wrapCount += Long.signum(value);
+        }
+        low = sum;
+        hasValue = true;
+      }
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      if (!hasValue) {
+        return null;
+      }
+      if (wrapCount == 0) {
+        return isNumericResult ? BigDecimal.valueOf(low) : (Object) low;
+      }
+      BigDecimal sum =
+          new BigDecimal(
+              BigInteger.valueOf(wrapCount).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
+      return isNumericResult ? sum : (Object) IntegerWidth.INT8.fromNumeric(sum);
+    }
+  }
+
+  private static final class Average implements Accumulator {
+    private final Accumulator sum;
+    private final BiFunction<Object, Long, Object> divider;
+    private long count;
+
+    Average(Accumulator sum, BiFunction<Object, Long, Object> divider) {
+      this.sum = sum;
+      this.divider = divider;
+    }
+
+    @Override
+    public void add(Object[] arguments) {
+      count += arguments[0] == null ? 0 : 1;
+      sum.add(arguments);
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      Object total = sum.getResult();
+      return total == null ? null : divider.apply(total, count);
+    }
+
+    @Override
+    public long estimateBytes() {
+      return 32 + sum.estimateBytes();
+    }
+  }
+}

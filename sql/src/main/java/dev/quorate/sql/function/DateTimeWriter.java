@@ -1,0 +1,147 @@
+package dev.quorate.sql.function;
+
+import static dev.quorate.sql.type.DateTimes.MICROSECONDS_PER_HOUR;
+import static dev.quorate.sql.type.DateTimes.MICROSECONDS_PER_MINUTE;
+import static dev.quorate.sql.type.DateTimes.MICROSECONDS_PER_SECOND;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.DateTimeTemplate.Code;
+import dev.quorate.sql.function.DateTimeTemplate.Token;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Interval;
+import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.TimeField;
+import dev.quorate.sql.type.TimeZones;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@code to_char} for one timestamp or interval. */
+final class DateTimeWriter {
+  private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("zzz", Locale.US);
+
+  /** Null for an interval. */
+  private final @Nullable ZonedDateTime dateTime;
+  private final boolean hasZone;
+
+  /** Holds the years and months, the day of the month and the time of day of a timestamp too. */
+  private final Interval fields;
+  private final long year;
+  private final int month;
+
+  private DateTimeWriter(@Nullable ZonedDateTime dateTime, boolean hasZone, Interval fields) {
+    this.dateTime = dateTime;
+    this.hasZone = hasZone;
+    this.fields = fields;
+    this.year = dateTime == null ? fields.months() / 12 : Math.abs(getDateField(TimeField.YEAR));
+    this.month = dateTime == null ? fields.months() % 12 : dateTime.getMonthValue();
+  }
+
+  /** {@code zone} is null for a timestamp without time zone. */
+  static @Nullable String formatTimestamp(long timestamp, @Nullable ZoneId zone, String template) {
+    if (!DateTimes.isFinite(timestamp)) {
+      return null;
+    }
+    ZonedDateTime dateTime = DateTimes.toInstant(timestamp).atZone(zone == null ? ZoneOffset.UTC : zone);
+    return new DateTimeWriter(dateTime, zone != null, new Interval(0, dateTime.getDayOfMonth(), dateTime.toLocalTime().toNanoOfDay() / 1000)).format(template);
+  }
+
+  static @Nullable String formatInterval(Interval interval, String template) {
+    return new DateTimeWriter(null, false, interval).format(template);
+  }
+
+  private @Nullable String format(String template) {
+    StringBuilder output = new StringBuilder();
+    for (Token token : DateTimeTemplate.parse(template)) {
+      Code code = token.code();
+      output.append(code == null ? token.text() : formatField(code, token));
+    }
+    return template.isEmpty() ? null : output.toString();
+  }
+
+  private String formatField(Code code, Token token) {
+    long time = fields.microseconds();
+    long hour = time / MICROSECONDS_PER_HOUR;
+    return switch (code) {
+      case AM, PM -> formatName(token, hour % 24 >= 12 ? "PM" : "AM", 0);
+      case AM_DOTTED, PM_DOTTED -> formatName(token, hour % 24 >= 12 ? "P.M." : "A.M.", 0);
+      case HH24 -> formatNumber(token, hour, 2);
+      case HH, HH12 -> formatNumber(token, hour % 12 == 0 ? 12 : hour % 12, 2);
+      case MI -> formatNumber(token, time / MICROSECONDS_PER_MINUTE % 60, 2);
+      case SS -> formatNumber(token, time / MICROSECONDS_PER_SECOND % 60, 2);
+      case SSSS, SSSSS -> formatNumber(token, time / MICROSECONDS_PER_SECOND, 0);
+      case MS -> formatFraction(3);
+      case US -> formatFraction(6);
+      case FF1, FF2, FF3, FF4, FF5, FF6 -> formatFraction(code.ordinal() - Code.FF1.ordinal() + 1);
+      case DD -> formatNumber(token, fields.days(), fields.days() < 0 ? 1 : 2);
+      case MM -> formatNumber(token, month, 2);
+      case YYYY -> formatNumber(token, year, 4);
+      case YYY, YY, Y -> formatLastDigits(token, year);
+      case Y_YYY -> year / 1000 + "," + Texts.appendPadded(new StringBuilder(), year % 1000, 3);
+      case FX -> "";
+      default -> formatCalendarField(code, token);
+    };
+  }
+
+  private String formatCalendarField(Code code, Token token) {
+    ZonedDateTime value = requireDateTime();
+    int offsetSeconds = value.getOffset().getTotalSeconds();
+    return switch (code) {
+      case AD, BC -> formatName(token, value.getYear() > 0 ? "AD" : "BC", 0);
+      case AD_DOTTED, BC_DOTTED -> formatName(token, value.getYear() > 0 ? "A.D." : "B.C.", 0);
+      case MONTH -> formatName(token, value.getMonth().name(), 9);
+      case MON -> formatName(token, value.getMonth().name().substring(0, 3), 0);
+      case DAY -> formatName(token, value.getDayOfWeek().name(), 9);
+      case DY -> formatName(token, value.getDayOfWeek().name().substring(0, 3), 0);
+      case RM -> formatName(token, NumberTemplate.formatRoman(month), 4);
+      case CC -> formatNumber(token, getDateField(TimeField.CENTURY), 2);
+      case DDD -> formatNumber(token, value.getDayOfYear(), 3);
+      case D -> formatNumber(token, getDateField(TimeField.DAY_OF_WEEK) + 1, 1);
+      case ID -> formatNumber(token, getDateField(TimeField.ISO_DAY_OF_WEEK), 1);
+      case IDDD -> formatNumber(token, 7 * (getDateField(TimeField.WEEK) - 1) + getDateField(TimeField.ISO_DAY_OF_WEEK), 3);
+      case IW -> formatNumber(token, getDateField(TimeField.WEEK), 2);
+      case IYYY -> formatNumber(token, Math.abs(getDateField(TimeField.ISO_YEAR)), 4);
+      case IYY, IY, I -> formatLastDigits(token, Math.abs(getDateField(TimeField.ISO_YEAR)));
+      case J -> formatNumber(token, getDateField(TimeField.JULIAN_DAY), 1);
+      case Q -> formatNumber(token, getDateField(TimeField.QUARTER), 1);
+      case WW -> formatNumber(token, (value.getDayOfYear() + 6) / 7, 2);
+      case W -> formatNumber(token, (value.getDayOfMonth() + 6) / 7, 1);
+      case OF -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false).toString();
+      case TZH -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, false).substring(0, 3);
+      case TZM -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, true).substring(4, 6);
+      case TZ -> formatName(token, !hasZone ? "" : value.getZone().equals(ZoneOffset.UTC) ? "UTC" : ZONE_ABBREVIATION.format(value), 0);
+      default -> throw new IllegalArgumentException(code + " is not a calendar field");
+    };
+  }
+
+  private ZonedDateTime requireDateTime() {
+    if (dateTime == null) {
+      throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
+    }
+    return dateTime;
+  }
+
+  private long getDateField(TimeField field) {
+    return TimeFieldFunctions.getDateField(field, DateTimes.fromLocalDate(requireDateTime().toLocalDate()));
+  }
+
+  private String formatFraction(int digitCount) {
+    return Texts.appendPadded(new StringBuilder(), Math.abs(fields.microseconds() % MICROSECONDS_PER_SECOND), 6).substring(0, digitCount);
+  }
+
+  private static String formatLastDigits(Token token, long value) {
+    return formatNumber(token, value % Math.powExact(10, token.text().length()), token.text().length());
+  }
+
+  private static String formatNumber(Token token, long value, int width) {
+    return Texts.appendPadded(new StringBuilder(value < 0 ? "-" : ""), Math.abs(value), token.isFillMode() ? 0 : width) + DateTimeTemplate.getOrdinalSuffix(value, token.ordinalSuffix());
+  }
+
+  private static String formatName(Token token, String name, int width) {
+    return DateTimeTemplate.matchCase(name, token.text()) + " ".repeat(token.isFillMode() ? 0 : Math.max(0, width - name.length()));
+  }
+}

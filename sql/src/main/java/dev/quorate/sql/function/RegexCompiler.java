@@ -1,0 +1,236 @@
+package dev.quorate.sql.function;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Texts;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Translates PostgreSQL's regular expressions for RE2, which matches in linear time. Back references
+ * and lookaround constraints have no linear-time algorithm and are refused.
+ */
+final class RegexCompiler {
+  /** The greatest number of atoms after counted repetitions are expanded. */
+  private static final int MAX_SIZE = 10_000;
+  private static final int MAX_NESTING = 100;
+  private static final int MAX_REPETITION = 255;
+  private static final Map<String, String> CLASSES = Map.of("alpha", "\\pL", "alnum", "\\pL0-9", "word", "\\pL0-9_", "upper", "\\p{Lu}", "lower", "\\p{Ll}");
+  private static final Cache<List<String>, Regex> CACHE = Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
+  /** A compiled expression. Matching costs at most {@code size} steps for each character. */
+  record Regex(Pattern pattern, int size) {}
+
+  private final String source;
+  private final StringBuilder output = new StringBuilder();
+  private int position;
+  private int flags = Pattern.DOTALL;
+  private boolean isLiteral;
+  private boolean isExpanded;
+  private boolean hasLazyQuantifier;
+
+  private RegexCompiler(String source) {
+    this.source = source;
+  }
+
+  /** Compiles {@code source} with PostgreSQL's option letters, such as "i". */
+  static Regex compile(String source, String options) {
+    return CACHE.get(List.of(source, options), _ -> new RegexCompiler(source).translate(options));
+  }
+
+  private Regex translate(String options) {
+    applyOptions(options);
+    if (source.startsWith("(?") && source.length() > 2 && Character.isLetter(source.charAt(2)) && source.contains(")")) {
+      position = source.indexOf(')') + 1;
+      applyOptions(source.substring(2, position - 1));
+    }
+    int size = isLiteral ? checkSize(source.length()) : translateAlternatives(0);
+    require(isLiteral || position == source.length(), "parentheses () not balanced");
+    try {
+      return new Regex(Pattern.compile(isLiteral ? Pattern.quote(source.substring(position)) : output.toString(), flags | (hasLazyQuantifier ? 0 : Pattern.LONGEST_MATCH)), size);
+    } catch (PatternSyntaxException e) {
+      throw createError(e.getDescription());
+    }
+  }
+
+  private void applyOptions(String options) {
+    for (int index = 0; index < options.length(); index++) {
+      switch (options.charAt(index)) {
+        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
+        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
+        case 'm', 'n' -> flags = (flags & ~Pattern.DOTALL) | Pattern.MULTILINE;
+        case 'p' -> flags &= ~(Pattern.DOTALL | Pattern.MULTILINE);
+        case 's' -> flags = (flags & ~Pattern.MULTILINE) | Pattern.DOTALL;
+        case 'w' -> flags |= Pattern.DOTALL | Pattern.MULTILINE;
+        case 'q' -> isLiteral = true;
+        case 'x' -> isExpanded = true;
+        case 't' -> isExpanded = false;
+        case 'b', 'e' -> throw SqlException.unsupported("regular expression option " + options.charAt(index));
+        default -> throw FunctionErrors.createInvalidParameter("invalid regular expression option: \"" + options.charAt(index) + "\"");
+      }
+    }
+  }
+
+  /** Translates up to an unmatched closing parenthesis, and returns the expanded size. */
+  private int translateAlternatives(int depth) {
+    require(depth <= MAX_NESTING, "regular expression is too complex");
+    int size = 1;
+    while (position < source.length() && !source.startsWith(")", position)) {
+      int next = readCodePoint();
+      if (isExpanded && next == '#') {
+        position = source.indexOf('\n', position) < 0 ? source.length() : source.indexOf('\n', position);
+      } else if (next == '|' || next == '^' || next == '$') {
+        output.appendCodePoint(next);
+        size = checkSize(size + 1);
+      } else if (!isExpanded || !Texts.isSpace(next)) {
+        size = checkSize(size + translateAtom(next, depth) * translateQuantifier());
+      }
+    }
+    return size;
+  }
+
+  private int translateAtom(int first, int depth) {
+    switch (first) {
+      case '(' -> {
+        if (accept("?=") || accept("?!") || accept("?<=") || accept("?<!")) {
+          throw SqlException.unsupported("lookahead or lookbehind in a regular expression");
+        }
+        output.append(accept("?:") ? "(?:" : "(");
+        int size = translateAlternatives(depth + 1);
+        require(accept(")"), "parentheses () not balanced");
+        output.append(')');
+        return size;
+      }
+      case '*', '+', '?' -> throw createError("quantifier operand invalid");
+      case '[' -> translateBracket();
+      case '.' -> output.append('.');
+      case '\\' -> translateEscape(false);
+      default -> appendLiteral(first);
+    }
+    return 1;
+  }
+
+  /** Returns how many copies of the preceding atom the quantifier, if any, expands to. */
+  private int translateQuantifier() {
+    int start = position;
+    int count = 1;
+    if (position + 1 < source.length() && source.charAt(position) == '{' && Texts.isDigit(source.charAt(position + 1))) {
+      position = source.indexOf('}', position) + 1;
+      require(position > 0, "braces {} not balanced");
+      String bounds = source.substring(start + 1, position - 1);
+      require(bounds.matches("\\d{1,3}(,\\d{0,3})?"), "invalid repetition count(s)");
+      count = Arrays.stream(bounds.split(",")).mapToInt(Integer::parseInt).max().orElseThrow();
+      require(count <= MAX_REPETITION, "invalid repetition count(s)");
+    } else if (!accept("*") && !accept("+") && !accept("?")) {
+      return 1;
+    }
+    hasLazyQuantifier |= accept("?");
+    output.append(source, start, position);
+    return Math.max(count, 1);
+  }
+
+  private void translateBracket() {
+    output.append(!accept("^") ? "[" : (flags & Pattern.DOTALL) != 0 ? "[^" : "[^\\n");
+    do {
+      require(position < source.length(), "brackets [] not balanced");
+      if (accept("[:")) {
+        int end = source.indexOf(":]", position);
+        require(end >= 0, "brackets [] not balanced");
+        String name = source.substring(position, end);
+        output.append(CLASSES.getOrDefault(name, "[:" + name + ":]"));
+        position = end + 2;
+      } else if (accept("[.") || accept("[=")) {
+        throw SqlException.unsupported("a collating element in a regular expression");
+      } else if (accept("\\")) {
+        translateEscape(true);
+      } else if (accept("-")) {
+        output.append('-');
+      } else {
+        appendLiteral(readCodePoint());
+      }
+      checkSize(output.length() / 16);
+    } while (!accept("]"));
+    output.append(']');
+  }
+
+  private void translateEscape(boolean isInBracket) {
+    require(position < source.length(), "invalid escape \\ sequence");
+    int next = readCodePoint();
+    switch (next) {
+      case 'w' -> output.append(isInBracket ? "\\pL0-9_" : "[\\pL0-9_]");
+      case 'W' -> output.append(isInBracket ? "\\W" : "[^\\pL0-9_]");
+      case 'd', 'D', 's', 'S', 'a', 'f', 'n', 'r', 't', 'v', 'A' -> output.append('\\').appendCodePoint(next);
+      case 'Z' -> output.append("\\z");
+      case 'y' -> output.append("\\b");
+      case 'Y' -> output.append("\\B");
+      case 'm', 'M' -> appendWordEdge(next == 'm' ? position : position - 3);
+      case 'b' -> appendLiteral('\b');
+      case 'B' -> appendLiteral('\\');
+      case 'e' -> appendLiteral(0x1b);
+      case 'u' -> appendLiteral(readHexadecimal(4, 4));
+      case 'U' -> appendLiteral(readHexadecimal(8, 8));
+      case 'x' -> appendLiteral(readHexadecimal(1, 6));
+      default -> {
+        if (Texts.isDigit(next)) {
+          throw SqlException.unsupported("a back reference or octal escape in a regular expression");
+        }
+        require(!Character.isLetter(next), "invalid escape \\ sequence");
+        appendLiteral(next);
+      }
+    }
+  }
+
+  /** RE2 has one word boundary. It is a start or an end only beside a literal word character. */
+  private void appendWordEdge(int neighborIndex) {
+    if (neighborIndex < 0 || neighborIndex >= source.length() || !Character.isLetterOrDigit(source.charAt(neighborIndex))) {
+      throw SqlException.unsupported("\\m or \\M that is not beside a letter or digit");
+    }
+    output.append("\\b");
+  }
+
+  private void appendLiteral(int codePoint) {
+    output.append("\\x{").append(Integer.toHexString(codePoint)).append('}');
+  }
+
+  private int readHexadecimal(int minDigits, int maxDigits) {
+    int start = position;
+    while (position < Math.min(source.length(), start + maxDigits) && HexFormat.isHexDigit(source.charAt(position))) {
+      position++;
+    }
+    require(position - start >= minDigits, "invalid escape \\ sequence");
+    return HexFormat.fromHexDigits(source, start, position);
+  }
+
+  private int readCodePoint() {
+    int codePoint = source.codePointAt(position);
+    position += Character.charCount(codePoint);
+    return codePoint;
+  }
+
+  private boolean accept(String expected) {
+    boolean isMatch = source.startsWith(expected, position);
+    position += isMatch ? expected.length() : 0;
+    return isMatch;
+  }
+
+  private static int checkSize(int size) {
+    require(size <= MAX_SIZE, "regular expression is too complex");
+    return size;
+  }
+
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw createError(problem);
+    }
+  }
+
+  private static SqlException createError(String problem) {
+    return new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + problem);
+  }
+}

@@ -19,5 +19,12 @@ final class BuiltinFunctions {
     SeriesFunctions.register(registry);
     GeneralAggregates.register(registry);
     NumericAggregates.register(registry);
+    StatisticalAggregates.register(registry);
+    RegexFunctions.register(registry);
+    TemplateFunctions.register(registry);
+    EnumFunctions.register(registry);
+    JsonFunctions.register(registry);
+    JsonbFunctions.register(registry);
+    JsonBuilders.register(registry);
   }
 }

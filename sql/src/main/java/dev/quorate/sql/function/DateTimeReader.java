@@ -22,7 +22,20 @@ import java.util.stream.Stream;
 
 /** Implements {@code to_timestamp} and {@code to_date}: reads one text by a template. */
 final class DateTimeReader {
-  private static final Set<Code> NAME_CODES = EnumSet.of(Code.AD, Code.BC, Code.AM, Code.PM, Code.AD_DOTTED, Code.BC_DOTTED, Code.AM_DOTTED, Code.PM_DOTTED, Code.DAY, Code.DY, Code.MONTH, Code.MON);
+  private static final Set<Code> NAME_CODES =
+      EnumSet.of(
+          Code.AD,
+          Code.BC,
+          Code.AM,
+          Code.PM,
+          Code.AD_DOTTED,
+          Code.BC_DOTTED,
+          Code.AM_DOTTED,
+          Code.PM_DOTTED,
+          Code.DAY,
+          Code.DY,
+          Code.MONTH,
+          Code.MON);
 
   private final String text;
   private final Map<Code, Long> fields = new EnumMap<>(Code.class);
@@ -37,10 +50,19 @@ final class DateTimeReader {
       Code code = token.code();
       if (code == null) {
         // A separator skips any one separator, and other literal text skips any one character.
-        position += Character.isLetterOrDigit(token.text().charAt(0)) || !Character.isLetterOrDigit(text.charAt(position)) ? 1 : 0;
+        position +=
+            Character.isLetterOrDigit(token.text().charAt(0))
+                    || !Character.isLetterOrDigit(text.charAt(position))
+                ? 1
+                : 0;
       } else {
         skipSpace();
-        readField(code, !token.isFillMode() && token.ordinalSuffix().isEmpty() && index + 1 < tokens.size() && startsWithDigit(tokens.get(index + 1)));
+        readField(
+            code,
+            !token.isFillMode()
+                && token.ordinalSuffix().isEmpty()
+                && index + 1 < tokens.size()
+                && startsWithDigit(tokens.get(index + 1)));
         position += token.ordinalSuffix().length();
       }
     }
@@ -53,13 +75,19 @@ final class DateTimeReader {
     long year = getField(Code.YYYY, 0) * (getField(Code.BC, 0) == 1 ? -1 : 1);
     year += year < 0 ? 1 : 0;
     if (fields.containsKey(Code.IW)) {
-      LocalDate firstMonday = DateTimes.toLocalDate(DateTimes.createDate(year, 1, 4)).with(DayOfWeek.MONDAY);
-      return DateTimes.checkDate(DateTimes.fromLocalDate(firstMonday) + 7 * (getField(Code.IW, 1) - 1) + getField(Code.ID, 1) - 1);
+      LocalDate firstMonday =
+          DateTimes.toLocalDate(DateTimes.createDate(year, 1, 4)).with(DayOfWeek.MONDAY);
+      return DateTimes.checkDate(
+          DateTimes.fromLocalDate(firstMonday)
+              + 7 * (getField(Code.IW, 1) - 1)
+              + getField(Code.ID, 1)
+              - 1);
     }
     if (fields.containsKey(Code.DDD) && !fields.containsKey(Code.MM)) {
       return DateTimes.checkDate(DateTimes.createDate(year, 1, 1) + getField(Code.DDD, 1) - 1);
     }
-    return DateTimes.createDate(year, Math.max(getField(Code.MM, 1), 1), Math.max(getField(Code.DD, 1), 1));
+    return DateTimes.createDate(
+        year, Math.max(getField(Code.MM, 1), 1), Math.max(getField(Code.DD, 1), 1));
   }
 
   long getTimestamp(ZoneId sessionZone) {
@@ -72,12 +100,19 @@ final class DateTimeReader {
     if (hour > 23 || getField(Code.SS, 0) > 59) {
       throw DateTimes.createRangeError("time in \"" + text + "\" is");
     }
-    long time = DateTimes.createTime(hour, getField(Code.MI, 0), getField(Code.SS, 0) * DateTimes.MICROSECONDS_PER_SECOND + getField(Code.US, 0));
-    long local = DateTimes.createTimestamp(getDate(), time + getField(Code.SSSS, 0) * DateTimes.MICROSECONDS_PER_SECOND);
+    long time =
+        DateTimes.createTime(
+            hour,
+            getField(Code.MI, 0),
+            getField(Code.SS, 0) * DateTimes.MICROSECONDS_PER_SECOND + getField(Code.US, 0));
+    long local =
+        DateTimes.createTimestamp(
+            getDate(), time + getField(Code.SSSS, 0) * DateTimes.MICROSECONDS_PER_SECOND);
     if (!fields.containsKey(Code.TZH)) {
       return TimeZones.fromLocal(local, sessionZone);
     }
-    return DateTimes.addMicroseconds(local, -offsetSign * DateTimes.createTime(getField(Code.TZH, 0), getField(Code.TZM, 0), 0));
+    return DateTimes.addMicroseconds(
+        local, -offsetSign * DateTimes.createTime(getField(Code.TZH, 0), getField(Code.TZM, 0), 0));
   }
 
   private void readField(Code code, boolean isFixedWidth) {
@@ -86,8 +121,18 @@ final class DateTimeReader {
       case AM_DOTTED, PM_DOTTED -> setField(Code.PM, readName(Stream.of("A.M.", "P.M.")));
       case AD, BC -> setField(Code.BC, readName(Stream.of("AD", "BC")));
       case AD_DOTTED, BC_DOTTED -> setField(Code.BC, readName(Stream.of("A.D.", "B.C.")));
-      case MONTH, MON -> setField(Code.MM, 1 + readName(Arrays.stream(Month.values()).map(month -> code == Code.MON ? month.name().substring(0, 3) : month.name())));
-      case DAY, DY -> readName(Arrays.stream(DayOfWeek.values()).map(day -> code == Code.DY ? day.name().substring(0, 3) : day.name()));
+      case MONTH, MON ->
+          setField(
+              Code.MM,
+              1
+                  + readName(
+                      Arrays.stream(Month.values())
+                          .map(month ->
+                              code == Code.MON ? month.name().substring(0, 3) : month.name())));
+      case DAY, DY ->
+          readName(
+              Arrays.stream(DayOfWeek.values())
+                  .map(day -> code == Code.DY ? day.name().substring(0, 3) : day.name()));
       case HH, HH12 -> setField(Code.HH12, readNumber(2, isFixedWidth));
       case HH24, MI, SS, MM, DD, IW, TZM -> setField(code, readNumber(2, isFixedWidth));
       case D, ID, Q -> setField(code, readNumber(1, isFixedWidth));
@@ -99,12 +144,20 @@ final class DateTimeReader {
         int start = position;
         long year = readNumber(code.name().length(), isFixedWidth);
         // A partial year is completed to the one nearest 2020.
-        setField(Code.YYYY, position - start >= 4 ? year : year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
+        setField(
+            Code.YYYY,
+            position - start >= 4
+                ? year
+                : year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
       }
       case MS, US, FF1, FF2, FF3, FF4, FF5, FF6 -> {
         int start = position;
-        long digits = readNumber(code == Code.MS ? 3 : code == Code.US ? 6 : code.ordinal() - Code.FF1.ordinal() + 1, isFixedWidth);
-        setField(Code.US, BigDecimal.valueOf(digits, position - start).movePointRight(6).longValue());
+        long digits =
+            readNumber(
+                code == Code.MS ? 3 : code == Code.US ? 6 : code.ordinal() - Code.FF1.ordinal() + 1,
+                isFixedWidth);
+        setField(
+            Code.US, BigDecimal.valueOf(digits, position - start).movePointRight(6).longValue());
       }
       case TZH -> {
         position += text.startsWith("+", position) || text.startsWith("-", position) ? 1 : 0;
@@ -117,7 +170,9 @@ final class DateTimeReader {
   }
 
   private static boolean startsWithDigit(Token token) {
-    return token.code() == null ? Texts.isDigit(token.text().charAt(0)) : !NAME_CODES.contains(token.code()) && token.code() != Code.TZH;
+    return token.code() == null
+        ? Texts.isDigit(token.text().charAt(0))
+        : !NAME_CODES.contains(token.code()) && token.code() != Code.TZH;
   }
 
   private long readName(Stream<String> names) {
@@ -134,7 +189,9 @@ final class DateTimeReader {
 
   private long readNumber(int width, boolean isFixedWidth) {
     int start = position;
-    while (position < text.length() && Texts.isDigit(text.charAt(position)) && (!isFixedWidth || position - start < width)) {
+    while (position < text.length()
+        && Texts.isDigit(text.charAt(position))
+        && (!isFixedWidth || position - start < width)) {
       position++;
     }
     require(position > start && (!isFixedWidth || position - start == width), "expected a number");
@@ -166,6 +223,8 @@ final class DateTimeReader {
   }
 
   private SqlException createError(String problem) {
-    return new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid value \"" + text + "\" at character " + (position + 1) + ": " + problem);
+    return new SqlException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "invalid value \"" + text + "\" at character " + (position + 1) + ": " + problem);
   }
 }

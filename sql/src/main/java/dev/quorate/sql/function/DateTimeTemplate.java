@@ -12,9 +12,60 @@ import org.jspecify.annotations.Nullable;
 final class DateTimeTemplate {
   /** The template patterns. At any position the first one that matches is the longest. */
   enum Code {
-    AD_DOTTED("A.D."), BC_DOTTED("B.C."), AM_DOTTED("A.M."), PM_DOTTED("P.M."), AD, BC, AM, PM, CC,
-    DAY, DDD, DD, DY, D, FF1, FF2, FF3, FF4, FF5, FF6, FX, HH24, HH12, HH, IDDD, ID, IW, IYYY, IYY, IY, I, J,
-    MI, MM, MONTH, MON, MS, OF, Q, RM, SSSSS, SSSS, SS, TZH, TZM, TZ, US, WW, W, Y_YYY("Y,YYY"), YYYY, YYY, YY, Y;
+    AD_DOTTED("A.D."),
+    BC_DOTTED("B.C."),
+    AM_DOTTED("A.M."),
+    PM_DOTTED("P.M."),
+    AD,
+    BC,
+    AM,
+    PM,
+    CC,
+    DAY,
+    DDD,
+    DD,
+    DY,
+    D,
+    FF1,
+    FF2,
+    FF3,
+    FF4,
+    FF5,
+    FF6,
+    FX,
+    HH24,
+    HH12,
+    HH,
+    IDDD,
+    ID,
+    IW,
+    IYYY,
+    IYY,
+    IY,
+    I,
+    J,
+    MI,
+    MM,
+    MONTH,
+    MON,
+    MS,
+    OF,
+    Q,
+    RM,
+    SSSSS,
+    SSSS,
+    SS,
+    TZH,
+    TZM,
+    TZ,
+    US,
+    WW,
+    W,
+    Y_YYY("Y,YYY"),
+    YYYY,
+    YYY,
+    YY,
+    Y;
 
     private final String spelling;
 
@@ -47,7 +98,10 @@ final class DateTimeTemplate {
     boolean isQuoted = false;
     int position = 0;
     while (position < template.length()) {
-      boolean isFillMode = !isQuoted && (startsWithWord(template, position, "FM") || startsWithWord(template, position, "TM"));
+      boolean isFillMode =
+          !isQuoted
+              && (startsWithWord(template, position, "FM")
+                  || startsWithWord(template, position, "TM"));
       position += isFillMode ? 2 : 0;
       Code code = isQuoted ? null : findCode(template, position);
       if (code != null) {
@@ -59,7 +113,13 @@ final class DateTimeTemplate {
         isQuoted = !isQuoted;
         position++;
       } else if (position < template.length()) {
-        position += template.startsWith("\\\"", position) || (isQuoted && template.charAt(position) == '\\' && position + 1 < template.length()) ? 1 : 0;
+        position +=
+            template.startsWith("\\\"", position)
+                    || (isQuoted
+                        && template.charAt(position) == '\\'
+                        && position + 1 < template.length())
+                ? 1
+                : 0;
         String literal = Character.toString(template.codePointAt(position));
         tokens.add(new Token(null, literal, false, ""));
         position += literal.length();
@@ -70,14 +130,19 @@ final class DateTimeTemplate {
 
   static void checkLength(String template) {
     if (template.length() > MAX_LENGTH) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "format template is longer than " + MAX_LENGTH + " characters");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "format template is longer than " + MAX_LENGTH + " characters");
     }
   }
 
   /** Returns "st", "nd", "rd" or "th" in the case of {@code pattern}, or nothing if it is empty. */
   static String getOrdinalSuffix(long number, String pattern) {
     long lastDigits = Math.abs(number % 100);
-    String suffix = lastDigits / 10 == 1 || lastDigits % 10 > 3 ? "TH" : List.of("TH", "ST", "ND", "RD").get((int) lastDigits % 10);
+    String suffix =
+        lastDigits / 10 == 1 || lastDigits % 10 > 3
+            ? "TH"
+            : List.of("TH", "ST", "ND", "RD").get((int) lastDigits % 10);
     return pattern.isEmpty() ? "" : matchCase(suffix, pattern);
   }
 
@@ -86,7 +151,9 @@ final class DateTimeTemplate {
     if (Character.isLowerCase(pattern.charAt(0))) {
       return name.toLowerCase(Locale.ROOT);
     }
-    return CAPITALIZED.contains(pattern) ? name.charAt(0) + name.substring(1).toLowerCase(Locale.ROOT) : name;
+    return CAPITALIZED.contains(pattern)
+        ? name.charAt(0) + name.substring(1).toLowerCase(Locale.ROOT)
+        : name;
   }
 
   private static @Nullable Code findCode(String template, int position) {
@@ -100,10 +167,14 @@ final class DateTimeTemplate {
 
   /** Patterns are in upper or in lower case; only the names of days and months may be mixed. */
   private static boolean startsWithWord(String template, int position, String word) {
-    if (position >= template.length() || (template.charAt(position) & ~0x20) != word.charAt(0) || !template.regionMatches(true, position, word, 0, word.length())) {
+    if (position >= template.length()
+        || (template.charAt(position) & ~0x20) != word.charAt(0)
+        || !template.regionMatches(true, position, word, 0, word.length())) {
       return false;
     }
     String text = template.substring(position, position + word.length());
-    return text.equals(word) || text.equals(word.toLowerCase(Locale.ROOT)) || CAPITALIZED.contains(text);
+    return text.equals(word)
+        || text.equals(word.toLowerCase(Locale.ROOT))
+        || CAPITALIZED.contains(text);
   }
 }

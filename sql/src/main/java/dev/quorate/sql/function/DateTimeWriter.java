@@ -22,14 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements {@code to_char} for one timestamp or interval. */
 final class DateTimeWriter {
-  private static final DateTimeFormatter ZONE_ABBREVIATION = DateTimeFormatter.ofPattern("zzz", Locale.US);
+  private static final DateTimeFormatter ZONE_ABBREVIATION =
+      DateTimeFormatter.ofPattern("zzz", Locale.US);
 
   /** Null for an interval. */
   private final @Nullable ZonedDateTime dateTime;
+
   private final boolean hasZone;
 
-  /** Holds the years and months, the day of the month and the time of day of a timestamp too. */
+  /** The interval, or the day of the month and the time of day of the timestamp. */
   private final Interval fields;
+
   private final long year;
   private final int month;
 
@@ -46,8 +49,13 @@ final class DateTimeWriter {
     if (!DateTimes.isFinite(timestamp)) {
       return null;
     }
-    ZonedDateTime dateTime = DateTimes.toInstant(timestamp).atZone(zone == null ? ZoneOffset.UTC : zone);
-    return new DateTimeWriter(dateTime, zone != null, new Interval(0, dateTime.getDayOfMonth(), dateTime.toLocalTime().toNanoOfDay() / 1000)).format(template);
+    ZonedDateTime dateTime =
+        DateTimes.toInstant(timestamp).atZone(zone == null ? ZoneOffset.UTC : zone);
+    return new DateTimeWriter(
+            dateTime,
+            zone != null,
+            new Interval(0, dateTime.getDayOfMonth(), dateTime.toLocalTime().toNanoOfDay() / 1000))
+        .format(template);
   }
 
   static @Nullable String formatInterval(Interval interval, String template) {
@@ -102,7 +110,11 @@ final class DateTimeWriter {
       case DDD -> formatNumber(token, value.getDayOfYear(), 3);
       case D -> formatNumber(token, getDateField(TimeField.DAY_OF_WEEK) + 1, 1);
       case ID -> formatNumber(token, getDateField(TimeField.ISO_DAY_OF_WEEK), 1);
-      case IDDD -> formatNumber(token, 7 * (getDateField(TimeField.WEEK) - 1) + getDateField(TimeField.ISO_DAY_OF_WEEK), 3);
+      case IDDD ->
+          formatNumber(
+              token,
+              7 * (getDateField(TimeField.WEEK) - 1) + getDateField(TimeField.ISO_DAY_OF_WEEK),
+              3);
       case IW -> formatNumber(token, getDateField(TimeField.WEEK), 2);
       case IYYY -> formatNumber(token, Math.abs(getDateField(TimeField.ISO_YEAR)), 4);
       case IYY, IY, I -> formatLastDigits(token, Math.abs(getDateField(TimeField.ISO_YEAR)));
@@ -110,38 +122,57 @@ final class DateTimeWriter {
       case Q -> formatNumber(token, getDateField(TimeField.QUARTER), 1);
       case WW -> formatNumber(token, (value.getDayOfYear() + 6) / 7, 2);
       case W -> formatNumber(token, (value.getDayOfMonth() + 6) / 7, 1);
-      case OF -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false).toString();
+      case OF ->
+          TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false).toString();
       case TZH -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, false).substring(0, 3);
       case TZM -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, true).substring(4, 6);
-      case TZ -> formatName(token, !hasZone ? "" : value.getZone().equals(ZoneOffset.UTC) ? "UTC" : ZONE_ABBREVIATION.format(value), 0);
+      case TZ ->
+          formatName(
+              token,
+              !hasZone
+                  ? ""
+                  : value.getZone().equals(ZoneOffset.UTC)
+                      ? "UTC"
+                      : ZONE_ABBREVIATION.format(value),
+              0);
       default -> throw new IllegalArgumentException(code + " is not a calendar field");
     };
   }
 
   private ZonedDateTime requireDateTime() {
     if (dateTime == null) {
-      throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
     }
     return dateTime;
   }
 
   private long getDateField(TimeField field) {
-    return TimeFieldFunctions.getDateField(field, DateTimes.fromLocalDate(requireDateTime().toLocalDate()));
+    return TimeFieldFunctions.getDateField(
+        field, DateTimes.fromLocalDate(requireDateTime().toLocalDate()));
   }
 
   private String formatFraction(int digitCount) {
-    return Texts.appendPadded(new StringBuilder(), Math.abs(fields.microseconds() % MICROSECONDS_PER_SECOND), 6).substring(0, digitCount);
+    return Texts.appendPadded(
+            new StringBuilder(), Math.abs(fields.microseconds() % MICROSECONDS_PER_SECOND), 6)
+        .substring(0, digitCount);
   }
 
   private static String formatLastDigits(Token token, long value) {
-    return formatNumber(token, value % Math.powExact(10, token.text().length()), token.text().length());
+    return formatNumber(
+        token, value % Math.powExact(10, token.text().length()), token.text().length());
   }
 
   private static String formatNumber(Token token, long value, int width) {
-    return Texts.appendPadded(new StringBuilder(value < 0 ? "-" : ""), Math.abs(value), token.isFillMode() ? 0 : width) + DateTimeTemplate.getOrdinalSuffix(value, token.ordinalSuffix());
+    return Texts.appendPadded(
+            new StringBuilder(value < 0 ? "-" : ""),
+            Math.abs(value),
+            token.isFillMode() ? 0 : width)
+        + DateTimeTemplate.getOrdinalSuffix(value, token.ordinalSuffix());
   }
 
   private static String formatName(Token token, String name, int width) {
-    return DateTimeTemplate.matchCase(name, token.text()) + " ".repeat(token.isFillMode() ? 0 : Math.max(0, width - name.length()));
+    return DateTimeTemplate.matchCase(name, token.text())
+        + " ".repeat(token.isFillMode() ? 0 : Math.max(0, width - name.length()));
   }
 }

@@ -13,18 +13,40 @@ final class EnumFunctions {
   private EnumFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
-    registry.define("enum_first(anyenum) anyenum").markStable().acceptNulls().asTyped((_, types, _) -> requireLabels(types.getFirst()).getFirst());
-    registry.define("enum_last(anyenum) anyenum").markStable().acceptNulls().asTyped((_, types, _) -> requireLabels(types.getFirst()).getLast());
-    registry.define("enum_range(anyenum) anyarray").markStable().acceptNulls().asTyped((_, types, _) -> ArrayValue.of(types.getFirst().getEnumLabels()));
-    registry.define("enum_range(anyenum, anyenum) anyarray").markStable().acceptNulls().asTyped((_, types, bounds) -> {
-      DataType type = types.getFirst();
-      return ArrayValue.of(type.getEnumLabels().stream().filter(label -> (bounds[0] == null || type.compare(bounds[0], label) <= 0) && Values.compareNullsLast(type, label, bounds[1]) <= 0).toList());
-    });
+    registry
+        .define("enum_first(anyenum) anyenum")
+        .markStable()
+        .acceptNulls()
+        .asTyped((_, types, _) -> requireLabels(types.getFirst()).getFirst());
+    registry
+        .define("enum_last(anyenum) anyenum")
+        .markStable()
+        .acceptNulls()
+        .asTyped((_, types, _) -> requireLabels(types.getFirst()).getLast());
+    registry
+        .define("enum_range(anyenum) anyarray")
+        .markStable()
+        .acceptNulls()
+        .asTyped((_, types, _) -> ArrayValue.of(types.getFirst().getEnumLabels()));
+    registry
+        .define("enum_range(anyenum, anyenum) anyarray")
+        .markStable()
+        .acceptNulls()
+        .asTyped((_, types, bounds) -> {
+          DataType type = types.getFirst();
+          return ArrayValue.of(
+              type.getEnumLabels().stream()
+                  .filter(label ->
+                      (bounds[0] == null || type.compare(bounds[0], label) <= 0)
+                          && Values.compareNullsLast(type, label, bounds[1]) <= 0)
+                  .toList());
+        });
   }
 
   private static List<EnumLabel> requireLabels(DataType type) {
     if (type.getEnumLabels().isEmpty()) {
-      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "enum " + type + " contains no values");
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "enum " + type + " contains no values");
     }
     return type.getEnumLabels();
   }

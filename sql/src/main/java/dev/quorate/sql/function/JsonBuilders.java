@@ -26,63 +26,141 @@ final class JsonBuilders {
   private JsonBuilders() {}
 
   static void register(FunctionRegistry.Builder registry) {
-    registry.define("row_to_json(record) json").markStable().asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
-    registry.define("array_to_json(anyarray) json").markStable().asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
+    registry
+        .define("row_to_json(record) json")
+        .markStable()
+        .asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
+    registry
+        .define("array_to_json(anyarray) json")
+        .markStable()
+        .asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
     for (JsonDialect dialect : JsonDialect.values()) {
-      JsonFunctions.define(registry, dialect, "to_J(anyelement) J").markStable().asTyped((context, types, arguments) -> dialect.fromJsonText(convert(context, types.getFirst(), arguments[0])));
+      JsonFunctions.define(registry, dialect, "to_J(anyelement) J")
+          .markStable()
+          .asTyped((context, types, arguments) ->
+              dialect.fromJsonText(convert(context, types.getFirst(), arguments[0])));
       for (String parameters : List.of("()", "(any...)")) {
-        JsonFunctions.define(registry, dialect, "J_build_array" + parameters + "J").markStable().acceptNulls().asTyped((context, types, arguments) -> enclose(dialect, "[", ", ", "]", IntStream.range(0, arguments.length).mapToObj(index -> convert(context, types.get(index), arguments[index])).toList()));
-        JsonFunctions.define(registry, dialect, "J_build_object" + parameters + "J").markStable().acceptNulls().asTyped((context, types, arguments) -> buildObject(context, dialect, types, arguments));
+        JsonFunctions.define(registry, dialect, "J_build_array" + parameters + "J")
+            .markStable()
+            .acceptNulls()
+            .asTyped((context, types, arguments) ->
+                enclose(
+                    dialect,
+                    "[",
+                    ", ",
+                    "]",
+                    IntStream.range(0, arguments.length)
+                        .mapToObj(index -> convert(context, types.get(index), arguments[index]))
+                        .toList()));
+        JsonFunctions.define(registry, dialect, "J_build_object" + parameters + "J")
+            .markStable()
+            .acceptNulls()
+            .asTyped(
+                (context, types, arguments) -> buildObject(context, dialect, types, arguments));
       }
-      JsonFunctions.define(registry, dialect, "J_object(text[]) J").asUnary((context, array) -> buildTextObject(context, dialect, ((ArrayValue) array).elements()));
-      JsonFunctions.define(registry, dialect, "J_object(text[], text[]) J").asBinary((context, keys, values) -> buildTextObject(context, dialect, interleave(((ArrayValue) keys).elements(), ((ArrayValue) values).elements())));
+      JsonFunctions.define(registry, dialect, "J_object(text[]) J")
+          .asUnary((context, array) ->
+              buildTextObject(context, dialect, ((ArrayValue) array).elements()));
+      JsonFunctions.define(registry, dialect, "J_object(text[], text[]) J")
+          .asBinary((context, keys, values) ->
+              buildTextObject(
+                  context,
+                  dialect,
+                  interleave(((ArrayValue) keys).elements(), ((ArrayValue) values).elements())));
       registerAggregates(registry, dialect);
     }
   }
 
   private static void registerAggregates(FunctionRegistry.Builder registry, JsonDialect dialect) {
-    JsonFunctions.define(registry, dialect, "J_agg(anyelement) J").asPolymorphic(Kind.AGGREGATE, types -> {
-      DataType type = types.getFirst();
-      String separator = type.isArray() || type.is(Types.RECORD) ? ", \n " : ", ";
-      return (Implementation.Aggregate) context -> new CollectingAccumulator(_ -> true, arguments -> convert(context, type, arguments[0]), items -> enclose(dialect, "[", separator, "]", items));
-    });
-    JsonFunctions.define(registry, dialect, "J_object_agg(any, any) J").asPolymorphic(Kind.AGGREGATE, types -> (Implementation.Aggregate) context -> new CollectingAccumulator(_ -> true, arguments -> convertMember(context, dialect, types, arguments, 0), items -> enclose(dialect, "{ ", ", ", " }", items)));
+    JsonFunctions.define(registry, dialect, "J_agg(anyelement) J")
+        .asPolymorphic(
+            Kind.AGGREGATE,
+            types -> {
+              DataType type = types.getFirst();
+              String separator = type.isArray() || type.is(Types.RECORD) ? ", \n " : ", ";
+              return (Implementation.Aggregate)
+                  context ->
+                      new CollectingAccumulator(
+                          _ -> true,
+                          arguments -> convert(context, type, arguments[0]),
+                          items -> enclose(dialect, "[", separator, "]", items));
+            });
+    JsonFunctions.define(registry, dialect, "J_object_agg(any, any) J")
+        .asPolymorphic(
+            Kind.AGGREGATE,
+            types ->
+                (Implementation.Aggregate)
+                    context ->
+                        new CollectingAccumulator(
+                            _ -> true,
+                            arguments -> convertMember(context, dialect, types, arguments, 0),
+                            items -> enclose(dialect, "{ ", ", ", " }", items)));
   }
 
-  private static Object buildTextObject(FunctionContext context, JsonDialect dialect, Object[] keysAndValues) {
+  private static Object buildTextObject(
+      FunctionContext context, JsonDialect dialect, Object[] keysAndValues) {
     if (keysAndValues.length % 2 != 0) {
-      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "array must have even number of elements");
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR, "array must have even number of elements");
     }
-    return buildObject(context, dialect, Collections.nCopies(keysAndValues.length, Types.TEXT), keysAndValues);
+    return buildObject(
+        context, dialect, Collections.nCopies(keysAndValues.length, Types.TEXT), keysAndValues);
   }
 
   private static Object[] interleave(Object[] keys, Object[] values) {
     if (keys.length != values.length) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "mismatched array dimensions");
     }
-    return IntStream.range(0, 2 * keys.length).mapToObj(index -> (index % 2 == 0 ? keys : values)[index / 2]).toArray();
+    return IntStream.range(0, 2 * keys.length)
+        .mapToObj(index -> (index % 2 == 0 ? keys : values)[index / 2])
+        .toArray();
   }
 
-  private static Object buildObject(FunctionContext context, JsonDialect dialect, List<DataType> types, Object[] arguments) {
+  private static Object buildObject(
+      FunctionContext context, JsonDialect dialect, List<DataType> types, Object[] arguments) {
     if (arguments.length % 2 != 0) {
-      throw FunctionErrors.createInvalidParameter("argument list must have even number of elements");
+      throw FunctionErrors.createInvalidParameter(
+          "argument list must have even number of elements");
     }
-    return enclose(dialect, "{", ", ", "}", IntStream.range(0, arguments.length / 2).mapToObj(index -> convertMember(context, dialect, types, arguments, 2 * index)).toList());
+    return enclose(
+        dialect,
+        "{",
+        ", ",
+        "}",
+        IntStream.range(0, arguments.length / 2)
+            .mapToObj(index -> convertMember(context, dialect, types, arguments, 2 * index))
+            .toList());
   }
 
-  private static String convertMember(FunctionContext context, JsonDialect dialect, List<DataType> types, Object[] arguments, int keyIndex) {
+  private static String convertMember(
+      FunctionContext context,
+      JsonDialect dialect,
+      List<DataType> types,
+      Object[] arguments,
+      int keyIndex) {
     DataType keyType = types.get(keyIndex);
     if (arguments[keyIndex] == null) {
-      throw new SqlException(dialect == JsonDialect.JSON ? SqlState.NULL_VALUE_NOT_ALLOWED : SqlState.INVALID_PARAMETER_VALUE, "null value not allowed for object key");
+      throw new SqlException(
+          dialect == JsonDialect.JSON
+              ? SqlState.NULL_VALUE_NOT_ALLOWED
+              : SqlState.INVALID_PARAMETER_VALUE,
+          "null value not allowed for object key");
     }
-    if (keyType.isArray() || keyType.is(Types.RECORD) || keyType.is(Types.JSON) || keyType.is(Types.JSONB)) {
-      throw FunctionErrors.createInvalidParameter("key value must be scalar, not array, composite, or json");
+    if (keyType.isArray()
+        || keyType.is(Types.RECORD)
+        || keyType.is(Types.JSON)
+        || keyType.is(Types.JSONB)) {
+      throw FunctionErrors.createInvalidParameter(
+          "key value must be scalar, not array, composite, or json");
     }
     String key = convert(context, keyType, arguments[keyIndex]);
-    return (key.startsWith("\"") ? key : '"' + key + '"') + " : " + convert(context, types.get(keyIndex + 1), arguments[keyIndex + 1]);
+    return (key.startsWith("\"") ? key : '"' + key + '"')
+        + " : "
+        + convert(context, types.get(keyIndex + 1), arguments[keyIndex + 1]);
   }
 
-  private static Object enclose(JsonDialect dialect, String open, String separator, String close, List<?> items) {
+  private static Object enclose(
+      JsonDialect dialect, String open, String separator, String close, List<?> items) {
     StringJoiner output = new StringJoiner(separator, open, close);
     items.forEach(item -> Texts.checkLength(output.add((String) item).length()));
     return dialect.fromJsonText(output.toString());
@@ -94,17 +172,24 @@ final class JsonBuilders {
     return output.toString();
   }
 
-  private static void appendValue(StringBuilder output, FunctionContext context, DataType type, @Nullable Object value) {
+  private static void appendValue(
+      StringBuilder output, FunctionContext context, DataType type, @Nullable Object value) {
     switch (value) {
       case null -> output.append("null");
       case Boolean bool -> output.append(bool);
       case ArrayValue array when array.isEmpty() -> output.append("[]");
-      case ArrayValue array -> array.appendNested(output, '[', ']', element -> appendValue(output, context, type.getElementType(), element));
+      case ArrayValue array ->
+          array.appendNested(
+              output,
+              '[',
+              ']',
+              element -> appendValue(output, context, type.getElementType(), element));
       case RecordValue record -> {
         List<DataType.Field> fields = record.type().getFields();
         output.append('{');
         for (int index = 0; index < fields.size(); index++) {
-          JsonText.appendQuoted(output.append(index == 0 ? "" : ","), fields.get(index).name()).append(':');
+          JsonText.appendQuoted(output.append(index == 0 ? "" : ","), fields.get(index).name())
+              .append(':');
           appendValue(output, context, fields.get(index).type(), record.values()[index]);
         }
         output.append('}');
@@ -114,15 +199,22 @@ final class JsonBuilders {
     Texts.checkLength(output.length());
   }
 
-  private static void appendScalar(StringBuilder output, FunctionContext context, DataType type, Object value) {
+  private static void appendScalar(
+      StringBuilder output, FunctionContext context, DataType type, Object value) {
     String text = type.formatText(value, context);
-    if (type.is(Types.JSON) || type.is(Types.JSONB) || type.isInteger() || value instanceof BigDecimal || (value instanceof Double number && Double.isFinite(number))) {
+    if (type.is(Types.JSON)
+        || type.is(Types.JSONB)
+        || type.isInteger()
+        || value instanceof BigDecimal
+        || (value instanceof Double number && Double.isFinite(number))) {
       output.append(text);
-    } else if ((type.is(Types.TIMESTAMP) || type.is(Types.TIMESTAMPTZ)) && DateTimes.isFinite((Long) value)) {
+    } else if ((type.is(Types.TIMESTAMP) || type.is(Types.TIMESTAMPTZ))
+        && DateTimes.isFinite((Long) value)) {
       // ISO 8601 has a T before the time, and minutes in the offset.
       StringBuilder timestamp = new StringBuilder(text);
       timestamp.setCharAt(text.indexOf(' '), 'T');
-      if (type.is(Types.TIMESTAMPTZ) && TimeZones.getOffsetSeconds((Long) value, context.getTimeZone()) % 3600 == 0) {
+      if (type.is(Types.TIMESTAMPTZ)
+          && TimeZones.getOffsetSeconds((Long) value, context.getTimeZone()) % 3600 == 0) {
         timestamp.insert(text.length() - (text.endsWith(" BC") ? 3 : 0), ":00");
       }
       output.append('"').append(timestamp).append('"');

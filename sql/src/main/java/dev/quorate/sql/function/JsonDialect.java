@@ -18,7 +18,9 @@ enum JsonDialect {
 
     @Override
     List<Child> listChildren(Object json) {
-      return JsonText.listChildren((String) json).stream().map(child -> new Child(child.key(), child.text())).toList();
+      return JsonText.listChildren((String) json).stream()
+          .map(child -> new Child(child.key(), child.text()))
+          .toList();
     }
 
     @Override
@@ -35,7 +37,9 @@ enum JsonDialect {
     @Override
     List<Child> listChildren(Object json) {
       return json instanceof Jsonb.ObjectNode object
-          ? object.members().entrySet().stream().map(member -> new Child(member.getKey(), member.getValue())).toList()
+          ? object.members().entrySet().stream()
+              .map(member -> new Child(member.getKey(), member.getValue()))
+              .toList()
           : ((Jsonb) json).getChildren().stream().map(element -> new Child(null, element)).toList();
     }
 
@@ -67,7 +71,13 @@ enum JsonDialect {
     if (json instanceof Jsonb.ObjectNode object) {
       return object.members().get(key);
     }
-    return getKind(json) != Jsonb.Kind.OBJECT ? null : listChildren(json).reversed().stream().filter(child -> key.equals(child.key())).map(Child::value).findFirst().orElse(null);
+    return getKind(json) != Jsonb.Kind.OBJECT
+        ? null
+        : listChildren(json).reversed().stream()
+            .filter(child -> key.equals(child.key()))
+            .map(Child::value)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns the element at {@code index}, which counts from the end if negative, or null. */
@@ -75,7 +85,10 @@ enum JsonDialect {
     if (getKind(json) != Jsonb.Kind.ARRAY) {
       return null;
     }
-    List<?> elements = json instanceof Jsonb.ArrayNode array ? array.elements() : listChildren(json).stream().map(Child::value).toList();
+    List<?> elements =
+        json instanceof Jsonb.ArrayNode array
+            ? array.elements()
+            : listChildren(json).stream().map(Child::value).toList();
     long position = index < 0 ? elements.size() + index : index;
     return position < 0 || position >= elements.size() ? null : elements.get((int) position);
   }
@@ -95,11 +108,15 @@ enum JsonDialect {
 
   /** Returns a string without its quotes, SQL null for JSON null, and otherwise the JSON text. */
   @Nullable String toText(@Nullable Object json) {
-    return json == null ? null : switch (getKind(json)) {
-      case NULL -> null;
-      case STRING -> ((Jsonb.StringNode) (json instanceof String text ? JsonText.parse(text) : json)).value();
-      default -> json instanceof Jsonb tree ? JsonText.format(tree) : (String) json;
-    };
+    return json == null
+        ? null
+        : switch (getKind(json)) {
+          case NULL -> null;
+          case STRING ->
+              ((Jsonb.StringNode) (json instanceof String text ? JsonText.parse(text) : json))
+                  .value();
+          default -> json instanceof Jsonb tree ? JsonText.format(tree) : (String) json;
+        };
   }
 
   /** Returns the array index that a path {@code step} denotes, or null if it is not an integer. */

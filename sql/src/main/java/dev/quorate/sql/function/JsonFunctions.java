@@ -26,35 +26,71 @@ final class JsonFunctions {
     }
   }
 
-  /** Declares a function of {@code dialect}, whose type name is written J in {@code declaration}. */
-  static FunctionDeclaration define(FunctionRegistry.Builder registry, JsonDialect dialect, String declaration) {
+  /**
+   * Declares a function of {@code dialect}, whose type name is written J in {@code declaration}.
+   */
+  static FunctionDeclaration define(
+      FunctionRegistry.Builder registry, JsonDialect dialect, String declaration) {
     return registry.define(declaration.replace("J", dialect.typeName));
   }
 
   private static void registerAccessors(FunctionRegistry.Builder registry, JsonDialect dialect) {
     define(registry, dialect, "->(J, text) J").as(dialect::findMember);
-    define(registry, dialect, "->(J, int4) J").as((Object json, Long index) -> findElement(dialect, json, index));
-    define(registry, dialect, "->>(J, text) text").as((Object json, String key) -> dialect.toText(dialect.findMember(json, key)));
-    define(registry, dialect, "->>(J, int4) text").as((Object json, Long index) -> dialect.toText(findElement(dialect, json, index)));
-    define(registry, dialect, "#>(J, text[]) J").as((Object json, ArrayValue path) -> findPath(dialect, json, path.elements()));
-    define(registry, dialect, "#>>(J, text[]) text").as((Object json, ArrayValue path) -> dialect.toText(findPath(dialect, json, path.elements())));
-    define(registry, dialect, "J_extract_path(J, text...) J").asNary((_, arguments) -> dialect.findPath(arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length)));
-    define(registry, dialect, "J_extract_path_text(J, text...) text").asNary((_, arguments) -> dialect.toText(dialect.findPath(arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length))));
-    define(registry, dialect, "J_typeof(J) text").asUnary((_, json) -> dialect.getKind(json).name().toLowerCase(Locale.ROOT));
-    define(registry, dialect, "J_array_length(J) int4").asUnary((_, json) -> streamChildren(dialect, json, Jsonb.Kind.ARRAY).count());
-    define(registry, dialect, "J_strip_nulls(J) J").asUnary((_, json) -> dialect.fromJsonText(appendWithoutNulls(new StringBuilder(), dialect, json).toString()));
+    define(registry, dialect, "->(J, int4) J")
+        .as((Object json, Long index) -> findElement(dialect, json, index));
+    define(registry, dialect, "->>(J, text) text")
+        .as((Object json, String key) -> dialect.toText(dialect.findMember(json, key)));
+    define(registry, dialect, "->>(J, int4) text")
+        .as((Object json, Long index) -> dialect.toText(findElement(dialect, json, index)));
+    define(registry, dialect, "#>(J, text[]) J")
+        .as((Object json, ArrayValue path) -> findPath(dialect, json, path.elements()));
+    define(registry, dialect, "#>>(J, text[]) text")
+        .as((Object json, ArrayValue path) ->
+            dialect.toText(findPath(dialect, json, path.elements())));
+    define(registry, dialect, "J_extract_path(J, text...) J")
+        .asNary((_, arguments) ->
+            dialect.findPath(arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length)));
+    define(registry, dialect, "J_extract_path_text(J, text...) text")
+        .asNary((_, arguments) ->
+            dialect.toText(
+                dialect.findPath(
+                    arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length))));
+    define(registry, dialect, "J_typeof(J) text")
+        .asUnary((_, json) -> dialect.getKind(json).name().toLowerCase(Locale.ROOT));
+    define(registry, dialect, "J_array_length(J) int4")
+        .asUnary((_, json) -> streamChildren(dialect, json, Jsonb.Kind.ARRAY).count());
+    define(registry, dialect, "J_strip_nulls(J) J")
+        .asUnary((_, json) ->
+            dialect.fromJsonText(
+                appendWithoutNulls(new StringBuilder(), dialect, json).toString()));
   }
 
   private static void registerExpansions(FunctionRegistry.Builder registry, JsonDialect dialect) {
     DataType valueType = requireNonNull(Types.findByName(dialect.typeName));
-    define(registry, dialect, "J_object_keys(J) text").asSetReturning((_, arguments) -> streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT).map(JsonDialect.Child::key).iterator());
+    define(registry, dialect, "J_object_keys(J) text")
+        .asSetReturning((_, arguments) ->
+            streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT)
+                .map(JsonDialect.Child::key)
+                .iterator());
     for (boolean isText : new boolean[] {false, true}) {
       String suffix = isText ? "_text(J)" : "(J)";
       String type = isText ? "text" : "J";
-      Function<JsonDialect.Child, @Nullable Object> getValue = child -> isText ? dialect.toText(child.value()) : child.value();
-      DataType rowType = DataType.createRecord(List.of(new DataType.Field("key", Types.TEXT), new DataType.Field("value", isText ? Types.TEXT : valueType)));
-      define(registry, dialect, "J_array_elements" + suffix + "value " + type).asSetReturning((_, arguments) -> streamChildren(dialect, arguments[0], Jsonb.Kind.ARRAY).map(getValue).iterator());
-      define(registry, dialect, "J_each" + suffix + "(key text, value " + type + ")").asSetReturning((_, arguments) -> streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT).map(child -> new RecordValue(rowType, new Object[] {child.key(), getValue.apply(child)})).iterator());
+      Function<JsonDialect.Child, @Nullable Object> getValue =
+          child -> isText ? dialect.toText(child.value()) : child.value();
+      DataType rowType =
+          DataType.createRecord(
+              List.of(
+                  new DataType.Field("key", Types.TEXT),
+                  new DataType.Field("value", isText ? Types.TEXT : valueType)));
+      define(registry, dialect, "J_array_elements" + suffix + "value " + type)
+          .asSetReturning((_, arguments) ->
+              streamChildren(dialect, arguments[0], Jsonb.Kind.ARRAY).map(getValue).iterator());
+      define(registry, dialect, "J_each" + suffix + "(key text, value " + type + ")")
+          .asSetReturning((_, arguments) ->
+              streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT)
+                  .map(child ->
+                      new RecordValue(rowType, new Object[] {child.key(), getValue.apply(child)}))
+                  .iterator());
     }
   }
 
@@ -64,21 +100,30 @@ final class JsonFunctions {
 
   /** A jsonb scalar behaves as an array of one element. */
   private static @Nullable Object findElement(JsonDialect dialect, Object json, long index) {
-    return dialect.findElement(json instanceof Jsonb tree && tree.isScalar() ? new Jsonb.ArrayNode(List.of(tree)) : json, index);
+    return dialect.findElement(
+        json instanceof Jsonb tree && tree.isScalar() ? new Jsonb.ArrayNode(List.of(tree)) : json,
+        index);
   }
 
-  private static Stream<JsonDialect.Child> streamChildren(JsonDialect dialect, Object json, Jsonb.Kind expected) {
+  private static Stream<JsonDialect.Child> streamChildren(
+      JsonDialect dialect, Object json, Jsonb.Kind expected) {
     Jsonb.Kind actual = dialect.getKind(json);
     if (actual != expected) {
-      throw FunctionErrors.createInvalidParameter(("expected a JSON " + expected + ", but the value is of type " + actual).toLowerCase(Locale.ROOT));
+      throw FunctionErrors.createInvalidParameter(
+          ("expected a JSON " + expected + ", but the value is of type " + actual)
+              .toLowerCase(Locale.ROOT));
     }
     return dialect.listChildren(json).stream();
   }
 
-  private static StringBuilder appendWithoutNulls(StringBuilder output, JsonDialect dialect, Object json) {
+  private static StringBuilder appendWithoutNulls(
+      StringBuilder output, JsonDialect dialect, Object json) {
     Jsonb.Kind kind = dialect.getKind(json);
     if (kind != Jsonb.Kind.ARRAY && kind != Jsonb.Kind.OBJECT) {
-      return output.append(json instanceof String text && kind == Jsonb.Kind.NUMBER ? text.strip() : JsonText.format(json instanceof String text ? JsonText.parse(text) : (Jsonb) json));
+      return output.append(
+          json instanceof String text && kind == Jsonb.Kind.NUMBER
+              ? text.strip()
+              : JsonText.format(json instanceof String text ? JsonText.parse(text) : (Jsonb) json));
     }
     output.append(kind == Jsonb.Kind.ARRAY ? '[' : '{');
     String separator = "";
@@ -86,7 +131,10 @@ final class JsonFunctions {
       String key = child.key();
       if (key == null || dialect.getKind(child.value()) != Jsonb.Kind.NULL) {
         output.append(separator);
-        appendWithoutNulls(key == null ? output : JsonText.appendQuoted(output, key).append(':'), dialect, child.value());
+        appendWithoutNulls(
+            key == null ? output : JsonText.appendQuoted(output, key).append(':'),
+            dialect,
+            child.value());
         separator = ",";
       }
     }

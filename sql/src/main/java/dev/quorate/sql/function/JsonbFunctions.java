@@ -21,37 +21,88 @@ import org.jspecify.annotations.Nullable;
 /** Containment, existence and modification, which only jsonb has. */
 final class JsonbFunctions {
   /** What to do at the end of a path. */
-  private enum Edit { DELETE, REPLACE, REPLACE_OR_CREATE, INSERT_BEFORE, INSERT_AFTER }
+  private enum Edit {
+    DELETE,
+    REPLACE,
+    REPLACE_OR_CREATE,
+    INSERT_BEFORE,
+    INSERT_AFTER
+  }
 
   private JsonbFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
-    registry.define("@>(jsonb, jsonb) bool").asBinary((context, outer, inner) -> containsDocument(context, (Jsonb) outer, (Jsonb) inner));
-    registry.define("<@(jsonb, jsonb) bool").asBinary((context, inner, outer) -> containsDocument(context, (Jsonb) outer, (Jsonb) inner));
+    registry
+        .define("@>(jsonb, jsonb) bool")
+        .asBinary(
+            (context, outer, inner) -> containsDocument(context, (Jsonb) outer, (Jsonb) inner));
+    registry
+        .define("<@(jsonb, jsonb) bool")
+        .asBinary(
+            (context, inner, outer) -> containsDocument(context, (Jsonb) outer, (Jsonb) inner));
     // JDBC applications use the function names, because ? is their parameter marker.
-    for (List<String> names : List.of(List.of("?", "?|", "?&"), List.of("jsonb_exists", "jsonb_exists_any", "jsonb_exists_all"))) {
-      registry.define(names.get(0) + "(jsonb, text) bool").as((Jsonb json, String key) -> getKeys(json).contains(key));
-      registry.define(names.get(1) + "(jsonb, text[]) bool").as((Jsonb json, ArrayValue keys) -> !Collections.disjoint(getKeys(json), toSet(keys)));
-      registry.define(names.get(2) + "(jsonb, text[]) bool").as((Jsonb json, ArrayValue keys) -> getKeys(json).containsAll(toSet(keys)));
+    for (List<String> names :
+        List.of(
+            List.of("?", "?|", "?&"),
+            List.of("jsonb_exists", "jsonb_exists_any", "jsonb_exists_all"))) {
+      registry
+          .define(names.get(0) + "(jsonb, text) bool")
+          .as((Jsonb json, String key) -> getKeys(json).contains(key));
+      registry
+          .define(names.get(1) + "(jsonb, text[]) bool")
+          .as((Jsonb json, ArrayValue keys) -> !Collections.disjoint(getKeys(json), toSet(keys)));
+      registry
+          .define(names.get(2) + "(jsonb, text[]) bool")
+          .as((Jsonb json, ArrayValue keys) -> getKeys(json).containsAll(toSet(keys)));
     }
     registry.define("||(jsonb, jsonb) jsonb").as(JsonbFunctions::concatenate);
-    registry.define("-(jsonb, text) jsonb").as((Jsonb json, String key) -> deleteKeys(json, Set.of(key)));
-    registry.define("-(jsonb, text[]) jsonb").as((Jsonb json, ArrayValue keys) -> deleteKeys(json, toSet(keys)));
-    registry.define("-(jsonb, int4) jsonb").as((Jsonb json, Long index) -> {
-      if (json instanceof Jsonb.ObjectNode) {
-        throw FunctionErrors.createInvalidParameter("cannot delete from object using integer index");
-      }
-      return edit(json, ArrayValue.of(List.of(index.toString())), Edit.DELETE, json);
-    });
-    registry.define("#-(jsonb, text[]) jsonb").as((Jsonb json, ArrayValue path) -> edit(json, path, Edit.DELETE, json));
-    registry.define("jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) jsonb").asNary((_, arguments) -> edit((Jsonb) arguments[0], (ArrayValue) arguments[1], (Boolean) arguments[3] ? Edit.REPLACE_OR_CREATE : Edit.REPLACE, (Jsonb) arguments[2]));
-    registry.define("jsonb_insert(jsonb_in jsonb, path text[], replacement jsonb, insert_after bool = false) jsonb").asNary((_, arguments) -> edit((Jsonb) arguments[0], (ArrayValue) arguments[1], (Boolean) arguments[3] ? Edit.INSERT_AFTER : Edit.INSERT_BEFORE, (Jsonb) arguments[2]));
+    registry
+        .define("-(jsonb, text) jsonb")
+        .as((Jsonb json, String key) -> deleteKeys(json, Set.of(key)));
+    registry
+        .define("-(jsonb, text[]) jsonb")
+        .as((Jsonb json, ArrayValue keys) -> deleteKeys(json, toSet(keys)));
+    registry
+        .define("-(jsonb, int4) jsonb")
+        .as((Jsonb json, Long index) -> {
+          if (json instanceof Jsonb.ObjectNode) {
+            throw FunctionErrors.createInvalidParameter(
+                "cannot delete from object using integer index");
+          }
+          return edit(json, ArrayValue.of(List.of(index.toString())), Edit.DELETE, json);
+        });
+    registry
+        .define("#-(jsonb, text[]) jsonb")
+        .as((Jsonb json, ArrayValue path) -> edit(json, path, Edit.DELETE, json));
+    registry
+        .define(
+            "jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) jsonb")
+        .asNary((_, arguments) ->
+            edit(
+                (Jsonb) arguments[0],
+                (ArrayValue) arguments[1],
+                (Boolean) arguments[3] ? Edit.REPLACE_OR_CREATE : Edit.REPLACE,
+                (Jsonb) arguments[2]));
+    registry
+        .define(
+            "jsonb_insert(jsonb_in jsonb, path text[], replacement jsonb, insert_after bool = false) jsonb")
+        .asNary((_, arguments) ->
+            edit(
+                (Jsonb) arguments[0],
+                (ArrayValue) arguments[1],
+                (Boolean) arguments[3] ? Edit.INSERT_AFTER : Edit.INSERT_BEFORE,
+                (Jsonb) arguments[2]));
     registry.define("jsonb_pretty(jsonb) text").as(JsonText::formatIndented);
   }
 
   /** At the top level alone, an array contains a scalar that is one of its elements. */
   private static boolean containsDocument(FunctionContext context, Jsonb outer, Jsonb inner) {
-    return contains(context, outer, outer instanceof Jsonb.ArrayNode && inner.isScalar() ? new Jsonb.ArrayNode(List.of(inner)) : inner);
+    return contains(
+        context,
+        outer,
+        outer instanceof Jsonb.ArrayNode && inner.isScalar()
+            ? new Jsonb.ArrayNode(List.of(inner))
+            : inner);
   }
 
   private static boolean contains(FunctionContext context, @Nullable Jsonb outer, Jsonb inner) {
@@ -59,12 +110,21 @@ final class JsonbFunctions {
       return false;
     }
     if (inner instanceof Jsonb.ObjectNode object) {
-      return object.members().entrySet().stream().allMatch(member -> contains(context, ((Jsonb.ObjectNode) outer).members().get(member.getKey()), member.getValue()));
+      return object.members().entrySet().stream()
+          .allMatch(member ->
+              contains(
+                  context,
+                  ((Jsonb.ObjectNode) outer).members().get(member.getKey()),
+                  member.getValue()));
     }
-    return inner.isScalar() ? outer.compareTo(inner) == 0 : inner.getChildren().stream().allMatch(element -> {
-      context.chargeWork(outer.getChildren().size() / 16);
-      return outer.getChildren().stream().anyMatch(candidate -> contains(context, candidate, element));
-    });
+    return inner.isScalar()
+        ? outer.compareTo(inner) == 0
+        : inner.getChildren().stream()
+            .allMatch(element -> {
+              context.chargeWork(outer.getChildren().size() / 16);
+              return outer.getChildren().stream()
+                  .anyMatch(candidate -> contains(context, candidate, element));
+            });
   }
 
   /** Returns the keys of an object, the strings of an array, or a string itself. */
@@ -72,11 +132,17 @@ final class JsonbFunctions {
     if (json instanceof Jsonb.ObjectNode object) {
       return object.members().keySet();
     }
-    return toElements(json).stream().filter(Jsonb.StringNode.class::isInstance).map(element -> ((Jsonb.StringNode) element).value()).collect(Collectors.toSet());
+    return toElements(json).stream()
+        .filter(Jsonb.StringNode.class::isInstance)
+        .map(element -> ((Jsonb.StringNode) element).value())
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> toSet(ArrayValue keys) {
-    return Arrays.stream(keys.elements()).filter(Objects::nonNull).map(String.class::cast).collect(Collectors.toSet());
+    return Arrays.stream(keys.elements())
+        .filter(Objects::nonNull)
+        .map(String.class::cast)
+        .collect(Collectors.toSet());
   }
 
   private static List<Jsonb> toElements(Jsonb json) {
@@ -90,7 +156,8 @@ final class JsonbFunctions {
       members.putAll(second.members());
       return new Jsonb.ObjectNode(members);
     }
-    return new Jsonb.ArrayNode(Stream.concat(toElements(left).stream(), toElements(right).stream()).toList());
+    return new Jsonb.ArrayNode(
+        Stream.concat(toElements(left).stream(), toElements(right).stream()).toList());
   }
 
   private static Jsonb deleteKeys(Jsonb json, Set<String> keys) {
@@ -99,14 +166,19 @@ final class JsonbFunctions {
       members.keySet().removeAll(keys);
       return new Jsonb.ObjectNode(members);
     }
-    return new Jsonb.ArrayNode(json.getChildren().stream().filter(element -> !(element instanceof Jsonb.StringNode string && keys.contains(string.value()))).toList());
+    return new Jsonb.ArrayNode(
+        json.getChildren().stream()
+            .filter(element ->
+                !(element instanceof Jsonb.StringNode string && keys.contains(string.value())))
+            .toList());
   }
 
   private static Jsonb edit(Jsonb json, ArrayValue path, Edit edit, Jsonb value) {
     if (path.getDimensionCount() > 1) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
     }
-    if (requireContainer(json).getChildren().isEmpty() && (edit == Edit.DELETE || edit == Edit.REPLACE)) {
+    if (requireContainer(json).getChildren().isEmpty()
+        && (edit == Edit.DELETE || edit == Edit.REPLACE)) {
       return json;
     }
     if (edit != Edit.DELETE) {
@@ -128,16 +200,20 @@ final class JsonbFunctions {
 
   private static Jsonb editNode(Jsonb json, Object[] path, int level, Edit edit, Jsonb value) {
     if (path[level] == null) {
-      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (level + 1) + " is null");
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (level + 1) + " is null");
     }
     return switch (json) {
-      case Jsonb.ObjectNode object -> editObject(new TreeMap<>(object.members()), path, level, edit, value);
-      case Jsonb.ArrayNode array -> editArray(new ArrayList<>(array.elements()), path, level, edit, value);
+      case Jsonb.ObjectNode object ->
+          editObject(new TreeMap<>(object.members()), path, level, edit, value);
+      case Jsonb.ArrayNode array ->
+          editArray(new ArrayList<>(array.elements()), path, level, edit, value);
       default -> json;
     };
   }
 
-  private static Jsonb editObject(SortedMap<String, Jsonb> members, Object[] path, int level, Edit edit, Jsonb value) {
+  private static Jsonb editObject(
+      SortedMap<String, Jsonb> members, Object[] path, int level, Edit edit, Jsonb value) {
     String key = (String) path[level];
     if (level + 1 < path.length) {
       members.computeIfPresent(key, (_, member) -> editNode(member, path, level + 1, edit, value));
@@ -156,10 +232,17 @@ final class JsonbFunctions {
     return new Jsonb.ObjectNode(members);
   }
 
-  private static Jsonb editArray(List<Jsonb> elements, Object[] path, int level, Edit edit, Jsonb value) {
+  private static Jsonb editArray(
+      List<Jsonb> elements, Object[] path, int level, Edit edit, Jsonb value) {
     Long step = JsonDialect.parseIndex((String) path[level]);
     if (step == null) {
-      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "path element at position " + (level + 1) + " is not an integer: \"" + path[level] + "\"");
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "path element at position "
+              + (level + 1)
+              + " is not an integer: \""
+              + path[level]
+              + "\"");
     }
     int index = (int) (step < 0 ? step + elements.size() : step);
     boolean isLast = level + 1 == path.length;

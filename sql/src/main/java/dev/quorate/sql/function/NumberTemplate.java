@@ -16,8 +16,10 @@ import java.util.regex.Pattern;
 
 /** The template of {@code to_char} and {@code to_number} for numbers, in the C locale. */
 final class NumberTemplate {
-  private static final Pattern TOKEN = Pattern.compile("(?s)\"([^\"]*)\"?|EEEE|eeee|FM|fm|MI|mi|PL|pl|PR|pr|RN|rn|SG|sg|TH|th|.");
-  private static final List<String> ROMAN_SYMBOLS = List.of("M", "CM", "D", "CD", "C", "XC", "L", "XL", "X", "IX", "V", "IV", "I");
+  private static final Pattern TOKEN =
+      Pattern.compile("(?s)\"([^\"]*)\"?|EEEE|eeee|FM|fm|MI|mi|PL|pl|PR|pr|RN|rn|SG|sg|TH|th|.");
+  private static final List<String> ROMAN_SYMBOLS =
+      List.of("M", "CM", "D", "CD", "C", "XC", "L", "XL", "X", "IX", "V", "IV", "I");
   private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
 
   /** An upper-case pattern, or the empty string for a literal, and the text as written. */
@@ -30,6 +32,7 @@ final class NumberTemplate {
 
   /** Among the digit positions, the first that prints a leading zero and the last 0 pattern. */
   private int firstZero = Integer.MAX_VALUE;
+
   private int lastZero = -1;
   private boolean isSignLeading;
 
@@ -37,7 +40,13 @@ final class NumberTemplate {
     DateTimeTemplate.checkLength(template);
     for (Matcher matcher = TOKEN.matcher(template); matcher.find(); ) {
       String text = matcher.group(1) != null ? matcher.group(1) : matcher.group();
-      String code = matcher.group(1) != null ? "" : text.toUpperCase(Locale.ROOT).replace('D', '.').replace('G', ',').replace("S,", "SG");
+      String code =
+          matcher.group(1) != null
+              ? ""
+              : text.toUpperCase(Locale.ROOT)
+                  .replace('D', '.')
+                  .replace('G', ',')
+                  .replace("S,", "SG");
       switch (code) {
         case "0", "9" -> addDigit(code.equals("0"));
         case "S" -> isSignLeading = integerDigits == 0 && !codes.contains(".");
@@ -45,7 +54,8 @@ final class NumberTemplate {
         default -> {}
       }
       if (!codes.add(code) && (code.equals(".") || code.equals("S"))) {
-        throw new SqlException(SqlState.SYNTAX_ERROR, "cannot use \"" + text + "\" twice in a number template");
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "cannot use \"" + text + "\" twice in a number template");
       }
       tokens.add(new Token(code, text));
     }
@@ -71,7 +81,9 @@ final class NumberTemplate {
     String digits = getDigits(rounded);
     int firstDigit = findFirstDigit(digits);
     int digitEnd = digits.length();
-    while (isFillMode() && digitEnd > Math.max(integerDigits, lastZero + 1) && digits.charAt(digitEnd - 1) == '0') {
+    while (isFillMode()
+        && digitEnd > Math.max(integerDigits, lastZero + 1)
+        && digits.charAt(digitEnd - 1) == '0') {
       digitEnd--;
     }
     StringBuilder output = new StringBuilder();
@@ -79,11 +91,18 @@ final class NumberTemplate {
     for (Token token : tokens) {
       switch (token.code()) {
         case "0", "9" -> {
-          output.append(position == firstDigit && position < integerDigits ? getLeadingSign(isNegative) : "");
-          output.append(position < firstDigit ? getBlank() : position < digitEnd ? digits.substring(position, position + 1) : "");
+          output.append(
+              position == firstDigit && position < integerDigits ? getLeadingSign(isNegative) : "");
+          output.append(
+              position < firstDigit
+                  ? getBlank()
+                  : position < digitEnd ? digits.substring(position, position + 1) : "");
           output.append(++position == digits.length() ? getTrailingSign(isNegative) : "");
         }
-        case "." -> output.append(firstDigit == integerDigits ? getLeadingSign(isNegative) : "").append('.');
+        case "." ->
+            output
+                .append(firstDigit == integerDigits ? getLeadingSign(isNegative) : "")
+                .append('.');
         case "," -> output.append(position > firstDigit ? "," : getBlank());
         default -> output.append(formatSymbol(token, rounded));
       }
@@ -93,7 +112,9 @@ final class NumberTemplate {
 
   /** Reads the digits, the decimal point and the sign from {@code text}, ignoring the rest. */
   Object parse(String text) {
-    StringBuilder number = new StringBuilder(text.contains("-") || (codes.contains("PR") && text.contains("<")) ? "-" : "");
+    StringBuilder number =
+        new StringBuilder(
+            text.contains("-") || (codes.contains("PR") && text.contains("<")) ? "-" : "");
     int remaining = integerDigits;
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
@@ -125,16 +146,24 @@ final class NumberTemplate {
   private String getDigits(BigDecimal rounded) {
     String digits = rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString();
     int width = integerDigits + fractionDigits;
-    return digits.length() > width ? "#".repeat(width) : "0".repeat(width - digits.length()) + digits;
+    return digits.length() > width
+        ? "#".repeat(width)
+        : "0".repeat(width - digits.length()) + digits;
   }
 
-  /** A number below 1 has no leading zero before a decimal point, unless FM leaves no other digit. */
+  /**
+   * A number below 1 has no leading zero before a decimal point, unless FM leaves no other digit.
+   */
   private int findFirstDigit(String digits) {
     int first = 0;
     while (first < Math.min(integerDigits, firstZero) && digits.charAt(first) == '0') {
       first++;
     }
-    boolean hasFraction = fractionDigits > 0 && (!isFillMode() || lastZero >= integerDigits || digits.chars().anyMatch(digit -> digit != '0'));
+    boolean hasFraction =
+        fractionDigits > 0
+            && (!isFillMode()
+                || lastZero >= integerDigits
+                || digits.chars().anyMatch(digit -> digit != '0'));
     return first == integerDigits && !hasFraction ? Math.max(first - 1, 0) : first;
   }
 
@@ -142,7 +171,9 @@ final class NumberTemplate {
     if (codes.contains("S")) {
       return !isSignLeading ? "" : isNegative ? "-" : "+";
     }
-    return codes.contains("MI") || codes.contains("SG") ? "" : !isNegative ? getBlank() : codes.contains("PR") ? "<" : "-";
+    return codes.contains("MI") || codes.contains("SG")
+        ? ""
+        : !isNegative ? getBlank() : codes.contains("PR") ? "<" : "-";
   }
 
   private String getTrailingSign(boolean isNegative) {
@@ -160,10 +191,18 @@ final class NumberTemplate {
       case "MI" -> isNegative ? "-" : getBlank();
       case "PL" -> isNegative ? getBlank() : "+";
       case "SG" -> isNegative ? "-" : "+";
-      case "TH" -> isNegative || codes.contains(".") ? "" : DateTimeTemplate.getOrdinalSuffix(rounded.remainder(BigDecimal.valueOf(100)).longValue(), token.text());
+      case "TH" ->
+          isNegative || codes.contains(".")
+              ? ""
+              : DateTimeTemplate.getOrdinalSuffix(
+                  rounded.remainder(BigDecimal.valueOf(100)).longValue(), token.text());
       case "RN" -> {
-        String numeral = rounded.signum() > 0 && rounded.doubleValue() < 4000 ? formatRoman(rounded.intValue()) : "#".repeat(15);
-        yield getBlank().repeat(15 - numeral.length()) + DateTimeTemplate.matchCase(numeral, token.text());
+        String numeral =
+            rounded.signum() > 0 && rounded.doubleValue() < 4000
+                ? formatRoman(rounded.intValue())
+                : "#".repeat(15);
+        yield getBlank().repeat(15 - numeral.length())
+            + DateTimeTemplate.matchCase(numeral, token.text());
       }
       default -> token.text();
     };

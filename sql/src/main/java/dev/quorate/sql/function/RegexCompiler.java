@@ -13,16 +13,29 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Translates PostgreSQL's regular expressions for RE2, which matches in linear time. Back references
- * and lookaround constraints have no linear-time algorithm and are refused.
+ * Translates PostgreSQL's regular expressions for RE2, which matches in linear time. Back
+ * references and lookaround constraints have no linear-time algorithm and are refused.
  */
 final class RegexCompiler {
   /** The greatest number of atoms after counted repetitions are expanded. */
   private static final int MAX_SIZE = 10_000;
+
   private static final int MAX_NESTING = 100;
   private static final int MAX_REPETITION = 255;
-  private static final Map<String, String> CLASSES = Map.of("alpha", "\\pL", "alnum", "\\pL0-9", "word", "\\pL0-9_", "upper", "\\p{Lu}", "lower", "\\p{Ll}");
-  private static final Cache<List<String>, Regex> CACHE = Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+  private static final Map<String, String> CLASSES =
+      Map.of(
+          "alpha",
+          "\\pL",
+          "alnum",
+          "\\pL0-9",
+          "word",
+          "\\pL0-9_",
+          "upper",
+          "\\p{Lu}",
+          "lower",
+          "\\p{Ll}");
+  private static final Cache<List<String>, Regex> CACHE =
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
 
   /** A compiled expression. Matching costs at most {@code size} steps for each character. */
   record Regex(Pattern pattern, int size) {}
@@ -46,14 +59,21 @@ final class RegexCompiler {
 
   private Regex translate(String options) {
     applyOptions(options);
-    if (source.startsWith("(?") && source.length() > 2 && Character.isLetter(source.charAt(2)) && source.contains(")")) {
+    if (source.startsWith("(?")
+        && source.length() > 2
+        && Character.isLetter(source.charAt(2))
+        && source.contains(")")) {
       position = source.indexOf(')') + 1;
       applyOptions(source.substring(2, position - 1));
     }
     int size = isLiteral ? checkSize(source.length()) : translateAlternatives(0);
     require(isLiteral || position == source.length(), "parentheses () not balanced");
     try {
-      return new Regex(Pattern.compile(isLiteral ? Pattern.quote(source.substring(position)) : output.toString(), flags | (hasLazyQuantifier ? 0 : Pattern.LONGEST_MATCH)), size);
+      return new Regex(
+          Pattern.compile(
+              isLiteral ? Pattern.quote(source.substring(position)) : output.toString(),
+              flags | (hasLazyQuantifier ? 0 : Pattern.LONGEST_MATCH)),
+          size);
     } catch (PatternSyntaxException e) {
       throw createError(e.getDescription());
     }
@@ -71,8 +91,11 @@ final class RegexCompiler {
         case 'q' -> isLiteral = true;
         case 'x' -> isExpanded = true;
         case 't' -> isExpanded = false;
-        case 'b', 'e' -> throw SqlException.unsupported("regular expression option " + options.charAt(index));
-        default -> throw FunctionErrors.createInvalidParameter("invalid regular expression option: \"" + options.charAt(index) + "\"");
+        case 'b', 'e' ->
+            throw SqlException.unsupported("regular expression option " + options.charAt(index));
+        default ->
+            throw FunctionErrors.createInvalidParameter(
+                "invalid regular expression option: \"" + options.charAt(index) + "\"");
       }
     }
   }
@@ -84,7 +107,8 @@ final class RegexCompiler {
     while (position < source.length() && !source.startsWith(")", position)) {
       int next = readCodePoint();
       if (isExpanded && next == '#') {
-        position = source.indexOf('\n', position) < 0 ? source.length() : source.indexOf('\n', position);
+        position =
+            source.indexOf('\n', position) < 0 ? source.length() : source.indexOf('\n', position);
       } else if (next == '|' || next == '^' || next == '$') {
         output.appendCodePoint(next);
         size = checkSize(size + 1);
@@ -120,7 +144,9 @@ final class RegexCompiler {
   private int translateQuantifier() {
     int start = position;
     int count = 1;
-    if (position + 1 < source.length() && source.charAt(position) == '{' && Texts.isDigit(source.charAt(position + 1))) {
+    if (position + 1 < source.length()
+        && source.charAt(position) == '{'
+        && Texts.isDigit(source.charAt(position + 1))) {
       position = source.indexOf('}', position) + 1;
       require(position > 0, "braces {} not balanced");
       String bounds = source.substring(start + 1, position - 1);
@@ -165,7 +191,8 @@ final class RegexCompiler {
     switch (next) {
       case 'w' -> output.append(isInBracket ? "\\pL0-9_" : "[\\pL0-9_]");
       case 'W' -> output.append(isInBracket ? "\\W" : "[^\\pL0-9_]");
-      case 'd', 'D', 's', 'S', 'a', 'f', 'n', 'r', 't', 'v', 'A' -> output.append('\\').appendCodePoint(next);
+      case 'd', 'D', 's', 'S', 'a', 'f', 'n', 'r', 't', 'v', 'A' ->
+          output.append('\\').appendCodePoint(next);
       case 'Z' -> output.append("\\z");
       case 'y' -> output.append("\\b");
       case 'Y' -> output.append("\\B");
@@ -178,7 +205,8 @@ final class RegexCompiler {
       case 'x' -> appendLiteral(readHexadecimal(1, 6));
       default -> {
         if (Texts.isDigit(next)) {
-          throw SqlException.unsupported("a back reference or octal escape in a regular expression");
+          throw SqlException.unsupported(
+              "a back reference or octal escape in a regular expression");
         }
         require(!Character.isLetter(next), "invalid escape \\ sequence");
         appendLiteral(next);
@@ -188,7 +216,9 @@ final class RegexCompiler {
 
   /** RE2 has one word boundary. It is a start or an end only beside a literal word character. */
   private void appendWordEdge(int neighborIndex) {
-    if (neighborIndex < 0 || neighborIndex >= source.length() || !Character.isLetterOrDigit(source.charAt(neighborIndex))) {
+    if (neighborIndex < 0
+        || neighborIndex >= source.length()
+        || !Character.isLetterOrDigit(source.charAt(neighborIndex))) {
       throw SqlException.unsupported("\\m or \\M that is not beside a letter or digit");
     }
     output.append("\\b");
@@ -200,7 +230,8 @@ final class RegexCompiler {
 
   private int readHexadecimal(int minDigits, int maxDigits) {
     int start = position;
-    while (position < Math.min(source.length(), start + maxDigits) && HexFormat.isHexDigit(source.charAt(position))) {
+    while (position < Math.min(source.length(), start + maxDigits)
+        && HexFormat.isHexDigit(source.charAt(position))) {
       position++;
     }
     require(position - start >= minDigits, "invalid escape \\ sequence");
@@ -231,6 +262,7 @@ final class RegexCompiler {
   }
 
   private static SqlException createError(String problem) {
-    return new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + problem);
+    return new SqlException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + problem);
   }
 }

@@ -20,33 +20,65 @@ final class RegexFunctions {
       for (String symbol : List.of("~", "~*", "!~", "!~*")) {
         String options = symbol.endsWith("*") ? "i" : "";
         boolean isNegated = symbol.startsWith("!");
-        registry.define(symbol + "(" + type + ", text) bool").asBinary((context, text, pattern) -> createMatcher(context, text, pattern, options).find() != isNegated);
+        registry
+            .define(symbol + "(" + type + ", text) bool")
+            .asBinary((context, text, pattern) ->
+                createMatcher(context, text, pattern, options).find() != isNegated);
       }
     }
     for (String options : List.of("", ", text")) {
       String parameters = "(text, text" + options + ")";
-      registry.define("regexp_like" + parameters + "bool").asNary((context, arguments) -> createMatcher(context, arguments).find());
-      registry.define("regexp_match" + parameters + "text[]").asNary((context, arguments) -> {
-        Matcher matcher = createMatcher(context, arguments);
-        return matcher.find() ? getGroups(matcher) : null;
-      });
-      registry.define("regexp_matches" + parameters + "text[]").asSetReturning((context, arguments) -> {
-        String flags = getOptions(arguments, 2);
-        Matcher matcher = createMatcher(context, arguments[0], arguments[1], flags.replace("g", ""));
-        return streamMatches(context, matcher).limit(flags.contains("g") ? Long.MAX_VALUE : 1).map(RegexFunctions::getGroups).iterator();
-      });
-      registry.define("regexp_split_to_array" + parameters + "text[]").asNary((context, arguments) -> ArrayValue.of(split(context, arguments)));
-      registry.define("regexp_split_to_table" + parameters + "text").asSetReturning((context, arguments) -> split(context, arguments).iterator());
-      registry.define("regexp_replace(text, text, text" + options + ") text").asNary(RegexFunctions::replace);
+      registry
+          .define("regexp_like" + parameters + "bool")
+          .asNary((context, arguments) -> createMatcher(context, arguments).find());
+      registry
+          .define("regexp_match" + parameters + "text[]")
+          .asNary((context, arguments) -> {
+            Matcher matcher = createMatcher(context, arguments);
+            return matcher.find() ? getGroups(matcher) : null;
+          });
+      registry
+          .define("regexp_matches" + parameters + "text[]")
+          .asSetReturning((context, arguments) -> {
+            String flags = getOptions(arguments, 2);
+            Matcher matcher =
+                createMatcher(context, arguments[0], arguments[1], flags.replace("g", ""));
+            return streamMatches(context, matcher)
+                .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
+                .map(RegexFunctions::getGroups)
+                .iterator();
+          });
+      registry
+          .define("regexp_split_to_array" + parameters + "text[]")
+          .asNary((context, arguments) -> ArrayValue.of(split(context, arguments)));
+      registry
+          .define("regexp_split_to_table" + parameters + "text")
+          .asSetReturning((context, arguments) -> split(context, arguments).iterator());
+      registry
+          .define("regexp_replace(text, text, text" + options + ") text")
+          .asNary(RegexFunctions::replace);
     }
-    registry.define("regexp_count(text, text) int4").asNary((context, arguments) -> streamMatches(context, createMatcher(context, arguments)).count());
-    registry.define("regexp_substr(text, text) text").asNary((context, arguments) -> {
-      Matcher matcher = createMatcher(context, arguments);
-      return matcher.find() ? matcher.group() : null;
-    });
+    registry
+        .define("regexp_count(text, text) int4")
+        .asNary((context, arguments) ->
+            streamMatches(context, createMatcher(context, arguments)).count());
+    registry
+        .define("regexp_substr(text, text) text")
+        .asNary((context, arguments) -> {
+          Matcher matcher = createMatcher(context, arguments);
+          return matcher.find() ? matcher.group() : null;
+        });
     registry.define("substring(text, text) text").asBinary(RegexFunctions::findFirstGroup);
-    registry.define("substring(text, text, text) text").asNary((context, arguments) -> findFirstGroup(context, arguments[0], translateSimilar((String) arguments[1], (String) arguments[2])));
-    registry.define("similar_to_escape(text) text").as((String pattern) -> translateSimilar(pattern, "\\"));
+    registry
+        .define("substring(text, text, text) text")
+        .asNary((context, arguments) ->
+            findFirstGroup(
+                context,
+                arguments[0],
+                translateSimilar((String) arguments[1], (String) arguments[2])));
+    registry
+        .define("similar_to_escape(text) text")
+        .as((String pattern) -> translateSimilar(pattern, "\\"));
     registry.define("similar_to_escape(text, text) text").as(RegexFunctions::translateSimilar);
   }
 
@@ -54,9 +86,12 @@ final class RegexFunctions {
     return createMatcher(context, arguments[0], arguments[1], getOptions(arguments, 2));
   }
 
-  private static Matcher createMatcher(FunctionContext context, Object text, Object pattern, String options) {
+  private static Matcher createMatcher(
+      FunctionContext context, Object text, Object pattern, String options) {
     RegexCompiler.Regex regex = RegexCompiler.compile((String) pattern, options);
-    context.chargeWork(Math.clamp((long) ((String) text).length() * regex.size() / STEPS_PER_WORK_UNIT, 0, 1 << 30));
+    context.chargeWork(
+        Math.clamp(
+            (long) ((String) text).length() * regex.size() / STEPS_PER_WORK_UNIT, 0, 1 << 30));
     return regex.pattern().matcher((String) text);
   }
 
@@ -75,10 +110,14 @@ final class RegexFunctions {
   }
 
   private static ArrayValue getGroups(Matcher matcher) {
-    return ArrayValue.of(IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount()).mapToObj(matcher::group).toArray());
+    return ArrayValue.of(
+        IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+            .mapToObj(matcher::group)
+            .toArray());
   }
 
-  private static @Nullable String findFirstGroup(FunctionContext context, Object text, Object pattern) {
+  private static @Nullable String findFirstGroup(
+      FunctionContext context, Object text, Object pattern) {
     Matcher matcher = createMatcher(context, text, pattern, "");
     return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
   }
@@ -106,8 +145,11 @@ final class RegexFunctions {
     Matcher matcher = createMatcher(context, text, arguments[1], options.replace("g", ""));
     StringBuilder output = new StringBuilder();
     int start = 0;
-    for (boolean isEligible = true; isEligible && findNext(context, matcher); isEligible = options.contains("g")) {
-      appendReplacement(output.append(text, start, matcher.start()), (String) arguments[2], matcher);
+    for (boolean isEligible = true;
+        isEligible && findNext(context, matcher);
+        isEligible = options.contains("g")) {
+      appendReplacement(
+          output.append(text, start, matcher.start()), (String) arguments[2], matcher);
       start = matcher.end();
     }
     return output.append(text, start, text.length()).toString();
@@ -117,9 +159,15 @@ final class RegexFunctions {
     int index = 0;
     while (index < replacement.length()) {
       char next = replacement.charAt(index++);
-      int group = next == '\\' && index < replacement.length() ? "&123456789".indexOf(replacement.charAt(index)) : -1;
+      int group =
+          next == '\\' && index < replacement.length()
+              ? "&123456789".indexOf(replacement.charAt(index))
+              : -1;
       if (group >= 0) {
-        output.append(group <= matcher.groupCount() && matcher.group(group) != null ? matcher.group(group) : "");
+        output.append(
+            group <= matcher.groupCount() && matcher.group(group) != null
+                ? matcher.group(group)
+                : "");
         index++;
       } else {
         output.append(next);
@@ -138,7 +186,10 @@ final class RegexFunctions {
     int quoteCount = 0;
     for (int next : pattern.codePoints().toArray()) {
       if (isEscaped) {
-        output.append(next != '"' || isInBracket ? "\\" + Character.toString(next) : quoteCount++ == 0 ? "){1,1}?(" : "){1,1}(?:");
+        output.append(
+            next != '"' || isInBracket
+                ? "\\" + Character.toString(next)
+                : quoteCount++ == 0 ? "){1,1}?(" : "){1,1}(?:");
         isEscaped = false;
       } else if (next == escape) {
         isEscaped = true;
@@ -147,13 +198,14 @@ final class RegexFunctions {
         isInBracket = next != ']';
       } else {
         isInBracket = next == '[';
-        output.append(switch (next) {
-          case '%' -> quoteCount == 0 && pattern.contains(escapeText + '"') ? ".*?" : ".*";
-          case '_' -> ".";
-          case '(' -> "(?:";
-          case '\\', '.', '^', '$' -> "\\" + Character.toString(next);
-          default -> Character.toString(next);
-        });
+        output.append(
+            switch (next) {
+              case '%' -> quoteCount == 0 && pattern.contains(escapeText + '"') ? ".*?" : ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '\\', '.', '^', '$' -> "\\" + Character.toString(next);
+              default -> Character.toString(next);
+            });
       }
     }
     return output.append(")$").toString();

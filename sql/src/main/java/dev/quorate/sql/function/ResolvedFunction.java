@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes one for each argument of the call, in call order. The caller casts each
  *     argument to it implicitly. Variadic arguments are passed individually.
  * @param resultType for a set-returning function, the type of one row
+ * @param resultName the column name that a scalar result has in FROM, or empty
  * @param comparison non-null for a comparison operator. Both parameter types then have the same
  *     representation, so either one can compare, hash or key-encode both operands.
  */
@@ -18,6 +19,7 @@ public record ResolvedFunction(
     String name,
     List<DataType> parameterTypes,
     DataType resultType,
+    String resultName,
     Volatility volatility,
     boolean isStrict,
     Implementation implementation,

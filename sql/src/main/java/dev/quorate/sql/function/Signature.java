@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The name, parameters and result type of an overload. If {@code isVariadic}, the last parameter
- * repeats one or more times.
+ * repeats one or more times. {@code resultName} is the column name that a scalar result has in
+ * FROM, or empty.
  */
 public record Signature(
-    String name, List<Parameter> parameters, boolean isVariadic, DataType resultType) {
+    String name,
+    List<Parameter> parameters,
+    boolean isVariadic,
+    DataType resultType,
+    String resultName) {
   /** A parameter. {@code name} may be empty; {@code defaultValue} is null if it is required. */
   public record Parameter(String name, DataType type, @Nullable Object defaultValue) {}
 
@@ -34,12 +39,15 @@ public record Signature(
                 parseParameters(result.substring(1, result.length() - 1)).stream()
                     .map(field -> new DataType.Field(field.name(), field.type()))
                     .toList())
-            : parseType(result);
+            : parseType(result.substring(result.indexOf(' ') + 1));
+    String resultName =
+        result.startsWith("(") ? "" : result.substring(0, Math.max(0, result.indexOf(' ')));
     return new Signature(
         declaration.substring(0, open),
         parseParameters(parameters.replace("...", "")),
         parameters.endsWith("..."),
-        resultType);
+        resultType,
+        resultName);
   }
 
   public boolean isOperator() {

@@ -11,15 +11,42 @@ final class TemplateFunctions {
   private TemplateFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
-    registry.define("to_char(timestamp, text) text").markStable().as((Long timestamp, String template) -> DateTimeWriter.formatTimestamp(timestamp, null, template));
-    registry.define("to_char(timestamptz, text) text").markStable().asBinary((context, timestamp, template) -> DateTimeWriter.formatTimestamp((Long) timestamp, context.getTimeZone(), (String) template));
+    registry
+        .define("to_char(timestamp, text) text")
+        .markStable()
+        .as((Long timestamp, String template) ->
+            DateTimeWriter.formatTimestamp(timestamp, null, template));
+    registry
+        .define("to_char(timestamptz, text) text")
+        .markStable()
+        .asBinary((context, timestamp, template) ->
+            DateTimeWriter.formatTimestamp(
+                (Long) timestamp, context.getTimeZone(), (String) template));
     registry.define("to_char(interval, text) text").markStable().as(DateTimeWriter::formatInterval);
-    for (DataType type : List.of(Types.INT4, Types.INT8, Types.FLOAT4, Types.FLOAT8, Types.NUMERIC)) {
-      Implementation.Unary toNumeric = Casts.resolve(type, Types.NUMERIC, CastContext.EXPLICIT).function();
-      registry.define("to_char(" + type.getName() + ", text) text").markStable().asBinary((context, number, template) -> new NumberTemplate((String) template).format(requireNonNull(toNumeric.call(context, number))));
+    for (DataType type :
+        List.of(Types.INT4, Types.INT8, Types.FLOAT4, Types.FLOAT8, Types.NUMERIC)) {
+      Implementation.Unary toNumeric =
+          Casts.resolve(type, Types.NUMERIC, CastContext.EXPLICIT).function();
+      registry
+          .define("to_char(" + type.getName() + ", text) text")
+          .markStable()
+          .asBinary((context, number, template) ->
+              new NumberTemplate((String) template)
+                  .format(requireNonNull(toNumeric.call(context, number))));
     }
-    registry.define("to_number(text, text) numeric").markStable().as((String text, String template) -> new NumberTemplate(template).parse(text));
-    registry.define("to_date(text, text) date").markStable().as((String text, String template) -> new DateTimeReader(text, template).getDate());
-    registry.define("to_timestamp(text, text) timestamptz").markStable().asBinary((context, text, template) -> new DateTimeReader((String) text, (String) template).getTimestamp(context.getTimeZone()));
+    registry
+        .define("to_number(text, text) numeric")
+        .markStable()
+        .as((String text, String template) -> new NumberTemplate(template).parse(text));
+    registry
+        .define("to_date(text, text) date")
+        .markStable()
+        .as((String text, String template) -> new DateTimeReader(text, template).getDate());
+    registry
+        .define("to_timestamp(text, text) timestamptz")
+        .markStable()
+        .asBinary((context, text, template) ->
+            new DateTimeReader((String) text, (String) template)
+                .getTimestamp(context.getTimeZone()));
   }
 }

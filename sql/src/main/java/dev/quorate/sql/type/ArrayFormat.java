@@ -24,7 +24,18 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
     if (Arrays.stream(array.lowerBounds()).anyMatch(bound -> bound != 1)) {
       output.append(array.formatBounds()).append('=');
     }
-    appendDimension(output, array, 0, 0, context);
+    array.appendNested(
+        output,
+        '{',
+        '}',
+        element ->
+            Texts.checkLength(
+                output
+                    .append(
+                        element == null
+                            ? "NULL"
+                            : quoteElement(elementType.formatText(element, context)))
+                    .length()));
     return output.toString();
   }
 
@@ -81,25 +92,6 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       output.writeValue(elementType, element);
     }
     return output.toByteArray();
-  }
-
-  /** Appends the subarray that starts at element {@code start}, and returns the index after it. */
-  private int appendDimension(
-      StringBuilder output, ArrayValue array, int dimension, int start, TypeContext context) {
-    int next = start;
-    for (int index = 0; index < array.lengths()[dimension]; index++) {
-      output.append(index == 0 ? '{' : ',');
-      if (dimension + 1 < array.getDimensionCount()) {
-        next = appendDimension(output, array, dimension + 1, next, context);
-      } else {
-        Object element = array.elements()[next++];
-        output.append(
-            element == null ? "NULL" : quoteElement(elementType.formatText(element, context)));
-        Texts.checkLength(output.length());
-      }
-    }
-    output.append('}');
-    return next;
   }
 
   private static String quoteElement(String text) {

@@ -4,6 +4,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,6 +99,27 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
     return IntStream.range(0, lengths.length)
         .mapToObj(dimension -> "[" + lowerBounds[dimension] + ":" + getUpperBound(dimension) + "]")
         .collect(Collectors.joining());
+  }
+
+  /**
+   * Appends the elements of a non-empty array, with commas and one bracket pair for each subarray.
+   */
+  public void appendNested(
+      StringBuilder output, char open, char close, Consumer<Object> appendElement) {
+    output.repeat(open, lengths.length);
+    for (int index = 0; index < elements.length; index++) {
+      appendElement.accept(elements[index]);
+      int endedCount = 0;
+      for (int count = index + 1;
+          endedCount < lengths.length && count % lengths[lengths.length - 1 - endedCount] == 0;
+          endedCount++) {
+        count /= lengths[lengths.length - 1 - endedCount];
+      }
+      output.repeat(close, endedCount);
+      if (endedCount < lengths.length) {
+        output.append(',').repeat(open, endedCount);
+      }
+    }
   }
 
   public boolean hasShapeOf(ArrayValue other) {

@@ -239,7 +239,7 @@ final class DateTimeFunctions {
         .define("to_timestamp(float8) timestamptz")
         .as((Double seconds) ->
             seconds.isInfinite()
-                ? (long) seconds.doubleValue()
+                ? seconds.longValue()
                 : DateTimes.addMicroseconds(
                     0, toMicroseconds(seconds - (double) DateTimes.UNIX_EPOCH_OFFSET_SECONDS)));
   }
@@ -333,6 +333,6 @@ final class DateTimeFunctions {
     if (order != 0 && earlierEnd != null && Math.max(points[0], points[2]) < earlierEnd) {
       return true;
     }
-    return points[1] == null || points[3] == null ? null : order == 0;
+    return (points[1] == null || points[3] == null) ? null : order == 0;
   }
 }

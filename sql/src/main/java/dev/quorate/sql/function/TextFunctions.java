@@ -101,7 +101,7 @@ final class TextFunctions {
 
   /** Charges the worst-case time of searching {@code text} for {@code target}. */
   static void chargeSearch(FunctionContext context, String text, String target) {
-    context.chargeWork(Math.clamp((long) text.length() * target.length() >> 12, 0, 1 << 30));
+    context.chargeWork(Math.clamp((long) text.length() * target.length() / 4096, 0, 1 << 30));
   }
 
   private static void registerSubstrings(FunctionRegistry.Builder registry) {

@@ -3,6 +3,7 @@ package dev.quorate.pgwire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Appends backend messages to a buffer. */
 public final class BackendEncoder {
@@ -57,6 +58,18 @@ public final class BackendEncoder {
 
   public static void endMessage(ByteBuf output, int lengthIndex) {
     output.setInt(lengthIndex, output.writerIndex() - lengthIndex);
+  }
+
+  /** Writes a 16-bit count and the length-prefixed values, as in DataRow and Bind. */
+  public static void writeValues(ByteBuf output, byte[] @Nullable [] values) {
+    output.writeShort(values.length);
+    for (byte[] value : values) {
+      if (value == null) {
+        output.writeInt(-1);
+      } else {
+        output.writeInt(value.length).writeBytes(value);
+      }
+    }
   }
 
   public static void writeSignal(ByteBuf output, Signal signal) {

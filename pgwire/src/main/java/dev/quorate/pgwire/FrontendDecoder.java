@@ -98,7 +98,8 @@ public final class FrontendDecoder {
     }
   }
 
-  static byte[] readBytes(ByteBuf input, int length) {
+  /** Copies {@code length} bytes, after checking that {@code input} has them. */
+  public static byte[] readBytes(ByteBuf input, int length) {
     if (length < 0 || length > input.readableBytes()) {
       throw ProtocolException.violation("insufficient data left in message");
     }

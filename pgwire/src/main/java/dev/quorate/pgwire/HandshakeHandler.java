@@ -220,8 +220,12 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
 
   private void startSession(ChannelHandlerContext context) {
     writeAuthentication(context, AUTHENTICATION_OK, "");
-    // Removing a decoder passes its unread bytes to the next handler.
-    context.pipeline().addLast(listener.createSessionHandler(parameters)).remove(this);
+    try {
+      // Removing a decoder passes its unread bytes to the next handler.
+      context.pipeline().addLast(listener.createSessionHandler(parameters)).remove(this);
+    } catch (ProtocolException refusal) {
+      refuseConnection(context, refusal);
+    }
   }
 
   private static void writeAuthentication(ChannelHandlerContext context, int code, String data) {

@@ -22,6 +22,7 @@ public interface HandshakeListener {
    * ParameterStatus, BackendKeyData and ReadyForQuery messages.
    *
    * @param parameters those of the startup message; they include {@code user}
+   * @throws ProtocolException to refuse the connection
    */
   ChannelHandler createSessionHandler(Map<String, String> parameters);
 

@@ -19,7 +19,6 @@ final class ScramExchange {
   private static final String BINDING_MECHANISM = "SCRAM-SHA-256-PLUS";
   private static final String BINDING_HEADER = "p=tls-server-end-point,,";
   private static final int NONCE_BYTES = 18;
-  private static final int SALT_BYTES = 16;
   private static final int KEY_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final byte[] DECOY_SECRET = createRandomBytes(KEY_BYTES);
@@ -109,7 +108,7 @@ final class ScramExchange {
     byte[] salt = ScramFunctions.hmac(MECHANISM, DECOY_SECRET, user.getBytes(UTF_8));
     return new ScramVerifier(
         ScramVerifier.ITERATION_COUNT,
-        Arrays.copyOf(salt, SALT_BYTES),
+        Arrays.copyOf(salt, ScramVerifier.SALT_BYTES),
         createRandomBytes(KEY_BYTES),
         createRandomBytes(KEY_BYTES));
   }

@@ -3,6 +3,7 @@ package dev.quorate.pgwire;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,11 +15,14 @@ import java.util.regex.Pattern;
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   static final int ITERATION_COUNT = 4096;
+  static final int SALT_BYTES = 16;
 
   private static final Pattern STORED_FORM =
       Pattern.compile("SCRAM-SHA-256\\$(\\d{1,9}):([^$]+)\\$([^:]+):(.+)");
 
-  public static ScramVerifier derive(String password, byte[] salt) {
+  /** Derives the verifier of {@code password} with a new random salt. */
+  public static ScramVerifier derive(String password) {
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
     byte[] saltedPassword =
         ScramFunctions.saltedPassword(
             MECHANISM,

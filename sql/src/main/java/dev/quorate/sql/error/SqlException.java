@@ -19,7 +19,8 @@ public final class SqlException extends RuntimeException {
     TABLE('t'),
     COLUMN('c'),
     DATA_TYPE('d'),
-    CONSTRAINT('n');
+    CONSTRAINT('n'),
+    ROUTINE('R');
 
     private final char code;
 

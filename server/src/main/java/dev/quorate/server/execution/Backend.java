@@ -1,0 +1,31 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs the transactions of one session, one after another. It is confined to the session's event
+ * loop, where its futures also complete.
+ */
+public interface Backend {
+  /**
+   * Makes the next request the first of a new transaction, whose isolation level and timestamp are
+   * those of the session's state. It sends nothing by itself.
+   */
+  void beginTransaction();
+
+  /** Starts {@code request}. The result never fails; an error is a kind of reply. */
+  CompletableFuture<Reply> submit(Request request);
+
+  /** Makes the running statement, if any, fail with {@code reason}. It never affects a commit. */
+  void interrupt(SqlException reason);
+
+  /** Returns whether the session holds advisory locks that last beyond a transaction. */
+  boolean holdsSessionLocks();
+
+  /**
+   * Stops the running statement, rolls back the open transaction, and releases the session's
+   * resources.
+   */
+  void close();
+}

@@ -1,0 +1,40 @@
+package dev.quorate.server.execution;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The data of COPY FROM as one stream. */
+final class CopyInput extends InputStream {
+  private final Supplier<byte @Nullable []> parts;
+  private ByteArrayInputStream part = new ByteArrayInputStream(Reply.NO_OUTPUT);
+  private boolean isAtEnd;
+
+  /** {@code parts} blocks until the next part has arrived, and returns null after the last. */
+  CopyInput(Supplier<byte @Nullable []> parts) {
+    this.parts = parts;
+  }
+
+  @Override
+  public int read() {
+    return getPart().read();
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) {
+    return length == 0 ? 0 : getPart().read(target, offset, length);
+  }
+
+  private ByteArrayInputStream getPart() {
+    while (part.available() == 0 && !isAtEnd) {
+      byte[] data = parts.get();
+      if (data == null) {
+        isAtEnd = true;
+      } else {
+        part = new ByteArrayInputStream(data);
+      }
+    }
+    return part;
+  }
+}

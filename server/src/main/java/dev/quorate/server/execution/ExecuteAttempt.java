@@ -1,0 +1,184 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.execution.Request.Execute;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementDescription;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.Transaction;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at an {@link Execute} request. Its output is buffered, so that the attempt can be
+ * discarded, until it exceeds a chunk; from then on it is streamed and the attempt is final.
+ */
+final class ExecuteAttempt extends ResultEncoder {
+  private static final int READ_CHUNK_BYTES = 256 << 10;
+
+  /** A writer that streams gets 40001 where it would have been rerun, so it buffers more. */
+  private static final int FIRST_WRITE_CHUNK_BYTES = 8 << 20;
+
+  private static final int MAX_RETAINED_BUFFER_BYTES = 2 * READ_CHUNK_BYTES;
+
+  /** An attempt runs on one thread from start to end, and copies its output before it returns. */
+  private static final FastThreadLocal<ByteBuf> BUFFERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected ByteBuf initialValue() {
+          return Unpooled.buffer();
+        }
+      };
+
+  private final Execute request;
+  private final SqlStatement statement;
+  private final Transaction transaction;
+  private final RunningStatement running;
+  private int chunkBytes;
+  private long rowCount;
+  private boolean isCopyOutput;
+
+  ExecuteAttempt(
+      Execute request, SqlStatement statement, Transaction transaction, RunningStatement running) {
+    super(BUFFERS.get().clear(), request.resultFormats());
+    this.request = request;
+    this.statement = statement;
+    this.transaction = transaction;
+    this.running = running;
+    chunkBytes =
+        statement.getKind() == StatementKind.WRITE ? FIRST_WRITE_CHUNK_BYTES : READ_CHUNK_BYTES;
+  }
+
+  Reply run(SqlEngine engine, SessionState session) {
+    try {
+      StatementDescription description = engine.describe(statement, session, transaction);
+      checkResultTypes(description.columns());
+      Object[] parameters = decodeParameters(description.parameterTypes(), engine, session);
+      writeDescription(
+          output, toWireColumns(description.columns()), request.resultFormats(), request.flags());
+      String tag = engine.execute(statement, session, transaction, parameters, this).getTag();
+      if (isCopyOutput) {
+        BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);
+      }
+      return createFinalReply(tag);
+    } catch (RunningStatement.Stopped stopped) {
+      // Ending normally keeps the reads so far in the transaction's read set.
+      if (statement.getKind() == StatementKind.WRITE) {
+        throw stopped;
+      }
+      return createFinalReply("SELECT " + rowCount);
+    } finally {
+      if (output.capacity() > MAX_RETAINED_BUFFER_BYTES) {
+        BUFFERS.remove();
+      }
+    }
+  }
+
+  @Override
+  public void addRow(Object[] values) {
+    if (request.rowLimit() != 0 && rowCount == request.rowLimit()) {
+      return;
+    }
+    super.addRow(values);
+    rowCount++;
+    if (rowCount == request.rowLimit() && statement.getKind() == StatementKind.READ) {
+      throw RunningStatement.STOPPED;
+    }
+    sendFullChunk();
+  }
+
+  @Override
+  public InputStream startCopyInput(boolean binary, int columnCount) {
+    BackendEncoder.writeCopyResponse(output, BackendEncoder.COPY_IN_RESPONSE, binary, columnCount);
+    return running.openCopyInput(takeOutput());
+  }
+
+  @Override
+  public void startCopyOutput(boolean binary, int columnCount) {
+    isCopyOutput = true;
+    super.startCopyOutput(binary, columnCount);
+  }
+
+  @Override
+  public void addCopyData(byte[] data, int length) {
+    super.addCopyData(data, length);
+    sendFullChunk();
+  }
+
+  private void sendFullChunk() {
+    if (output.writerIndex() >= chunkBytes) {
+      transaction.forbidRerun();
+      chunkBytes = READ_CHUNK_BYTES;
+      running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
+    }
+  }
+
+  private Reply createFinalReply(String tag) {
+    boolean isSuspended = request.rowLimit() != 0 && rowCount == request.rowLimit();
+    return new Reply(
+        Reply.Status.COMPLETE,
+        takeOutput(),
+        isSuspended ? Reply.SUSPENDED_TAG : tag,
+        0,
+        null,
+        null);
+  }
+
+  private byte[] takeOutput() {
+    byte[] bytes = output.isReadable() ? ByteBufUtil.getBytes(output) : Reply.NO_OUTPUT;
+    output.clear();
+    return bytes;
+  }
+
+  /** A client decodes rows by the types that it was told, which DDL may have changed since. */
+  private void checkResultTypes(@Nullable List<ResultColumn> columns) {
+    int[] expectedOids = request.expectedTypeOids();
+    if (expectedOids == null || columns == null) {
+      return;
+    }
+    boolean isUnchanged = columns.size() == expectedOids.length;
+    for (int index = 0; isUnchanged && index < expectedOids.length; index++) {
+      isUnchanged = columns.get(index).type().getOid() == expectedOids[index];
+    }
+    if (!isUnchanged) {
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+          // pgjdbc and asyncpg prepare the statement again only if the routine has this name.
+          .with(SqlException.Field.ROUTINE, "RevalidateCachedQuery");
+    }
+  }
+
+  private Object[] decodeParameters(List<DataType> types, SqlEngine engine, SessionState session) {
+    var values = request.parameters().values();
+    if (values.length == 0) {
+      return SqlEngine.NO_PARAMETERS;
+    }
+    TypeContext context = engine.createContext(session, transaction);
+    Object[] parameters = new Object[values.length];
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] != null) {
+        ByteBuffer bytes = ByteBuffer.wrap(values[index]);
+        DataType type = types.get(index);
+        parameters[index] =
+            request.parameters().formats().isBinary(index)
+                ? type.parseBinary(bytes, context)
+                : type.parseText(Texts.decodeUtf8(bytes), context);
+      }
+    }
+    return parameters;
+  }
+}

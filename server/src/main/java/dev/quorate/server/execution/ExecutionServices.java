@@ -1,0 +1,50 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.transaction.Database;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * What the backends of one node share.
+ *
+ * @param workers runs statements that are too long for an event loop
+ */
+public record ExecutionServices(
+    SqlEngine engine, Database database, WorkerPool workers, AdmissionGate admissionGate) {
+
+  /** Evaluates {@code query} on linearizable data, without blocking {@code eventLoop}. */
+  public <T> CompletableFuture<T> readCurrentData(
+      Executor eventLoop, Function<Transaction, T> query) {
+    Transaction transaction = database.beginReadOnly(Isolation.SERIALIZABLE);
+    transaction.setBlocking(false);
+    return runQuery(transaction, eventLoop, query)
+        .whenComplete((_, _) -> {
+          var _ = transaction.rollback();
+        });
+  }
+
+  private <T> CompletableFuture<T> runQuery(
+      Transaction transaction, Executor eventLoop, Function<Transaction, T> query) {
+    try {
+      return CompletableFuture.completedFuture(
+          transaction.runStatement(() -> query.apply(transaction)));
+    } catch (WouldBlockException wait) {
+      CompletableFuture<?> readiness = wait.getReadiness();
+      if (readiness != null) {
+        return readiness
+            .handle((_, _) -> null)
+            .thenComposeAsync(_ -> runQuery(transaction, eventLoop, query), eventLoop);
+      }
+      transaction.setBlocking(true);
+      return workers.supply(
+          () -> transaction.runStatement(() -> query.apply(transaction)), eventLoop);
+    } catch (RuntimeException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+  }
+}

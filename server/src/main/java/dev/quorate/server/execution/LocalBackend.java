@@ -1,0 +1,256 @@
+package dev.quorate.server.execution;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.replication.TransactionIds;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.builtin.AdvisoryLocks;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.Transaction;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs transactions on this node: read-write ones on its coordinator, or read-only ones. */
+public final class LocalBackend implements Backend {
+  private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
+
+  private final ExecutionServices services;
+  private final SqlEngine engine;
+  private final Executor eventLoop;
+  private final SessionState session;
+  private final @Nullable Coordinator coordinator;
+
+  private boolean isBeginPending;
+  private @Nullable CompletableFuture<Boolean> pendingAdmission;
+  private @Nullable SqlException admissionInterrupt;
+  private @Nullable Transaction transaction;
+  private long transactionId;
+  private @Nullable RunningStatement running;
+  private CompletableFuture<Reply> lastReply = COMPLETED;
+
+  /** With a null {@code coordinator}, the transactions are read-only, at a read index. */
+  public LocalBackend(
+      ExecutionServices services,
+      Executor eventLoop,
+      SessionState session,
+      @Nullable Coordinator coordinator) {
+    this.services = services;
+    this.engine = services.engine();
+    this.eventLoop = eventLoop;
+    this.session = session;
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public void beginTransaction() {
+    isBeginPending = true;
+  }
+
+  @Override
+  public CompletableFuture<Reply> submit(Request request) {
+    lastReply = isBeginPending ? admitAndDispatch(request) : dispatch(request);
+    return lastReply;
+  }
+
+  @Override
+  public void interrupt(SqlException reason) {
+    if (running != null) {
+      running.interrupt(reason);
+    } else if (pendingAdmission != null) {
+      admissionInterrupt = reason;
+      pendingAdmission.complete(false);
+    }
+  }
+
+  @Override
+  public boolean holdsSessionLocks() {
+    return running == null && AdvisoryLocks.isHoldingSessionLocks(session);
+  }
+
+  @Override
+  public void close() {
+    interrupt(new SqlException(SqlState.QUERY_CANCELED, "the session ended"));
+    var _ =
+        lastReply.thenRun(() -> {
+          if (running != null) {
+            var _ = submit(Step.STOP);
+            close();
+          } else {
+            var _ = dispatch(Step.ROLLBACK);
+            session.releaseResources();
+          }
+        });
+  }
+
+  private CompletableFuture<Reply> admitAndDispatch(Request request) {
+    isBeginPending = false;
+    String isolationName = Objects.requireNonNull(session.findSetting("transaction_isolation"));
+    Isolation isolation =
+        isolationName.startsWith("read ") ? Isolation.READ_COMMITTED : Isolation.SERIALIZABLE;
+    if (coordinator == null) {
+      transaction = services.database().beginReadOnly(isolation);
+      return dispatch(request);
+    }
+    AdmissionGate gate = services.admissionGate();
+    CompletableFuture<Boolean> admission = gate.acquire();
+    pendingAdmission = admission;
+    admissionInterrupt = null;
+    Function<Boolean, CompletableFuture<Reply>> begin =
+        isAdmitted -> {
+          pendingAdmission = null;
+          if (isAdmitted && admissionInterrupt == null) {
+            transactionId = coordinator.reserveTransactionIds(1);
+            transaction = coordinator.begin(transactionId, isolation);
+            return dispatch(request);
+          }
+          if (isAdmitted) {
+            gate.release();
+          }
+          return completedFuture(
+              Errors.toReply(
+                  Objects.requireNonNullElseGet(admissionInterrupt, gate::createRefusal)));
+        };
+    return admission.isDone()
+        ? begin.apply(admission.join())
+        : admission.thenComposeAsync(begin, eventLoop);
+  }
+
+  private CompletableFuture<Reply> dispatch(Request request) {
+    Transaction open = transaction;
+    if (request instanceof Request.Settle settle) {
+      return settle(settle.transactionId());
+    }
+    if (open == null) {
+      return request == Step.ROLLBACK ? COMPLETED : completedFuture(Reply.createLost());
+    }
+    try {
+      return switch (request) {
+        case Request.Execute execute -> execute(open, execute);
+        case Request.Describe describe -> describe(open, describe.source());
+        case Step.COMMIT -> commit(open);
+        case Step.ROLLBACK -> endTransaction(open.rollback());
+        case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(open.createSavepoint()));
+        case Request.RollbackToSavepoint rollback -> {
+          open.rollbackToSavepoint(rollback.savepoint());
+          yield COMPLETED;
+        }
+        default ->
+            trackStatement(open, 0, Objects.requireNonNull(running, "running").resume(request));
+      };
+    } catch (RuntimeException failure) {
+      return completedFuture(Errors.toReply(failure));
+    }
+  }
+
+  private CompletableFuture<Reply> execute(Transaction open, Request.Execute request) {
+    StatementSource source = request.source();
+    return startStatement(
+        open,
+        source,
+        request.hasFlag(Request.Execute.COMMIT_FOLLOWS),
+        statement ->
+            new ExecuteAttempt(request, source.resolve(engine), open, statement)
+                .run(engine, session));
+  }
+
+  private CompletableFuture<Reply> describe(Transaction open, StatementSource source) {
+    return startStatement(
+        open,
+        source,
+        false,
+        _ -> {
+          Description description =
+              ResultEncoder.toDescription(engine.describe(source.resolve(engine), session, open));
+          return new Reply(Reply.Status.COMPLETE, Reply.NO_OUTPUT, "", 0, description, null);
+        });
+  }
+
+  private CompletableFuture<Reply> startStatement(
+      Transaction open,
+      StatementSource source,
+      boolean commitFollows,
+      Function<RunningStatement, Reply> attempt) {
+    open.setLockTimeout(session.getSettings().getLockTimeoutMillis());
+    running = new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
+    boolean isLong = source.text().length() > StatementSource.MAX_INLINE_LENGTH;
+    return trackStatement(
+        open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
+  }
+
+  private CompletableFuture<Reply> trackStatement(
+      Transaction open, int positionOffset, CompletableFuture<Reply> pendingReply) {
+    return pendingReply.thenApply(reply -> {
+      if (reply.isIntermediate()) {
+        return reply;
+      }
+      running = null;
+      SqlException error = reply.error();
+      return new Reply(
+          reply.status(),
+          reply.output(),
+          reply.tag(),
+          open.hasEffects() ? transactionId : 0,
+          reply.description(),
+          error == null ? null : Errors.shiftPosition(error, positionOffset));
+    });
+  }
+
+  private CompletableFuture<Reply> commit(Transaction open) {
+    if (!engine.hasDeferredWork(session)) {
+      return endTransaction(open.commit());
+    }
+    running =
+        new RunningStatement(
+            open,
+            eventLoop,
+            services.workers(),
+            true,
+            _ -> {
+              engine.finishTransaction(session, open);
+              return Reply.COMPLETE;
+            });
+    return trackStatement(open, 0, running.start(false))
+        .thenCompose(reply ->
+            reply.error() == null
+                ? endTransaction(open.commit())
+                : endTransaction(open.rollback()).thenApply(_ -> reply));
+  }
+
+  private CompletableFuture<Reply> endTransaction(CompletableFuture<?> end) {
+    transaction = null;
+    if (coordinator != null) {
+      services.admissionGate().release();
+    }
+    return handleOnEventLoop(
+        end, (_, failure) -> failure == null ? Reply.COMPLETE : Errors.toReply(failure));
+  }
+
+  /** Within the transaction's term, only fencing makes the outcome final; afterwards it is. */
+  private CompletableFuture<Reply> settle(long doubtfulId) {
+    CompletableFuture<Outcome> outcome =
+        coordinator != null && coordinator.getTerm() == TransactionIds.getTerm(doubtfulId)
+            ? coordinator.settle(doubtfulId)
+            : services.readCurrentData(eventLoop, reader -> reader.getOutcome(doubtfulId));
+    return handleOnEventLoop(
+        outcome,
+        (result, _) ->
+            result == Outcome.COMMITTED
+                ? Reply.COMPLETE
+                : result == Outcome.ABORTED ? Reply.createLost() : Reply.createInDoubt());
+  }
+
+  private <T> CompletableFuture<Reply> handleOnEventLoop(
+      CompletableFuture<T> future, BiFunction<T, Throwable, Reply> handler) {
+    return future.isDone() ? future.handle(handler) : future.handleAsync(handler, eventLoop);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.quorate.server.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link Request}.
+ *
+ * @param output whole backend messages, encoded for the client: descriptions, rows and notices
+ * @param tag the command tag of a completed statement
+ * @param value for a statement, the transaction's ID once it has effects and 0 before; for {@link
+ *     Request.Step#CREATE_SAVEPOINT}, the savepoint
+ */
+public record Reply(
+    Status status,
+    byte[] output,
+    String tag,
+    long value,
+    @Nullable Description description,
+    @Nullable SqlException error) {
+
+  public static final byte[] NO_OUTPUT = {};
+  public static final Reply COMPLETE = createComplete(0);
+
+  /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
+  public static final String SUSPENDED_TAG = "SUSPENDED";
+
+  /** The ordinal is part of the forwarding format. */
+  public enum Status {
+    COMPLETE,
+    /** The statement has more output, and waits for {@link Request.Step#CONTINUE}. */
+    PARTIAL,
+    /** COPY FROM waits for {@link Request.CopyData} or {@link Request.Step#COPY_DONE}. */
+    AWAITING_COPY_DATA,
+    /** The statement failed and was undone, or the commit was refused. */
+    FAILED,
+    /** The transaction ended with its coordinator or channel. It did not and will not commit. */
+    LOST,
+    /** The commit may or may not have happened. */
+    IN_DOUBT
+  }
+
+  public static Reply createComplete(long value) {
+    return new Reply(Status.COMPLETE, NO_OUTPUT, "", value, null, null);
+  }
+
+  public static Reply createFailure(Status status, SqlException error) {
+    return new Reply(status, NO_OUTPUT, "", 0, null, error);
+  }
+
+  public static Reply createLost() {
+    return createFailure(
+        Status.LOST,
+        new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the transaction was aborted because its coordinator changed or became unreachable")
+            .with(SqlException.Field.HINT, "The transaction did not commit. Retry it."));
+  }
+
+  public static Reply createInDoubt() {
+    return new Reply(Status.IN_DOUBT, NO_OUTPUT, "", 0, null, null);
+  }
+
+  /** Returns whether the statement waits for another request before it ends. */
+  public boolean isIntermediate() {
+    return status == Status.PARTIAL || status == Status.AWAITING_COPY_DATA;
+  }
+
+  /** Returns this reply, or throws its error. */
+  public Reply requireSuccess() {
+    if (error != null) {
+      throw error;
+    }
+    return this;
+  }
+
+  public Description getDescription() {
+    return requireNonNull(requireSuccess().description, "description");
+  }
+}

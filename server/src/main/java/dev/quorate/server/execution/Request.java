@@ -1,0 +1,67 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.pgwire.Formats;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a transaction. */
+public sealed interface Request {
+  /** Analyzes a statement without running it; the reply has its {@link Description}. */
+  record Describe(StatementSource source) implements Request {}
+
+  /**
+   * Runs a statement.
+   *
+   * @param expectedTypeOids the result types that the client was told, or null if it was told none
+   * @param rowLimit the number of rows after which the rest is not needed, or 0
+   * @param flags a combination of the constants of this class
+   */
+  record Execute(
+      StatementSource source,
+      Parameters parameters,
+      Formats resultFormats,
+      int @Nullable [] expectedTypeOids,
+      int rowLimit,
+      int flags)
+      implements Request {
+    /** The output starts with a RowDescription if the statement returns rows. */
+    public static final int DESCRIBE_ROWS = 1;
+
+    /** The output starts with NoData if the statement returns no rows. */
+    public static final int DESCRIBE_NO_DATA = 2;
+
+    /** The session commits next, and shows a successful reply to no one before that succeeds. */
+    public static final int COMMIT_FOLLOWS = 4;
+
+    public boolean hasFlag(int flag) {
+      return (flags & flag) != 0;
+    }
+  }
+
+  /** The next part of the input of COPY FROM. */
+  record CopyData(byte[] data) implements Request {}
+
+  /** {@code savepoint} is the value of the reply to {@link Step#CREATE_SAVEPOINT}. */
+  record RollbackToSavepoint(int savepoint) implements Request {}
+
+  /**
+   * Fences a transaction whose commit is in doubt, and replies as its commit request would have.
+   */
+  record Settle(long transactionId) implements Request {}
+
+  /** The requests that have no arguments. The ordinal is part of the forwarding format. */
+  enum Step implements Request {
+    /** Asks for the output that follows a {@link Reply.Status#PARTIAL} reply. */
+    CONTINUE,
+    /** Ends a statement after an intermediate reply. Repeat it until the reply is final. */
+    STOP,
+    COPY_DONE,
+    CREATE_SAVEPOINT,
+    COMMIT,
+    ROLLBACK
+  }
+
+  /** The values of a Bind message, which are decoded where the statement runs. */
+  record Parameters(Formats formats, byte[] @Nullable [] values) {
+    public static final Parameters NONE = new Parameters(Formats.TEXT, new byte[0][]);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.server.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.sql.StatementDescription;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeContext;
+import io.netty.buffer.ByteBuf;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a statement's output as the backend messages that its client receives. */
+public class ResultEncoder implements ResultSink {
+  /** The limit of one encoded row, which must fit in a forwarding frame. */
+  private static final int MAX_ROW_BYTES = 128 << 20;
+
+  final ByteBuf output;
+  private final Formats formats;
+  private List<ResultColumn> columns = List.of();
+  private TypeContext context = TypeContext.DEFAULT;
+
+  public ResultEncoder(ByteBuf output, Formats formats) {
+    this.output = output;
+    this.formats = formats;
+  }
+
+  public static Description toDescription(StatementDescription description) {
+    int[] parameterTypeOids =
+        description.parameterTypes().stream().mapToInt(DataType::getOid).toArray();
+    return new Description(parameterTypeOids, toWireColumns(description.columns()));
+  }
+
+  /**
+   * Writes the RowDescription or NoData message that {@code flags} asks for.
+   *
+   * @param columns null if the statement returns no rows
+   * @param flags those of {@link Request.Execute}
+   */
+  public static void writeDescription(
+      ByteBuf output, @Nullable List<Column> columns, Formats formats, int flags) {
+    if (columns != null) {
+      checkFormats(formats, columns.size());
+      if ((flags & Request.Execute.DESCRIBE_ROWS) != 0) {
+        BackendEncoder.writeRowDescription(output, columns, formats);
+      }
+    } else if ((flags & Request.Execute.DESCRIBE_NO_DATA) != 0) {
+      BackendEncoder.writeSignal(output, BackendEncoder.Signal.NO_DATA);
+    }
+  }
+
+  static @Nullable List<Column> toWireColumns(@Nullable List<ResultColumn> columns) {
+    if (columns == null) {
+      return null;
+    }
+    List<Column> wireColumns = new ArrayList<>(columns.size());
+    for (ResultColumn column : columns) {
+      DataType type = column.type();
+      wireColumns.add(
+          new Column(
+              column.name(),
+              column.tableOid(),
+              column.columnNumber(),
+              type.getOid(),
+              type.getLength(),
+              type.getTypmod()));
+    }
+    return wireColumns;
+  }
+
+  private static void checkFormats(Formats formats, int columnCount) {
+    if (!formats.covers(columnCount)) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d result formats but query has %d columns"
+              .formatted(formats.getCodeCount(), columnCount));
+    }
+  }
+
+  @Override
+  public final void startRows(List<ResultColumn> newColumns, TypeContext newContext) {
+    columns = newColumns;
+    context = newContext;
+  }
+
+  @Override
+  public void addRow(Object[] values) {
+    int lengthIndex = BackendEncoder.beginMessage(output, BackendEncoder.DATA_ROW);
+    output.writeShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      Object value = values[index];
+      if (value == null) {
+        output.writeInt(-1);
+        continue;
+      }
+      DataType type = columns.get(index).type();
+      byte[] bytes =
+          formats.isBinary(index)
+              ? type.formatBinary(value)
+              : type.formatText(value, context).getBytes(UTF_8);
+      checkRowSize((long) output.writerIndex() - lengthIndex + bytes.length);
+      output.writeInt(bytes.length).writeBytes(bytes);
+    }
+    BackendEncoder.endMessage(output, lengthIndex);
+  }
+
+  @Override
+  public final void addNotice(Notice notice) {
+    BackendEncoder.writeReport(
+        output, notice.severity().name(), notice.state().getCode(), notice.message(), Map.of());
+  }
+
+  @Override
+  public InputStream startCopyInput(boolean binary, int columnCount) {
+    throw new IllegalStateException("COPY FROM needs a transaction");
+  }
+
+  @Override
+  public void startCopyOutput(boolean binary, int columnCount) {
+    BackendEncoder.writeCopyResponse(output, BackendEncoder.COPY_OUT_RESPONSE, binary, columnCount);
+  }
+
+  @Override
+  public void addCopyData(byte[] data, int length) {
+    checkRowSize(length);
+    int lengthIndex = BackendEncoder.beginMessage(output, BackendEncoder.COPY_DATA);
+    output.writeBytes(data, 0, length);
+    BackendEncoder.endMessage(output, lengthIndex);
+  }
+
+  private static void checkRowSize(long sizeBytes) {
+    if (sizeBytes > MAX_ROW_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a result row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
+    }
+  }
+}

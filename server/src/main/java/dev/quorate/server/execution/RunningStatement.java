@@ -1,0 +1,203 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one statement to its final reply. It starts on the event loop, where it is run again after
+ * each wait, and moves to a worker if it is long. Only on a worker does it send intermediate
+ * replies; the worker then stays at most one chunk ahead of the session's requests.
+ */
+// Each callback completes a reply, and throws nothing.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RunningStatement implements Supplier<Reply> {
+  /** Ends a statement whose remaining rows are not needed. */
+  static final class Stopped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Stopped() {
+      super(null, null, false, false);
+    }
+  }
+
+  // It has no stack trace and no mutable state.
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  static final Stopped STOPPED = new Stopped();
+
+  /** A request that follows an intermediate reply, with the future for its own reply. */
+  private record FollowUp(Request request, CompletableFuture<Reply> reply) {}
+
+  private final Transaction transaction;
+  private final Executor eventLoop;
+  private final WorkerPool workers;
+  private final Function<RunningStatement, Reply> attempt;
+  private final boolean commitFollows;
+  private final CompletableFuture<Reply> firstReply = new CompletableFuture<>();
+
+  /** The reply that the session waits for, or null until it has sent {@link #followUp}. */
+  private @Nullable CompletableFuture<Reply> awaitedReply = firstReply;
+
+  private volatile @Nullable CompletableFuture<FollowUp> followUp;
+  private volatile @Nullable RuntimeException interruptReason;
+
+  /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
+  RunningStatement(
+      Transaction transaction,
+      Executor eventLoop,
+      WorkerPool workers,
+      boolean commitFollows,
+      Function<RunningStatement, Reply> attempt) {
+    this.transaction = transaction;
+    this.eventLoop = eventLoop;
+    this.workers = workers;
+    this.commitFollows = commitFollows;
+    this.attempt = attempt;
+  }
+
+  CompletableFuture<Reply> start(boolean isKnownToBeLong) {
+    if (isKnownToBeLong) {
+      moveToWorker();
+    } else {
+      runInline();
+    }
+    return firstReply;
+  }
+
+  /** Answers the last intermediate reply. */
+  CompletableFuture<Reply> resume(Request request) {
+    if (request == Request.Step.STOP) {
+      interrupt(STOPPED);
+    }
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Objects.requireNonNull(followUp, "followUp").complete(new FollowUp(request, reply));
+    return reply;
+  }
+
+  void interrupt(RuntimeException reason) {
+    interruptReason = reason;
+    transaction.interrupt(reason);
+  }
+
+  @Override
+  public Reply get() {
+    // The transaction ignores an interrupt that came before the statement's first attempt.
+    RuntimeException reason = interruptReason;
+    if (reason != null) {
+      throw reason;
+    }
+    return attempt.apply(this);
+  }
+
+  /** Sends {@code output} once the session has asked for it, and returns without waiting more. */
+  void sendIntermediate(Reply.Status status, byte[] output) {
+    CompletableFuture<?> barrier = transaction.getReplyBarrier();
+    if (barrier != null) {
+      barrier.join();
+    }
+    if (awaitedReply == null) {
+      takeFollowUp();
+    }
+    transaction.countWork(0);
+    CompletableFuture<Reply> reply = Objects.requireNonNull(awaitedReply);
+    awaitedReply = null;
+    followUp = new CompletableFuture<>();
+    eventLoop.execute(() -> reply.complete(new Reply(status, output, "", 0, null, null)));
+  }
+
+  /** Sends {@code output}, which ends with CopyInResponse, and returns the client's data. */
+  InputStream openCopyInput(byte[] output) {
+    sendIntermediate(Reply.Status.AWAITING_COPY_DATA, output);
+    return new CopyInput(this::receiveCopyData);
+  }
+
+  /** Returns the next part of the data, or null at its end. */
+  private byte @Nullable [] receiveCopyData() {
+    Request request = takeFollowUp();
+    transaction.countWork(0);
+    if (request instanceof Request.CopyData copyData) {
+      sendIntermediate(Reply.Status.AWAITING_COPY_DATA, Reply.NO_OUTPUT);
+      return copyData.data();
+    }
+    return null;
+  }
+
+  private Request takeFollowUp() {
+    FollowUp next = Objects.requireNonNull(followUp, "followUp").join();
+    awaitedReply = next.reply();
+    return next.request();
+  }
+
+  private void runInline() {
+    transaction.setBlocking(false);
+    Reply reply;
+    try {
+      reply = transaction.runStatement(this);
+    } catch (WouldBlockException wait) {
+      CompletableFuture<?> readiness = wait.getReadiness();
+      if (readiness == null) {
+        moveToWorker();
+      } else {
+        readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
+      }
+      return;
+    } catch (RuntimeException | Error failure) {
+      reply = toReply(failure);
+    }
+    sendFinal(reply, true);
+  }
+
+  private void moveToWorker() {
+    try {
+      workers.execute(this::runBlocking);
+    } catch (SqlException refusal) {
+      // One more attempt, which fails at once, lets the transaction end the statement.
+      interrupt(refusal);
+      runInline();
+    }
+  }
+
+  private void runBlocking() {
+    transaction.setBlocking(true);
+    Reply reply;
+    try {
+      reply = transaction.runStatement(this);
+    } catch (RuntimeException | Error failure) {
+      reply = toReply(failure);
+    }
+    sendFinal(reply, false);
+  }
+
+  private void sendFinal(Reply reply, boolean isOnEventLoop) {
+    if (awaitedReply == null) {
+      takeFollowUp();
+    }
+    CompletableFuture<Reply> awaited = Objects.requireNonNull(awaitedReply);
+    CompletableFuture<?> barrier =
+        commitFollows && reply.error() == null ? null : transaction.getReplyBarrier();
+    if (barrier != null) {
+      barrier.whenComplete((_, failure) ->
+          eventLoop.execute(
+              () -> awaited.complete(failure == null ? reply : Errors.toReply(failure))));
+    } else if (isOnEventLoop) {
+      awaited.complete(reply);
+    } else {
+      eventLoop.execute(() -> awaited.complete(reply));
+    }
+  }
+
+  private static Reply toReply(Throwable failure) {
+    return Errors.toReply(
+        failure instanceof Stopped
+            ? new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped")
+            : failure);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The threads of long statements. They are platform threads because the kernel time-slices those:
+ * as many long scans as there are cores would starve every other virtual thread.
+ */
+public final class WorkerPool implements Executor, AutoCloseable {
+  private static final int MAX_THREAD_COUNT = 1_024;
+  private static final long IDLE_SECONDS = 30;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREAD_COUNT,
+          IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("sql-worker-", 0).daemon().factory(),
+          (_, _) -> {
+            throw new SqlException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
+          });
+
+  /** Starts {@code task} at once, or throws {@link SqlException} if no thread is free. */
+  @Override
+  public void execute(Runnable task) {
+    threads.execute(task);
+  }
+
+  /** Runs {@code task} on a worker; the result completes on {@code eventLoop}. */
+  public <T> CompletableFuture<T> supply(Supplier<T> task, Executor eventLoop) {
+    return CompletableFuture.supplyAsync(task, this).whenCompleteAsync((_, _) -> {}, eventLoop);
+  }
+
+  /** Waits for the running statements. Interrupting them could close files that others share. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    try {
+      threads.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

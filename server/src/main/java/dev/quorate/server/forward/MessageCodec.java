@@ -1,0 +1,195 @@
+package dev.quorate.server.forward;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.pgwire.FrontendDecoder;
+import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.error.SqlException;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes requests, replies and errors. A statement travels as its text, which is the key of the
+ * coordinator's plan cache, so there is no table of statement handles to keep in step.
+ */
+final class MessageCodec {
+  private static final int EXECUTE = 0;
+  private static final int STEP = 1;
+  private static final int DESCRIBE = 2;
+  private static final int COPY_DATA = 3;
+  private static final int ROLLBACK_TO_SAVEPOINT = 4;
+  private static final int SETTLE = 5;
+  private static final Request.Step[] STEPS = Request.Step.values();
+  private static final Reply.Status[] STATUSES = Reply.Status.values();
+
+  private MessageCodec() {}
+
+  static void writeRequest(ByteBuf output, Request request) {
+    switch (request) {
+      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute);
+      case Request.Step step -> output.writeByte(STEP).writeByte(step.ordinal());
+      case Request.Describe describe -> writeSource(output.writeByte(DESCRIBE), describe.source());
+      case Request.CopyData copyData -> writeBytes(output.writeByte(COPY_DATA), copyData.data());
+      case Request.RollbackToSavepoint rollback ->
+          output.writeByte(ROLLBACK_TO_SAVEPOINT).writeInt(rollback.savepoint());
+      case Request.Settle settle -> output.writeByte(SETTLE).writeLong(settle.transactionId());
+    }
+  }
+
+  static Request readRequest(ByteBuf input) {
+    int type = input.readByte();
+    return switch (type) {
+      case EXECUTE ->
+          new Request.Execute(
+              readSource(input),
+              new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
+              Formats.read(input),
+              input.readBoolean() ? readOids(input) : null,
+              input.readInt(),
+              input.readByte());
+      case STEP -> STEPS[input.readByte()];
+      case DESCRIBE -> new Request.Describe(readSource(input));
+      case COPY_DATA -> new Request.CopyData(readBytes(input));
+      case ROLLBACK_TO_SAVEPOINT -> new Request.RollbackToSavepoint(input.readInt());
+      case SETTLE -> new Request.Settle(input.readLong());
+      default -> throw new CorruptedFrameException("invalid request type " + type);
+    };
+  }
+
+  static void writeReply(ByteBuf output, Reply reply) {
+    output.writeByte(reply.status().ordinal());
+    writeBytes(output, reply.output());
+    writeString(output, reply.tag());
+    output.writeLong(reply.value()).writeBoolean(reply.description() != null);
+    if (reply.description() != null) {
+      writeDescription(output, reply.description());
+    }
+    output.writeBoolean(reply.error() != null);
+    if (reply.error() != null) {
+      writeError(output, reply.error());
+    }
+  }
+
+  static Reply readReply(ByteBuf input) {
+    return new Reply(
+        STATUSES[input.readByte()],
+        readBytes(input),
+        readString(input),
+        input.readLong(),
+        input.readBoolean() ? readDescription(input) : null,
+        input.readBoolean() ? readError(input) : null);
+  }
+
+  static void writeError(ByteBuf output, SqlException error) {
+    writeString(output, error.getState().getCode());
+    writeString(output, String.valueOf(error.getMessage()));
+    output.writeByte(error.getFields().size());
+    error
+        .getFields()
+        .forEach((field, value) -> writeString(output.writeByte(field.getCode()), value));
+  }
+
+  static SqlException readError(ByteBuf input) {
+    SqlException error = new SqlException(Errors.getState(readString(input)), readString(input));
+    for (int count = input.readByte(); count > 0; count--) {
+      int code = input.readByte();
+      String value = readString(input);
+      for (SqlException.Field field : SqlException.Field.values()) {
+        if (field.getCode() == code) {
+          error.with(field, value);
+        }
+      }
+    }
+    return error;
+  }
+
+  static void writeString(ByteBuf output, String value) {
+    writeBytes(output, value.getBytes(UTF_8));
+  }
+
+  static String readString(ByteBuf input) {
+    return input.readString(input.readInt(), UTF_8);
+  }
+
+  private static void writeExecute(ByteBuf output, Request.Execute execute) {
+    writeSource(output, execute.source());
+    execute.parameters().formats().write(output);
+    BackendEncoder.writeValues(output, execute.parameters().values());
+    execute.resultFormats().write(output);
+    output.writeBoolean(execute.expectedTypeOids() != null);
+    if (execute.expectedTypeOids() != null) {
+      writeOids(output, execute.expectedTypeOids());
+    }
+    output.writeInt(execute.rowLimit()).writeByte(execute.flags());
+  }
+
+  private static void writeSource(ByteBuf output, StatementSource source) {
+    writeString(output, source.text());
+    writeOids(output, source.parameterTypeOids());
+    output.writeInt(source.offset());
+  }
+
+  private static StatementSource readSource(ByteBuf input) {
+    return new StatementSource(readString(input), readOids(input), input.readInt(), null);
+  }
+
+  private static void writeDescription(ByteBuf output, Description description) {
+    writeOids(output, description.parameterTypeOids());
+    List<Column> columns = description.columns();
+    output.writeInt(columns == null ? -1 : columns.size());
+    for (Column column : columns == null ? List.<Column>of() : columns) {
+      writeString(output, column.name());
+      output.writeInt(column.tableOid()).writeInt(column.columnNumber());
+      output.writeInt(column.typeOid()).writeInt(column.typeSize()).writeInt(column.typeModifier());
+    }
+  }
+
+  private static Description readDescription(ByteBuf input) {
+    int[] parameterTypeOids = readOids(input);
+    int columnCount = input.readInt();
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      columns.add(
+          new Column(
+              readString(input),
+              input.readInt(),
+              input.readInt(),
+              input.readInt(),
+              input.readInt(),
+              input.readInt()));
+    }
+    return new Description(parameterTypeOids, columnCount < 0 ? null : columns);
+  }
+
+  private static void writeOids(ByteBuf output, int[] oids) {
+    output.writeShort(oids.length);
+    for (int oid : oids) {
+      output.writeInt(oid);
+    }
+  }
+
+  private static int[] readOids(ByteBuf input) {
+    int[] oids = new int[input.readUnsignedShort()];
+    for (int index = 0; index < oids.length; index++) {
+      oids[index] = input.readInt();
+    }
+    return oids;
+  }
+
+  private static void writeBytes(ByteBuf output, byte[] bytes) {
+    output.writeInt(bytes.length).writeBytes(bytes);
+  }
+
+  private static byte[] readBytes(ByteBuf input) {
+    return FrontendDecoder.readBytes(input, input.readInt());
+  }
+}

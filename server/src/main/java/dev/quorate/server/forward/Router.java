@@ -1,0 +1,214 @@
+package dev.quorate.server.forward;
+
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeContext;
+import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.Coordinator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one event loop's {@link Route} to the current coordinator. It is confined to that loop. */
+// Each callback only updates this router, and throws nothing.
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Router {
+  private static final long RECONNECT_DELAY_MILLIS = 50;
+
+  /** Bounds the wait where a coordinator is known but its forwarding channel cannot be opened. */
+  private static final long ROUTE_TIMEOUT_SECONDS = 10;
+
+  private final NodeContext node;
+  private final ExecutionServices services;
+  private final EventLoop eventLoop;
+  private final Set<ForwardingServer> servers = new HashSet<>();
+  private List<CompletableFuture<Route>> waiters = new ArrayList<>();
+  private CoordinatorView view =
+      new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
+
+  /** The view for which {@link #route} or {@link #client} is wanted, or null if there is none. */
+  private @Nullable CoordinatorView target;
+
+  private @Nullable Route route;
+  private @Nullable ForwardingClient client;
+  private boolean isConnecting;
+
+  public Router(NodeContext node, ExecutionServices services, EventLoop eventLoop) {
+    this.node = node;
+    this.services = services;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Returns the route, or null while there is none. */
+  public @Nullable Route getRoute() {
+    return route;
+  }
+
+  /**
+   * Waits for a route, through an election if need be. The result fails with 57P03 once the node
+   * has no quorum; the caller may also fail it, to stop waiting.
+   */
+  public CompletableFuture<Route> awaitRoute() {
+    if (route != null) {
+      return CompletableFuture.completedFuture(route);
+    }
+    if (view.quorumLost()) {
+      return CompletableFuture.failedFuture(createUnavailableError());
+    }
+    if (waiters.isEmpty()) {
+      List<CompletableFuture<Route>> timedWaiters = waiters;
+      eventLoop.schedule(
+          () -> {
+            if (waiters == timedWaiters) {
+              failWaiters();
+            }
+          },
+          ROUTE_TIMEOUT_SECONDS,
+          TimeUnit.SECONDS);
+    }
+    CompletableFuture<Route> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    return waiter;
+  }
+
+  /** Follows the node's current view of the coordinator. */
+  public void refreshView() {
+    view = node.getCoordinatorView();
+    servers.forEach(server -> server.handleView(view));
+    // During an election the channel is kept, since the same coordinator may be heard again.
+    boolean keepsTarget =
+        view.coordinatorId() == CoordinatorView.NO_COORDINATOR
+            ? !view.quorumLost() && client != null
+            : view.equals(target);
+    if (!keepsTarget) {
+      dropRoute();
+      target = view;
+    }
+    Coordinator coordinator = view.localCoordinator();
+    if (view.quorumLost()) {
+      failWaiters();
+    } else if (coordinator != null && route == null) {
+      publishRoute(createLocalRoute(coordinator));
+    } else {
+      connectIfNeeded();
+    }
+  }
+
+  /** Serves the sessions of {@code peerId} on {@code channel}, which is of this event loop. */
+  public void acceptChannel(int peerId, Channel channel) {
+    ForwardingServer server = new ForwardingServer(channel, peerId, this);
+    servers.add(server);
+    channel.pipeline().addLast(server);
+  }
+
+  /** Closes the forwarding channels. The view must not be refreshed afterwards. */
+  public void close() {
+    view = new CoordinatorView(view.term(), CoordinatorView.NO_COORDINATOR, null, true);
+    dropRoute();
+    failWaiters();
+    List.copyOf(servers).forEach(FrameChannel::closeChannel);
+  }
+
+  CoordinatorView getView() {
+    return view;
+  }
+
+  Route createLocalRoute(Coordinator coordinator) {
+    return state -> new LocalBackend(services, eventLoop, state, coordinator);
+  }
+
+  void removeServer(ForwardingServer server) {
+    servers.remove(server);
+  }
+
+  private void connectIfNeeded() {
+    CoordinatorView requested = view;
+    int coordinatorId = requested.coordinatorId();
+    if (client != null
+        || isConnecting
+        || coordinatorId == CoordinatorView.NO_COORDINATOR
+        || coordinatorId == node.getConfig().nodeId()) {
+      return;
+    }
+    isConnecting = true;
+    node.openForwardingChannel(coordinatorId, eventLoop, channel -> startClient(channel, requested))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null && requested.equals(target)) {
+                isConnecting = false;
+                scheduleReconnect();
+              }
+            },
+            eventLoop);
+  }
+
+  private void startClient(Channel channel, CoordinatorView requested) {
+    if (!requested.equals(target) || client != null) {
+      channel.close();
+      return;
+    }
+    isConnecting = false;
+    client =
+        new ForwardingClient(
+            channel, requested.coordinatorId(), this::publishRoute, this::handleClientClose);
+    channel.pipeline().addLast(client);
+    client.sendHello(requested.term());
+  }
+
+  private void handleClientClose(ForwardingClient closed) {
+    if (closed == client) {
+      client = null;
+      route = null;
+      scheduleReconnect();
+    }
+  }
+
+  private void scheduleReconnect() {
+    eventLoop.schedule(this::connectIfNeeded, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void dropRoute() {
+    ForwardingClient dropped = client;
+    target = null;
+    route = null;
+    client = null;
+    isConnecting = false;
+    if (dropped != null) {
+      dropped.closeChannel();
+    }
+  }
+
+  private void publishRoute(Route newRoute) {
+    route = newRoute;
+    takeWaiters().forEach(waiter -> waiter.complete(newRoute));
+  }
+
+  private void failWaiters() {
+    takeWaiters().forEach(waiter -> waiter.completeExceptionally(createUnavailableError()));
+  }
+
+  private List<CompletableFuture<Route>> takeWaiters() {
+    List<CompletableFuture<Route>> taken = waiters;
+    waiters = new ArrayList<>();
+    return taken;
+  }
+
+  private SqlException createUnavailableError() {
+    return new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "node "
+                + node.getConfig().nodeId()
+                + " cannot reach a coordinator: it has no quorum, or is recovering")
+        .with(
+            SqlException.Field.HINT,
+            "The statement was not executed. Retry, or connect to another node.");
+  }
+}

@@ -1,0 +1,142 @@
+package dev.quorate.server.forward;
+
+import static dev.quorate.server.forward.MessageCodec.readString;
+import static dev.quorate.server.forward.MessageCodec.writeString;
+
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Keeps a session's state and its copy on the coordinator equal. Each end has a synchronizer, and
+ * sends what has changed since it last sent or received it. Only one end works at a time, so
+ * changes never cross.
+ */
+final class StateSynchronizer {
+  private static final int SETTINGS_CHANGED = 1;
+  private static final int SEQUENCES_CHANGED = 2;
+
+  private final SessionState state;
+  private SessionSettings sharedSettings;
+  private int sharedSequenceVersion;
+
+  /** Starts from the state that {@link #writeIdentity} describes. */
+  StateSynchronizer(SessionState state) {
+    this.state = state;
+    sharedSettings = state.getSessionSettings();
+  }
+
+  /** Creates the coordinator's copy from what {@link #writeIdentity} wrote. */
+  static StateSynchronizer readIdentity(ByteBuf input) {
+    return new StateSynchronizer(
+        new SessionState(
+            readString(input), input.readInt(), readSettings(input, readString(input))));
+  }
+
+  SessionState getState() {
+    return state;
+  }
+
+  void writeIdentity(ByteBuf output) {
+    writeString(output, state.getDatabaseName());
+    writeString(output.writeInt(state.getProcessId()), getUser());
+    writeSettings(output);
+  }
+
+  /** Writes what a statement may change: the settings, and the values of currval. */
+  void writeChanges(ByteBuf output) {
+    boolean hasNewSettings = state.getSessionSettings() != sharedSettings;
+    boolean hasNewSequences = state.getSequenceValues().getVersion() != sharedSequenceVersion;
+    output.writeByte(
+        (hasNewSettings ? SETTINGS_CHANGED : 0) | (hasNewSequences ? SEQUENCES_CHANGED : 0));
+    if (hasNewSettings) {
+      writeSettings(output);
+    }
+    if (hasNewSequences) {
+      sharedSequenceVersion = state.getSequenceValues().getVersion();
+      long[] values = state.getSequenceValues().toArray();
+      output.writeInt(values.length);
+      for (long value : values) {
+        output.writeLong(value);
+      }
+    }
+  }
+
+  /** Takes the place of {@link #writeChanges} while a worker may be changing the state. */
+  static void writeNoChanges(ByteBuf output) {
+    output.writeByte(0);
+  }
+
+  void readChanges(ByteBuf input) {
+    int changes = input.readByte();
+    if ((changes & SETTINGS_CHANGED) != 0) {
+      sharedSettings = readSettings(input, getUser());
+      state.setSessionSettings(sharedSettings);
+    }
+    if ((changes & SEQUENCES_CHANGED) != 0) {
+      long[] values = new long[input.readInt()];
+      for (int index = 0; index < values.length; index++) {
+        values[index] = input.readLong();
+      }
+      state.getSequenceValues().load(values);
+      sharedSequenceVersion = state.getSequenceValues().getVersion();
+    }
+  }
+
+  /** Writes what only the session's node changes: the transaction's modes and timestamps. */
+  void writeModes(ByteBuf output, boolean isFirstRequest) {
+    if (isFirstRequest) {
+      output.writeLong(state.getTransactionTimestamp());
+      writeString(output, getIsolationName());
+    }
+    output.writeBoolean(state.isReadOnly()).writeBoolean(state.isInTransactionBlock());
+    output.writeLong(state.getStatementTimestamp());
+  }
+
+  void readModes(ByteBuf input, boolean isFirstRequest) {
+    if (isFirstRequest) {
+      state.beginTransaction(input.readLong());
+    }
+    String isolationName = isFirstRequest ? readString(input) : getIsolationName();
+    state.setTransactionModes(isolationName, input.readBoolean(), input.readBoolean());
+    state.setStatementTimestamp(input.readLong());
+  }
+
+  private String getIsolationName() {
+    return Objects.requireNonNull(state.findSetting("transaction_isolation"));
+  }
+
+  private String getUser() {
+    return state.getSettings().getEnvironment().authenticatedUser();
+  }
+
+  private void writeSettings(ByteBuf output) {
+    sharedSettings = state.getSessionSettings();
+    List<Map<String, String>> maps = sharedSettings.toMaps();
+    output.writeByte(maps.size());
+    for (Map<String, String> map : maps) {
+      output.writeInt(map.size());
+      map.forEach((name, value) -> {
+        writeString(output, name);
+        writeString(output, value);
+      });
+    }
+  }
+
+  private static SessionSettings readSettings(ByteBuf input, String user) {
+    List<Map<String, String>> maps = new ArrayList<>();
+    for (int mapCount = input.readByte(); mapCount > 0; mapCount--) {
+      Map<String, String> map = new HashMap<>();
+      for (int entryCount = input.readInt(); entryCount > 0; entryCount--) {
+        map.put(readString(input), readString(input));
+      }
+      maps.add(map);
+    }
+    return SessionSettings.fromMaps(user, maps);
+  }
+}

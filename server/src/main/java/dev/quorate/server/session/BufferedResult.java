@@ -1,0 +1,202 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The rows of a statement that the client reads in parts. The statement runs only as far ahead as
+ * the client reads, unless it is drained, and all of its rows come from one snapshot.
+ */
+final class BufferedResult implements AutoCloseable {
+  private static final int ROW_BYTES_PER_FLUSH = 256 << 10;
+
+  private final RoutedTransaction transaction;
+  private final ClientOutput output;
+  private final RowSpool spool;
+  private final boolean isWrite;
+  private final boolean isScrollable;
+  private boolean isRunning = true;
+  private boolean isComplete;
+  private String tag = "";
+
+  /** The one-based number of the current row: 0 before the first, and one more after the last. */
+  private long position;
+
+  BufferedResult(
+      RoutedTransaction transaction,
+      ClientOutput output,
+      RowSpool spool,
+      boolean isWrite,
+      boolean isScrollable) {
+    this.transaction = transaction;
+    this.output = output;
+    this.spool = spool;
+    this.isWrite = isWrite;
+    this.isScrollable = isScrollable;
+  }
+
+  /** Returns the number of DataRow messages in {@code messages}. */
+  static int countRows(byte[] messages) {
+    int rowCount = 0;
+    for (int offset = 0;
+        offset < messages.length;
+        offset += RowSpool.getMessageSize(messages, offset)) {
+      rowCount += messages[offset] == BackendEncoder.DATA_ROW ? 1 : 0;
+    }
+    return rowCount;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  boolean isWrite() {
+    return isWrite;
+  }
+
+  String getTag() {
+    return tag;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  /** Returns the number of rows so far. */
+  long getRowCount() {
+    return spool.getRowCount();
+  }
+
+  /** Buffers the rows of {@code reply} and passes on its other messages, or throws its error. */
+  void accept(Reply reply) {
+    isRunning = reply.isIntermediate();
+    byte[] messages = reply.requireSuccess().output();
+    ByteArrayOutputStream rows = new ByteArrayOutputStream(messages.length);
+    for (int offset = 0, size; offset < messages.length; offset += size) {
+      size = RowSpool.getMessageSize(messages, offset);
+      if (messages[offset] == BackendEncoder.DATA_ROW) {
+        rows.write(messages, offset, size);
+      } else {
+        output.getBuffer().writeBytes(messages, offset, size);
+      }
+    }
+    if (rows.size() > 0) {
+      spool.append(rows.toByteArray(), countRows(messages));
+    }
+    isComplete = !isRunning;
+    tag = reply.tag();
+  }
+
+  /** Runs the statement until it has produced {@code rowCount} rows in all, or has ended. */
+  CompletableFuture<?> fill(long rowCount) {
+    if (isComplete || spool.getRowCount() >= rowCount) {
+      return Steps.DONE;
+    }
+    if (!isRunning) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the portal cannot be run, because its statement failed");
+    }
+    return transaction
+        .submit(Step.CONTINUE)
+        .thenAccept(this::accept)
+        .thenCompose(_ -> fill(rowCount));
+  }
+
+  /** Ends the statement and ignores the rest of its output. */
+  CompletableFuture<?> stop() {
+    isRunning = false;
+    return transaction.stopStatement();
+  }
+
+  /** Moves over up to {@code count} following rows, and returns how many went to {@code sink}. */
+  CompletableFuture<Long> readForward(long count, Consumer<ByteBuffer> sink) {
+    long start = position;
+    long target = start + Math.min(count, Long.MAX_VALUE - start - 1);
+    return advanceTo(target, sink)
+        .thenApply(_ -> Math.max(0, Math.min(position, getRowCount()) - start));
+  }
+
+  /** Moves over up to {@code count} preceding rows, and returns how many went to {@code sink}. */
+  CompletableFuture<Long> readBackward(long count, Consumer<ByteBuffer> sink) {
+    requireScrollable();
+    long start = position;
+    return retreatTo(Math.max(0, start - count), sink)
+        .thenApply(_ -> Math.max(0, start - Math.max(position, 1)));
+  }
+
+  /** Moves to the row numbered {@code target}, and returns 1 if it exists and went to the sink. */
+  CompletableFuture<Long> readAt(long target, Consumer<ByteBuffer> sink) {
+    if (target <= position && position > 0) {
+      requireScrollable();
+    }
+    return fill(target)
+        .thenCompose(_ -> {
+          position = Math.clamp(target, 0, getRowCount() + 1);
+          boolean exists = position >= 1 && position <= getRowCount();
+          if (exists) {
+            sink.accept(spool.readRow(position - 1));
+          }
+          return CompletableFuture.completedFuture(exists ? 1L : 0L);
+        });
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+
+  private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {
+    for (int byteCount = 0;
+        position < Math.min(target, getRowCount()) && byteCount < ROW_BYTES_PER_FLUSH;
+        position++) {
+      byteCount += sendRow(position + 1, sink);
+    }
+    if (!isScrollable) {
+      spool.discardBefore(position);
+    }
+    if (position >= target) {
+      return Steps.DONE;
+    }
+    if (isComplete && position >= getRowCount()) {
+      position = getRowCount() + 1;
+      return Steps.DONE;
+    }
+    return output
+        .drain()
+        .thenCompose(_ -> fill(position + 1))
+        .thenCompose(_ -> advanceTo(target, sink));
+  }
+
+  private CompletableFuture<?> retreatTo(long target, Consumer<ByteBuffer> sink) {
+    for (int byteCount = 0; position > target && byteCount < ROW_BYTES_PER_FLUSH; ) {
+      position--;
+      byteCount += position == 0 ? 0 : sendRow(position, sink);
+    }
+    return position == target
+        ? Steps.DONE
+        : output.drain().thenCompose(_ -> retreatTo(target, sink));
+  }
+
+  private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {
+    ByteBuffer row = spool.readRow(rowNumber - 1);
+    int size = row.remaining();
+    sink.accept(row);
+    return size;
+  }
+
+  private void requireScrollable() {
+    if (!isScrollable) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+          .with(SqlException.Field.HINT, "Declare it with SCROLL option to enable backward scan.");
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages on their way to one client. They are collected in one buffer and sent with one
+ * system call when the client is to see them; an idle connection has no buffer.
+ */
+// A failed write closes the channel, which is all the handling that it needs.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ClientOutput {
+  private static final int INITIAL_BUFFER_BYTES = 512;
+  private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+
+  private final Channel channel;
+  private final SessionState session;
+  private final SessionTimer timer;
+  private @Nullable ByteBuf buffer;
+  private boolean isFlushRequested;
+  private @Nullable CompletableFuture<Void> writability;
+
+  ClientOutput(Channel channel, SessionState session, SessionTimer timer) {
+    this.channel = channel;
+    this.session = session;
+    this.timer = timer;
+  }
+
+  /** Returns the buffer to append whole messages to. */
+  ByteBuf getBuffer() {
+    if (buffer == null) {
+      // A statement can end after its connection, when nothing would release a pooled buffer.
+      buffer =
+          channel.isOpen() ? channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES) : Unpooled.buffer();
+    }
+    return buffer;
+  }
+
+  void writeMessages(byte[] messages) {
+    getBuffer().writeBytes(messages);
+  }
+
+  void writeSignal(BackendEncoder.Signal signal) {
+    BackendEncoder.writeSignal(getBuffer(), signal);
+  }
+
+  void writeWarning(SqlState state, String message) {
+    if (session.getSettings().isMessageLevelEnabled("WARNING")) {
+      BackendEncoder.writeReport(getBuffer(), "WARNING", state.getCode(), message, Map.of());
+    }
+  }
+
+  /** Writes CommandComplete, which ends the step. */
+  CompletableFuture<?> complete(String tag) {
+    BackendEncoder.writeCommandComplete(getBuffer(), tag);
+    return Steps.DONE;
+  }
+
+  /** Marks the messages so far to be sent once the session has nothing more to do right away. */
+  void requestFlush() {
+    isFlushRequested = true;
+  }
+
+  void flushIfRequested() {
+    if (isFlushRequested) {
+      flush();
+    }
+  }
+
+  void flushIfFull() {
+    if (buffer != null && buffer.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() {
+    ByteBuf messages = buffer;
+    buffer = null;
+    isFlushRequested = false;
+    if (messages != null) {
+      channel.writeAndFlush(messages, channel.voidPromise());
+    }
+  }
+
+  /** Sends the messages so far. The result completes, in a later task, when more may follow. */
+  CompletableFuture<?> drain() {
+    flush();
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    if (channel.isWritable()) {
+      channel.eventLoop().execute(() -> drained.complete(null));
+    } else {
+      writability = drained;
+      timer.startClientWait();
+    }
+    return drained;
+  }
+
+  void handleWritable() {
+    CompletableFuture<Void> drained = writability;
+    if (drained != null) {
+      writability = null;
+      timer.endClientWait();
+      channel.eventLoop().execute(() -> drained.complete(null));
+    }
+  }
+
+  /** Returns whether the session waits for the client to read. */
+  boolean isStalled() {
+    return !channel.isWritable();
+  }
+
+  /** Sends a message that is valid at any time and changes nothing, ahead of the buffered ones. */
+  void sendKeepAlive() {
+    ByteBuf message = channel.alloc().ioBuffer();
+    BackendEncoder.writeParameterStatus(message, "in_hot_standby", "off");
+    channel.writeAndFlush(message, channel.voidPromise());
+  }
+
+  void close() {
+    if (buffer != null) {
+      buffer.release();
+      buffer = null;
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.quorate.server.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the statements that need a transaction, and relays their output and COPY input. */
+final class DataStatements {
+  /** Each attempt that fails validation does so because another transaction committed. */
+  private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
+
+  private static final int COPY_BATCH_BYTES = 256 << 10;
+
+  private final Session session;
+
+  DataStatements(Session session) {
+    this.session = session;
+  }
+
+  CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
+    int rowLimit = isCopy(getStatement(portal)) ? 0 : options.rowLimit();
+    if (options.isLast() && session.block.isImplicit()) {
+      return executeAndCommit(portal, options, rowLimit, 1);
+    }
+    return start(portal, options.describeFlags(), 0, false)
+        .thenCompose(reply -> {
+          boolean isWhole =
+              rowLimit == 0
+                  || (!reply.isIntermediate()
+                      && BufferedResult.countRows(reply.output()) < rowLimit);
+          if (isWhole) {
+            return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
+          }
+          return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
+        });
+  }
+
+  /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */
+  CompletableFuture<?> resume(BufferedResult result, int rowLimit) {
+    return result
+        .readForward(
+            rowLimit == 0 ? Long.MAX_VALUE : rowLimit,
+            row -> session.output.getBuffer().writeBytes(row))
+        .thenAccept(rowCount ->
+            writeTag(
+                rowLimit != 0 && rowCount == rowLimit
+                    ? Reply.SUSPENDED_TAG
+                    : replaceCount(result.getTag(), rowCount)));
+  }
+
+  /** Starts the statement of {@code portal}, and returns its first reply. */
+  CompletableFuture<Reply> start(Portal portal, int flags, int rowLimit, boolean isAlone) {
+    PreparedStatement prepared = portal.prepared;
+    Request request =
+        new Request.Execute(
+            prepared.getSource(),
+            portal.parameters,
+            portal.resultFormats,
+            prepared.getResultTypeOids(),
+            rowLimit,
+            flags);
+    boolean isRead = getStatement(portal).getKind() == StatementKind.READ;
+    return session.transaction.submitOrStart(
+        request, isRead && (isAlone || session.state.isReadOnly()));
+  }
+
+  /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
+  BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
+    BufferedResult result =
+        new BufferedResult(
+            session.transaction,
+            session.output,
+            new RowSpool(session.services.temporaryDirectory()),
+            getStatement(portal).getKind() == StatementKind.WRITE,
+            isScrollable);
+    session.portals.attachResult(portal, result);
+    result.accept(firstReply);
+    return result;
+  }
+
+  /** Returns {@code tag} with {@code rowCount} in place of its count, if it has one. */
+  static String replaceCount(String tag, long rowCount) {
+    boolean hasCount = !tag.isEmpty() && Character.isDigit(tag.charAt(tag.length() - 1));
+    return hasCount ? tag.substring(0, tag.lastIndexOf(' ') + 1) + rowCount : tag;
+  }
+
+  /**
+   * Holds the final reply until the commit has succeeded. The reply is on this node before the
+   * commit is requested, so it survives the coordinator's death with the commit in doubt.
+   */
+  private CompletableFuture<?> executeAndCommit(
+      Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
+    boolean isAlone = !session.state.isInTransactionBlock();
+    return start(
+            portal,
+            options.describeFlags() | Request.Execute.COMMIT_FOLLOWS,
+            rowLimit,
+            !session.transaction.isStarted())
+        .thenCompose(first -> {
+          boolean canRetry =
+              isAlone && !first.isIntermediate() && attempt < MAX_AUTOCOMMIT_ATTEMPTS;
+          return relayIntermediate(first)
+              .thenCompose(
+                  last -> last.error() != null ? completedFuture(last) : commitWithReply(last))
+              .thenCompose(reply -> {
+                SqlException error = reply.error();
+                if (canRetry
+                    && error != null
+                    && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+                  return session
+                      .block
+                      .fail()
+                      .thenCompose(_ -> {
+                        session.block.startStatement(false);
+                        return executeAndCommit(portal, options, rowLimit, attempt + 1)
+                            .thenAccept(_ -> {});
+                      });
+                }
+                writeFinal(portal, reply);
+                return completedFuture(null);
+              });
+        });
+  }
+
+  /** Returns {@code statementReply} if the commit succeeds, and otherwise the commit's reply. */
+  private CompletableFuture<Reply> commitWithReply(Reply statementReply) {
+    return session
+        .block
+        .commit()
+        .thenApply(reply -> reply.error() == null ? statementReply : reply);
+  }
+
+  /** Serves the intermediate replies that start with {@code reply}, and returns the final one. */
+  private CompletableFuture<Reply> relayIntermediate(Reply reply) {
+    if (!reply.isIntermediate()) {
+      return completedFuture(reply);
+    }
+    if (reply.output().length > 0) {
+      session.output.writeMessages(reply.output());
+    }
+    return session
+        .output
+        .drain()
+        .thenCompose(_ ->
+            reply.status() == Reply.Status.PARTIAL
+                ? session.transaction.submit(Step.CONTINUE)
+                : relayCopyData())
+        .thenCompose(this::relayIntermediate);
+  }
+
+  /** Sends the CopyData messages that have arrived as one request. */
+  private CompletableFuture<Reply> relayCopyData() {
+    ByteArrayOutputStream batch = new ByteArrayOutputStream();
+    while (batch.size() < COPY_BATCH_BYTES
+        && session.input.peek() instanceof FrontendMessage.CopyData copyData) {
+      batch.writeBytes(copyData.data());
+      session.input.poll();
+    }
+    if (batch.size() > 0) {
+      return session.transaction.submit(new Request.CopyData(batch.toByteArray()));
+    }
+    return switch (session.input.poll()) {
+      case null -> session.input.awaitArrival().thenCompose(_ -> relayCopyData());
+      case FrontendMessage.Signal.COPY_DONE -> session.transaction.submit(Step.COPY_DONE);
+      case FrontendMessage.Signal.SYNC, FrontendMessage.Signal.FLUSH ->
+          session.output.drain().thenCompose(_ -> relayCopyData());
+      case FrontendMessage.CopyFail fail ->
+          failCopy(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + fail.reason());
+      default ->
+          failCopy(SqlState.PROTOCOL_VIOLATION, "unexpected message type during COPY from stdin");
+    };
+  }
+
+  private CompletableFuture<Reply> failCopy(SqlState state, String message) {
+    return session
+        .transaction
+        .stopStatement()
+        .thenApply(_ -> Reply.createFailure(Reply.Status.FAILED, new SqlException(state, message)));
+  }
+
+  private void writeFinal(Portal portal, Reply reply) {
+    session.output.writeMessages(reply.requireSuccess().output());
+    portal.completedTag = reply.tag();
+    writeTag(reply.tag());
+  }
+
+  private void writeTag(String tag) {
+    if (tag.equals(Reply.SUSPENDED_TAG)) {
+      session.output.writeSignal(BackendEncoder.Signal.PORTAL_SUSPENDED);
+    } else {
+      BackendEncoder.writeCommandComplete(session.output.getBuffer(), tag);
+    }
+  }
+
+  private static SqlStatement getStatement(Portal portal) {
+    return Objects.requireNonNull(portal.prepared.getStatement(), "statement");
+  }
+
+  private static boolean isCopy(SqlStatement statement) {
+    return switch (statement.getSyntaxTree()) {
+      case UtilityStatement.CopyFrom _,
+          UtilityStatement.CopyTableTo _,
+          UtilityStatement.CopyQueryTo _ ->
+          true;
+      default -> false;
+    };
+  }
+}

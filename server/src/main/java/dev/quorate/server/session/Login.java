@@ -1,0 +1,129 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.HandshakeListener;
+import dev.quorate.pgwire.ProtocolException;
+import dev.quorate.pgwire.ScramVerifier;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.forward.Router;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether one connection may log in, and creates its session. */
+final class Login implements HandshakeListener {
+  /**
+   * The rules for all connections of a node.
+   *
+   * @param superuserVerifier from the node's configured password. If there is one, every role needs
+   *     a password; otherwise, which is allowed only on loopback, only the roles that have one.
+   */
+  record Policy(@Nullable ScramVerifier superuserVerifier, int maxConnections) {}
+
+  private static final String DATABASE_NAME = "quorate";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Policy policy;
+  private final SessionServices services;
+  private final Router router;
+  private final Channel channel;
+  private @Nullable Role role;
+
+  Login(Policy policy, SessionServices services, Router router, Channel channel) {
+    this.policy = policy;
+    this.services = services;
+    this.router = router;
+    this.channel = channel;
+  }
+
+  /** Reads the role at a read index, so a dropped role or an old password never logs in. */
+  @Override
+  public CompletableFuture<Authentication> getAuthentication(String user) {
+    ExecutionServices execution = services.execution();
+    return execution
+        .readCurrentData(
+            channel.eventLoop(),
+            reader -> Optional.ofNullable(execution.engine().getCatalog(reader).findRole(user)))
+        .handle((found, failure) -> {
+          if (failure != null) {
+            throw toRefusal(Errors.toSqlException(failure));
+          }
+          role = found.orElse(null);
+          ScramVerifier verifier = role == null ? null : findVerifier(role);
+          return new Authentication(
+              verifier != null || policy.superuserVerifier() != null, verifier);
+        });
+  }
+
+  @Override
+  public ChannelHandler createSessionHandler(Map<String, String> parameters) {
+    try {
+      return createSession(parameters);
+    } catch (SqlException error) {
+      throw toRefusal(error);
+    }
+  }
+
+  @Override
+  public void cancelStatement(int processId, int secretKey) {
+    Session session = services.registry().find(processId);
+    if (session != null && session.getSecretKey() == secretKey) {
+      session.requestCancel();
+    }
+  }
+
+  private Session createSession(Map<String, String> parameters) {
+    String user = parameters.getOrDefault("user", "");
+    String database = parameters.getOrDefault("database", "");
+    if (role == null || !role.canLogin()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \""
+              + user
+              + (role == null ? "\" does not exist" : "\" is not permitted to log in"));
+    }
+    if (!database.isEmpty() && !database.equals(DATABASE_NAME)) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \""
+              + database
+              + "\" does not exist; the only database is \""
+              + DATABASE_NAME
+              + "\"");
+    }
+    if (services.registry().getSessions().size() >= policy.maxConnections()) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many clients: this node has its limit of "
+              + policy.maxConnections()
+              + " connections");
+    }
+    SessionSettings settings =
+        SessionSettings.create(user, StartupParameters.getSettings(parameters));
+    SessionState state =
+        new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
+    return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());
+  }
+
+  /** A password set by ALTER ROLE replaces the configured one. */
+  private @Nullable ScramVerifier findVerifier(Role found) {
+    if (found.passwordVerifier() != null) {
+      return ScramVerifier.parse(found.passwordVerifier());
+    }
+    return found.oid() == Catalog.BOOTSTRAP_ROLE_OID ? policy.superuserVerifier() : null;
+  }
+
+  private static ProtocolException toRefusal(SqlException error) {
+    return new ProtocolException(error.getState().getCode(), String.valueOf(error.getMessage()));
+  }
+}

@@ -1,0 +1,257 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.pgwire.FrontendMessage.Signal;
+import dev.quorate.pgwire.FrontendMessage.Target;
+import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.server.execution.ResultEncoder;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.Settings;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The simple and extended query protocols: turns a session's input into steps, one at a time. */
+final class MessageHandler {
+  private static final int DESCRIBE_PORTAL =
+      Request.Execute.DESCRIBE_ROWS | Request.Execute.DESCRIBE_NO_DATA;
+
+  private final Session session;
+  private final ClientInput input;
+  private final ClientOutput output;
+  private final StatementDispatcher dispatcher;
+
+  /** The statements that remain of the current simple query. */
+  private Iterator<SqlStatement> script = Collections.emptyIterator();
+
+  private boolean isScriptMultiStatement;
+
+  /** Whether ReadyForQuery is due once {@link #script} is empty and its transaction has ended. */
+  private boolean isReadyDue;
+
+  private boolean isSkippingUntilSync;
+  private @Nullable Settings reportedSettings;
+
+  MessageHandler(Session session) {
+    this.session = session;
+    input = session.input;
+    output = session.output;
+    dispatcher = new StatementDispatcher(session);
+  }
+
+  /** Starts the next step, or returns null if that needs more input. */
+  @Nullable CompletableFuture<?> startNextStep() {
+    if (script.hasNext()) {
+      Portal portal =
+          new Portal(new PreparedStatement(script.next(), null), Parameters.NONE, Formats.TEXT);
+      return dispatcher.execute(
+          portal,
+          new ExecuteOptions(
+              0, Request.Execute.DESCRIBE_ROWS, isScriptMultiStatement, !script.hasNext()));
+    }
+    if (isReadyDue) {
+      return Steps.runAfter(session.block.finishImplicit(), this::writeReadyForQuery);
+    }
+    FrontendMessage message = input.poll();
+    if (message == null) {
+      return null;
+    }
+    return isSkippingUntilSync && message != Signal.SYNC && message != Signal.TERMINATE
+        ? Steps.DONE
+        : handleMessage(message);
+  }
+
+  /** Reports the failure of the current step, and aborts what the protocol says it aborts. */
+  CompletableFuture<?> handleFailure(Throwable failure) {
+    SqlException error = Errors.toSqlException(failure);
+    script = Collections.emptyIterator();
+    isSkippingUntilSync = !isReadyDue;
+    return session
+        .block
+        .fail()
+        .thenRun(() -> {
+          Errors.writeError(output.getBuffer(), "ERROR", error);
+          output.requestFlush();
+        });
+  }
+
+  /** Writes the reported settings that have changed, then ReadyForQuery. */
+  CompletableFuture<?> writeReadyForQuery() {
+    Settings settings = session.state.getSettings();
+    if (settings != reportedSettings) {
+      Map<String, String> previous =
+          reportedSettings == null ? Map.of() : reportedSettings.getReportedValues();
+      settings
+          .getReportedValues()
+          .forEach((name, value) -> {
+            if (!value.equals(previous.get(name))) {
+              BackendEncoder.writeParameterStatus(output.getBuffer(), name, value);
+            }
+          });
+      reportedSettings = settings;
+    }
+    isReadyDue = false;
+    BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
+    output.requestFlush();
+    return Steps.DONE;
+  }
+
+  private CompletableFuture<?> handleMessage(FrontendMessage message) {
+    return switch (message) {
+      case FrontendMessage.Bind bind -> bind(bind);
+      case FrontendMessage.Describe describe ->
+          describe.target() == Target.PORTAL
+              ? describePortal(describe.name())
+              : describeStatement(describe.name());
+      case FrontendMessage.Execute execute -> execute(execute, 0);
+      case Signal signal -> handleSignal(signal);
+      case FrontendMessage.Query query -> startScript(query.sql());
+      case FrontendMessage.Parse parse -> parse(parse);
+      case FrontendMessage.Close close -> close(close);
+      // A client learns that COPY has failed only after it has sent more data.
+      case FrontendMessage.CopyData _, FrontendMessage.CopyFail _ -> Steps.DONE;
+      case FrontendMessage.Malformed malformed -> {
+        isReadyDue = malformed.simple();
+        throw malformed.error();
+      }
+    };
+  }
+
+  private CompletableFuture<?> handleSignal(Signal signal) {
+    switch (signal) {
+      case SYNC -> {
+        isSkippingUntilSync = false;
+        isReadyDue = true;
+      }
+      case FLUSH -> output.requestFlush();
+      case TERMINATE -> session.disconnect();
+      case COPY_DONE -> {}
+    }
+    return Steps.DONE;
+  }
+
+  private CompletableFuture<?> startScript(String sql) {
+    isReadyDue = true;
+    session.statements.remove("");
+    return session
+        .portals
+        .close("")
+        .thenCompose(
+            _ -> dispatcher.parse(sql, () -> session.services.execution().engine().parse(sql)))
+        .thenAccept(this::setScript);
+  }
+
+  private void setScript(List<SqlStatement> statements) {
+    if (statements.isEmpty()) {
+      output.writeSignal(BackendEncoder.Signal.EMPTY_QUERY);
+    }
+    script = statements.iterator();
+    isScriptMultiStatement = statements.size() > 1;
+  }
+
+  /**
+   * An unnamed statement that is bound at once is analyzed by its execution, which saves a round
+   * trip to the coordinator or a quorum round for each statement of most drivers.
+   */
+  private CompletableFuture<?> parse(FrontendMessage.Parse parse) {
+    String name = parse.statementName();
+    if (name.isEmpty()) {
+      session.statements.remove(name);
+    }
+    boolean defersAnalysis = name.isEmpty() && input.peek() instanceof FrontendMessage.Bind;
+    return dispatcher
+        .parseStatement(parse.sql(), parse.parameterTypeOids())
+        .thenCompose(parsed -> {
+          session.block.checkAllowed(parsed.getStatement());
+          return defersAnalysis
+              ? CompletableFuture.completedFuture(parsed)
+              : dispatcher.analyze(parsed);
+        })
+        .thenAccept(prepared -> {
+          session.statements.add(name, prepared);
+          output.writeSignal(BackendEncoder.Signal.PARSE_COMPLETE);
+        });
+  }
+
+  private CompletableFuture<?> bind(FrontendMessage.Bind bind) {
+    PreparedStatement prepared = session.statements.get(bind.statementName());
+    session.block.checkAllowed(prepared.getStatement());
+    Parameters parameters = new Parameters(bind.parameterFormats(), bind.parameterValues());
+    int valueCount = parameters.values().length;
+    if (!parameters.formats().covers(valueCount)) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d parameter formats but %d parameters"
+              .formatted(parameters.formats().getCodeCount(), valueCount));
+    }
+    if (valueCount != prepared.getParameterCount()) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
+              .formatted(valueCount, bind.statementName(), prepared.getParameterCount()));
+    }
+    return Steps.runAfter(
+        bind.portalName().isEmpty() ? session.portals.close("") : Steps.DONE,
+        () -> {
+          session.portals.add(
+              bind.portalName(), new Portal(prepared, parameters, bind.resultFormats()));
+          output.writeSignal(BackendEncoder.Signal.BIND_COMPLETE);
+          return Steps.DONE;
+        });
+  }
+
+  private CompletableFuture<?> describeStatement(String name) {
+    PreparedStatement prepared = session.statements.get(name);
+    session.block.checkAllowed(prepared.getStatement());
+    return dispatcher
+        .analyze(prepared)
+        .thenAccept(analyzed -> {
+          session.statements.remove(name);
+          session.statements.add(name, analyzed);
+          Description description = Objects.requireNonNull(analyzed.getDescription());
+          BackendEncoder.writeParameterDescription(
+              output.getBuffer(), description.parameterTypeOids());
+          ResultEncoder.writeDescription(
+              output.getBuffer(), description.columns(), Formats.TEXT, DESCRIBE_PORTAL);
+        });
+  }
+
+  /** If Execute follows, the description comes with the rows, from the plan that made them. */
+  private CompletableFuture<?> describePortal(String name) {
+    if (input.peek() instanceof FrontendMessage.Execute execute
+        && execute.portalName().equals(name)) {
+      input.poll();
+      return execute(execute, DESCRIBE_PORTAL);
+    }
+    Portal portal = session.portals.get(name, "portal");
+    session.block.checkAllowed(portal.prepared.getStatement());
+    return dispatcher.describePortal(portal, DESCRIBE_PORTAL);
+  }
+
+  private CompletableFuture<?> execute(FrontendMessage.Execute execute, int describeFlags) {
+    boolean isLast = input.peek() == Signal.SYNC;
+    Portal portal = session.portals.get(execute.portalName(), "portal");
+    return dispatcher.execute(
+        portal, new ExecuteOptions(execute.rowLimit(), describeFlags, false, isLast));
+  }
+
+  private CompletableFuture<?> close(FrontendMessage.Close close) {
+    if (close.target() == Target.STATEMENT) {
+      session.statements.remove(close.name());
+    }
+    CompletableFuture<?> closed =
+        close.target() == Target.PORTAL ? session.portals.close(close.name()) : Steps.DONE;
+    return closed.thenRun(() -> output.writeSignal(BackendEncoder.Signal.CLOSE_COMPLETE));
+  }
+}

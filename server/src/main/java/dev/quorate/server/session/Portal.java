@@ -1,0 +1,30 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.Request.Parameters;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that is bound to its parameters, by Bind or DECLARE, and how far it has run. */
+final class Portal {
+  final PreparedStatement prepared;
+  final Parameters parameters;
+  final Formats resultFormats;
+
+  /** The order of creation in the session, which decides what a rollback closes. */
+  long number;
+
+  /** Whether it is a WITH HOLD cursor. */
+  boolean isHoldable;
+
+  /** The rows, if execution stopped at a row limit or this is a cursor. */
+  @Nullable BufferedResult result;
+
+  /** The command tag, once the statement has run to its end without a {@link #result}. */
+  @Nullable String completedTag;
+
+  Portal(PreparedStatement prepared, Parameters parameters, Formats resultFormats) {
+    this.prepared = prepared;
+    this.parameters = parameters;
+    this.resultFormats = resultFormats;
+  }
+}

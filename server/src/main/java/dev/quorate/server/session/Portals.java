@@ -1,0 +1,139 @@
+package dev.quorate.server.session;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The portals and cursors of a session. A transaction runs one statement at a time, so at most one
+ * portal is still running; before anything else runs, the rest of its rows is buffered.
+ */
+final class Portals {
+  private static final int MAX_COUNT = 1_000;
+
+  private final Map<String, Portal> namedPortals = new HashMap<>();
+  private @Nullable Portal unnamedPortal;
+  private @Nullable Portal lastStarted;
+  private long nextNumber;
+  private long firstNumberOfTransaction;
+
+  Portal get(String name, String kind) {
+    Portal portal = find(name);
+    if (portal == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, kind + " \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  @Nullable Portal find(String name) {
+    return name.isEmpty() ? unnamedPortal : namedPortals.get(name);
+  }
+
+  /** Adds {@code portal}. The unnamed portal must have been closed first. */
+  void add(String name, Portal portal) {
+    portal.number = nextNumber++;
+    if (name.isEmpty()) {
+      unnamedPortal = portal;
+    } else if (namedPortals.size() >= MAX_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session cannot have more than " + MAX_COUNT + " open cursors");
+    } else if (namedPortals.putIfAbsent(name, portal) != null) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+  }
+
+  /** Gives {@code portal} the result of the statement that the transaction is running. */
+  void attachResult(Portal portal, BufferedResult result) {
+    portal.result = result;
+    lastStarted = portal;
+  }
+
+  /** Returns a mark for {@link #closeSince}. */
+  long getMark() {
+    return nextNumber;
+  }
+
+  /** Lets the running statement, if any, finish into its buffer. */
+  CompletableFuture<?> drainRunning() {
+    BufferedResult running = findRunning();
+    return running == null ? Steps.DONE : running.fill(Long.MAX_VALUE);
+  }
+
+  /** Ends the running statement, if any, before a rollback. The result never fails. */
+  CompletableFuture<?> stopRunning() {
+    BufferedResult running = findRunning();
+    return running == null ? Steps.DONE : running.stop();
+  }
+
+  CompletableFuture<?> prepareCommit() {
+    return lastStarted != null && lastStarted.isHoldable ? drainRunning() : abandonRunning();
+  }
+
+  CompletableFuture<?> close(String name) {
+    Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.remove(name);
+    if (name.isEmpty()) {
+      unnamedPortal = null;
+    }
+    if (portal == null || portal.result == null) {
+      return Steps.DONE;
+    }
+    return (portal == lastStarted ? abandonRunning() : Steps.DONE)
+        .whenComplete((_, _) -> release(portal));
+  }
+
+  CompletableFuture<?> closeCursors() {
+    return abandonRunning().thenRun(() -> closeIf(_ -> true));
+  }
+
+  /** Closes the portals created since {@code mark}. No statement may be running. */
+  void closeSince(long mark) {
+    closeIf(portal -> portal.number >= mark);
+  }
+
+  /** Closes all but the WITH HOLD cursors that were committed. No statement may be running. */
+  void endTransaction(boolean isCommitted) {
+    closeIf(portal ->
+        !portal.isHoldable || (!isCommitted && portal.number >= firstNumberOfTransaction));
+    firstNumberOfTransaction = nextNumber;
+  }
+
+  /** The rows are not needed, but a statement that writes must still run to its end. */
+  private CompletableFuture<?> abandonRunning() {
+    BufferedResult running = findRunning();
+    if (running == null) {
+      return Steps.DONE;
+    }
+    return running.isWrite() ? drainRunning() : running.stop();
+  }
+
+  private @Nullable BufferedResult findRunning() {
+    BufferedResult result = lastStarted == null ? null : lastStarted.result;
+    return result != null && result.isRunning() ? result : null;
+  }
+
+  private void closeIf(Predicate<Portal> condition) {
+    if (unnamedPortal != null && condition.test(unnamedPortal)) {
+      release(unnamedPortal);
+      unnamedPortal = null;
+    }
+    if (!namedPortals.isEmpty()) {
+      namedPortals.values().stream().filter(condition).forEach(this::release);
+      namedPortals.values().removeIf(condition);
+    }
+  }
+
+  private void release(Portal portal) {
+    if (portal.result != null) {
+      portal.result.close();
+    }
+    if (portal == lastStarted) {
+      lastStarted = null;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.SqlStatement;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A statement of a session. Its plans are not the session's: each node's engine caches them. */
+final class PreparedStatement {
+  static final PreparedStatement EMPTY =
+      new PreparedStatement(null, new Description(new int[0], null));
+
+  private final @Nullable SqlStatement statement;
+  private final @Nullable StatementSource source;
+  private final @Nullable Description description;
+  private final int @Nullable [] resultTypeOids;
+
+  /**
+   * @param statement null for an empty query
+   * @param description null if the statement has not been analyzed, which its execution then does
+   */
+  PreparedStatement(@Nullable SqlStatement statement, @Nullable Description description) {
+    this.statement = statement;
+    this.description = description;
+    source = statement == null ? null : StatementSource.of(statement);
+    List<Column> columns = description == null ? null : description.columns();
+    resultTypeOids = columns == null ? null : columns.stream().mapToInt(Column::typeOid).toArray();
+  }
+
+  @Nullable SqlStatement getStatement() {
+    return statement;
+  }
+
+  StatementSource getSource() {
+    return Objects.requireNonNull(source, "source");
+  }
+
+  @Nullable Description getDescription() {
+    return description;
+  }
+
+  int @Nullable [] getResultTypeOids() {
+    return resultTypeOids;
+  }
+
+  int getParameterCount() {
+    return statement == null ? 0 : statement.getParameterCount();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.quorate.server.session;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The DataRow messages of a portal that the client has not read yet, addressable by row index.
+ * Chunks beyond a memory limit go to a temporary file, which has no name and so never outlives the
+ * process.
+ */
+final class RowSpool implements AutoCloseable {
+  private static final int MAX_MEMORY_BYTES = 1 << 20;
+  private static final long MAX_FILE_BYTES = 4L << 30;
+
+  /** Consecutive rows, in {@code bytes} or, if that is null, at {@code fileOffset}. */
+  private record Chunk(int rowCount, int length, byte @Nullable [] bytes, long fileOffset) {}
+
+  private final Path directory;
+  private final NavigableMap<Long, Chunk> chunksByFirstRow = new TreeMap<>();
+  private long rowCount;
+  private long memoryBytes;
+  private long fileBytes;
+  private @Nullable FileChannel file;
+
+  private long loadedFirstRow;
+  private byte[] loadedBytes = {};
+
+  /** The offset of each row of the loaded chunk, followed by the chunk's length. */
+  private int[] loadedOffsets = {0};
+
+  RowSpool(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the size of the backend message that starts at {@code offset}. */
+  static int getMessageSize(byte[] messages, int offset) {
+    return 1 + ByteBuffer.wrap(messages).getInt(offset + 1);
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends {@code rows}, which holds exactly {@code count} DataRow messages. */
+  void append(byte[] rows, int count) {
+    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES) {
+      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, rows, 0));
+      memoryBytes += rows.length;
+    } else {
+      writeToFile(rows);
+      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, null, fileBytes));
+      fileBytes += rows.length;
+    }
+    rowCount += count;
+  }
+
+  /** Returns the message of the row at the zero-based {@code rowIndex}. */
+  ByteBuffer readRow(long rowIndex) {
+    if (rowIndex < loadedFirstRow || rowIndex >= loadedFirstRow + loadedOffsets.length - 1) {
+      loadChunk(Objects.requireNonNull(chunksByFirstRow.floorEntry(rowIndex)));
+    }
+    int index = (int) (rowIndex - loadedFirstRow);
+    int start = loadedOffsets[index];
+    return ByteBuffer.wrap(loadedBytes, start, loadedOffsets[index + 1] - start);
+  }
+
+  /** Frees the chunks that end before {@code rowIndex}; they must not be read again. */
+  void discardBefore(long rowIndex) {
+    for (var first = chunksByFirstRow.firstEntry();
+        first != null && first.getKey() + first.getValue().rowCount() <= rowIndex;
+        first = chunksByFirstRow.firstEntry()) {
+      chunksByFirstRow.pollFirstEntry();
+      memoryBytes -= first.getValue().bytes() == null ? 0 : first.getValue().length();
+    }
+    if (chunksByFirstRow.isEmpty()) {
+      fileBytes = 0;
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private void writeToFile(byte[] rows) {
+    if (fileBytes + rows.length > MAX_FILE_BYTES) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "the unread rows of a cursor exceed the limit of " + MAX_FILE_BYTES + " bytes");
+    }
+    try {
+      if (file == null) {
+        file =
+            FileChannel.open(
+                Files.createTempFile(directory, "cursor", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+      }
+      for (ByteBuffer buffer = ByteBuffer.wrap(rows); buffer.hasRemaining(); ) {
+        file.write(buffer, fileBytes + buffer.position());
+      }
+    } catch (IOException error) {
+      throw new SqlException(SqlState.IO_ERROR, "cannot write a cursor's rows to disk: " + error);
+    }
+  }
+
+  private void loadChunk(Map.Entry<Long, Chunk> entry) {
+    Chunk chunk = entry.getValue();
+    loadedBytes = chunk.bytes() != null ? chunk.bytes() : readFromFile(chunk);
+    loadedFirstRow = entry.getKey();
+    loadedOffsets = new int[chunk.rowCount() + 1];
+    for (int index = 0; index < chunk.rowCount(); index++) {
+      int offset = loadedOffsets[index];
+      loadedOffsets[index + 1] = offset + getMessageSize(loadedBytes, offset);
+    }
+  }
+
+  private byte[] readFromFile(Chunk chunk) {
+    ByteBuffer buffer = ByteBuffer.allocate(chunk.length());
+    try {
+      while (buffer.hasRemaining()) {
+        if (Objects.requireNonNull(file).read(buffer, chunk.fileOffset() + buffer.position()) < 0) {
+          throw new IOException("the file is truncated");
+        }
+      }
+    } catch (IOException error) {
+      throw new SqlException(SqlState.IO_ERROR, "cannot read a cursor's rows from disk: " + error);
+    }
+    return buffer.array();
+  }
+}

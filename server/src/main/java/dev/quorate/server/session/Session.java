@@ -1,0 +1,290 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.forward.Router;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.DateTimes;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One authenticated connection. It owns the session's parts, and runs its steps in order. */
+// A step's callback only resumes the session, and closing a channel needs no handling.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Session extends ChannelInboundHandlerAdapter implements SessionTimer.Listener {
+  /** A longer pipeline yields to the other sessions of the event loop. */
+  private static final int MAX_STEPS_PER_TASK = 256;
+
+  private static final int MAX_RECORDED_QUERY_LENGTH = 1_024;
+
+  final SessionServices services;
+  final EventLoop eventLoop;
+  final SessionState state;
+  final ClientInput input;
+  final ClientOutput output;
+  final RoutedTransaction transaction;
+  final TransactionBlock block;
+  final Portals portals = new Portals();
+  final PreparedStatements statements = new PreparedStatements();
+
+  private final Channel channel;
+  private final SessionTimer timer;
+  private final MessageHandler messages;
+  private final int secretKey;
+  private final boolean isSuperuser;
+  private final long startTimestamp = DateTimes.readClock();
+  private String lastQuery = "";
+
+  /** Whether a step is under way, or {@link #runSteps} is on the stack. */
+  private boolean isBusy;
+
+  private boolean isClosed;
+
+  Session(
+      SessionServices services,
+      Router router,
+      Channel channel,
+      SessionState state,
+      int secretKey,
+      boolean isSuperuser) {
+    this.services = services;
+    this.channel = channel;
+    this.state = state;
+    this.secretKey = secretKey;
+    this.isSuperuser = isSuperuser;
+    eventLoop = channel.eventLoop();
+    timer = new SessionTimer(eventLoop, this);
+    input =
+        new ClientInput(
+            channel,
+            timer,
+            services.largeMessageBudget(),
+            error -> terminate(Errors.toSqlException(error)));
+    output = new ClientOutput(channel, state, timer);
+    transaction =
+        new RoutedTransaction(
+            state,
+            router,
+            eventLoop,
+            new LocalBackend(services.execution(), eventLoop, state, null));
+    block = new TransactionBlock(state, transaction, portals, output);
+    messages = new MessageHandler(this);
+  }
+
+  int getSecretKey() {
+    return secretKey;
+  }
+
+  /** Returns what the session is doing. Another thread gets values that may be slightly stale. */
+  SessionActivity getActivity() {
+    String status =
+        isBusy
+            ? "active"
+            : switch (block.getStatus()) {
+              case IDLE -> "idle";
+              case IN_TRANSACTION -> "idle in transaction";
+              case FAILED -> "idle in transaction (aborted)";
+            };
+    return new SessionActivity(
+        state,
+        (InetSocketAddress) channel.remoteAddress(),
+        startTimestamp,
+        block.isOpen(),
+        status,
+        transaction.getTransactionId(),
+        lastQuery);
+  }
+
+  void recordStatement(String text) {
+    lastQuery =
+        text.length() <= MAX_RECORDED_QUERY_LENGTH
+            ? text
+            : text.substring(0, MAX_RECORDED_QUERY_LENGTH);
+  }
+
+  /** Fails the running statement, if any. It is thread-safe. */
+  void requestCancel() {
+    eventLoop.execute(() -> interrupt("canceling statement due to user request"));
+  }
+
+  /** Ends the session with 57P01. It is thread-safe. */
+  void requestTermination() {
+    eventLoop.execute(() ->
+        terminate(
+            new SqlException(
+                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command")));
+  }
+
+  void disconnect() {
+    output.flush();
+    releaseAll();
+    channel.close();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    services.registry().add(this);
+    BackendEncoder.writeParameterStatus(
+        output.getBuffer(), "is_superuser", isSuperuser ? "on" : "off");
+    BackendEncoder.writeBackendKeyData(output.getBuffer(), state.getProcessId(), secretKey);
+    messages.writeReadyForQuery();
+    output.flush();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releaseAll();
+    output.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
+    if (isClosed) {
+      ((ByteBuf) data).release();
+      return;
+    }
+    input.append((ByteBuf) data);
+    runStepsIfIdle();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      output.handleWritable();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    disconnect();
+  }
+
+  /** A client that is slow to read a result on this node holds no locks, so it gets no timeout. */
+  @Override
+  public long getClientTimeoutMillis() {
+    boolean isLimited = block.isOpen() && (transaction.isOnCoordinator() || !output.isStalled());
+    return isLimited ? state.getSettings().getIdleInTransactionTimeoutMillis() : 0;
+  }
+
+  @Override
+  public void handleClientTimeout() {
+    terminate(
+        new SqlException(
+            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+            "terminating connection due to idle-in-transaction timeout"));
+  }
+
+  @Override
+  public void handleStatementTimeout() {
+    interrupt("canceling statement due to statement timeout");
+  }
+
+  @Override
+  public void sendKeepAlive() {
+    output.sendKeepAlive();
+  }
+
+  private void runStepsIfIdle() {
+    if (isBusy || isClosed) {
+      return;
+    }
+    if (transaction.hasLostSessionLocks()) {
+      terminate(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its advisory locks were lost with the coordinator"));
+      return;
+    }
+    timer.endClientWait();
+    isBusy = true;
+    runSteps();
+  }
+
+  private void runSteps() {
+    for (int stepCount = 0; !isClosed; stepCount++) {
+      output.flushIfFull();
+      CompletableFuture<?> step =
+          stepCount == MAX_STEPS_PER_TASK || output.isStalled() ? output.drain() : startStep();
+      if (step == null) {
+        isBusy = false;
+        output.flushIfRequested();
+        timer.startIdle();
+        return;
+      }
+      if (!step.isDone()) {
+        input.releaseIfEmpty();
+        output.flushIfRequested();
+        timer.startStep(state.getSettings().getStatementTimeoutMillis());
+        step.whenComplete((_, failure) -> finishStep(failure));
+        return;
+      }
+    }
+  }
+
+  private @Nullable CompletableFuture<?> startStep() {
+    try {
+      CompletableFuture<?> step = messages.startNextStep();
+      return step != null && step.state() == Future.State.FAILED
+          ? recover(step.exceptionNow())
+          : step;
+    } catch (RuntimeException | StackOverflowError failure) {
+      return recover(failure);
+    }
+  }
+
+  private void finishStep(@Nullable Throwable failure) {
+    timer.endStep();
+    if (failure == null) {
+      runSteps();
+    } else {
+      recover(failure).thenRun(this::runSteps);
+    }
+  }
+
+  /** Reports {@code failure}. If even that fails, the session's state is unknown, and it ends. */
+  private CompletableFuture<?> recover(Throwable failure) {
+    if (isClosed) {
+      return Steps.DONE;
+    }
+    return Steps.DONE
+        .thenCompose(_ -> messages.handleFailure(failure))
+        .exceptionally(defect -> {
+          terminate(Errors.toSqlException(defect));
+          return null;
+        });
+  }
+
+  private void interrupt(String message) {
+    if (isBusy && !isClosed) {
+      transaction.interrupt(new SqlException(SqlState.QUERY_CANCELED, message));
+    }
+  }
+
+  private void terminate(SqlException reason) {
+    if (!isClosed) {
+      Errors.writeError(output.getBuffer(), "FATAL", reason);
+      disconnect();
+    }
+  }
+
+  private void releaseAll() {
+    if (!isClosed) {
+      isClosed = true;
+      services.registry().remove(this);
+      timer.close();
+      transaction.close();
+      portals.closeSince(0);
+      input.close();
+    }
+  }
+}

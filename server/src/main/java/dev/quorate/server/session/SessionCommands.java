@@ -1,0 +1,281 @@
+package dev.quorate.server.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** PREPARE, EXECUTE, DEALLOCATE, DISCARD, and the statements of cursors. */
+final class SessionCommands {
+  private static final int[] NO_TYPES = {};
+
+  private final Session session;
+  private final StatementDispatcher dispatcher;
+  private final DataStatements dataStatements;
+
+  SessionCommands(Session session, StatementDispatcher dispatcher, DataStatements dataStatements) {
+    this.session = session;
+    this.dispatcher = dispatcher;
+    this.dataStatements = dataStatements;
+  }
+
+  CompletableFuture<Description> describe(SessionStatement statement, int[] declaredTypeOids) {
+    return switch (statement) {
+      case SessionStatement.DeclareCursor declare ->
+          prepare(declare.queryText(), declaredTypeOids)
+              .thenApply(query -> new Description(getDescription(query).parameterTypeOids(), null));
+      default -> completedFuture(new Description(declaredTypeOids, findColumns(statement)));
+    };
+  }
+
+  CompletableFuture<?> execute(SessionStatement statement, Portal portal, ExecuteOptions options) {
+    if (statement instanceof SessionStatement.Execute execute) {
+      return executePrepared(execute, portal, options);
+    }
+    if (statement instanceof SessionStatement.Fetch fetch) {
+      return fetch(fetch, portal, options);
+    }
+    dispatcher.writeDescription(portal, null, options.describeFlags());
+    return switch (statement) {
+      case SessionStatement.Prepare prepare ->
+          resolveTypes(prepare.parameterTypes())
+              .thenCompose(typeOids -> prepare(prepare.statementText(), typeOids))
+              .thenAccept(prepared -> session.statements.add(prepare.name(), prepared))
+              .thenCompose(_ -> session.output.complete("PREPARE"));
+      case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
+      case SessionStatement.Discard discard -> discard(discard.target());
+      case SessionStatement.DeclareCursor declare -> declareCursor(declare, portal);
+      case SessionStatement.CloseCursor close -> closeCursor(close.name());
+      default -> session.output.complete("UNLISTEN");
+    };
+  }
+
+  private @Nullable List<Column> findColumns(SessionStatement statement) {
+    return switch (statement) {
+      case SessionStatement.Execute execute ->
+          getDescription(session.statements.get(execute.name())).columns();
+      case SessionStatement.Fetch fetch when !fetch.isMove() -> {
+        Portal cursor = session.portals.find(fetch.cursorName());
+        Description description = cursor == null ? null : cursor.prepared.getDescription();
+        yield description == null ? null : description.columns();
+      }
+      default -> null;
+    };
+  }
+
+  private CompletableFuture<PreparedStatement> prepare(String sql, int[] parameterTypeOids) {
+    return dispatcher.parseStatement(sql, parameterTypeOids).thenCompose(dispatcher::analyze);
+  }
+
+  /** Resolves the names as a query's casts would, with the session's search path and catalog. */
+  private CompletableFuture<int[]> resolveTypes(List<TypeName> names) {
+    if (names.isEmpty()) {
+      return completedFuture(NO_TYPES);
+    }
+    String sql =
+        names.stream()
+            .map(name -> "NULL::" + SqlPrinter.print(name))
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    return prepare(sql, NO_TYPES)
+        .thenApply(query -> Objects.requireNonNull(query.getResultTypeOids()));
+  }
+
+  private CompletableFuture<?> executePrepared(
+      SessionStatement.Execute execute, Portal portal, ExecuteOptions options) {
+    PreparedStatement prepared = session.statements.get(execute.name());
+    int[] typeOids = getDescription(prepared).parameterTypeOids();
+    if (typeOids.length != execute.arguments().size()) {
+      throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "wrong number of parameters for prepared statement \"" + execute.name() + "\"")
+          .with(
+              SqlException.Field.DETAIL,
+              "Expected %d parameters but got %d."
+                  .formatted(typeOids.length, execute.arguments().size()));
+    }
+    ExecuteOptions unlimited =
+        new ExecuteOptions(0, options.describeFlags(), options.isInScript(), options.isLast());
+    return session
+        .portals
+        .drainRunning()
+        .thenCompose(_ -> evaluateArguments(execute.arguments(), typeOids))
+        .thenCompose(parameters ->
+            dispatcher.execute(new Portal(prepared, parameters, portal.resultFormats), unlimited));
+  }
+
+  /** Evaluates {@code arguments} as a query of one row, in the session's transaction. */
+  private CompletableFuture<Parameters> evaluateArguments(List<Expr> arguments, int[] typeOids) {
+    if (arguments.isEmpty()) {
+      return completedFuture(Parameters.NONE);
+    }
+    StringJoiner sql = new StringJoiner(", ", "SELECT ", "");
+    for (int index = 0; index < typeOids.length; index++) {
+      DataType type = Types.findByOid(typeOids[index]);
+      String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());
+      sql.add("(" + SqlPrinter.print(arguments.get(index)) + ")" + cast);
+    }
+    return dispatcher
+        .parseStatement(sql.toString(), NO_TYPES)
+        .thenCompose(query -> {
+          Portal portal = new Portal(query, Parameters.NONE, Formats.TEXT);
+          return dataStatements
+              .start(portal, 0, 0, false)
+              .thenApply(reply -> dataStatements.attachResult(portal, reply, false));
+        })
+        .thenCompose(result -> {
+          Parameters[] parameters = {Parameters.NONE};
+          return result
+              .fill(Long.MAX_VALUE)
+              .thenCompose(_ ->
+                  result.readAt(
+                      1,
+                      row ->
+                          parameters[0] = new Parameters(Formats.TEXT, DataRows.readValues(row))))
+              .whenComplete((_, _) -> result.close())
+              .thenApply(_ -> parameters[0]);
+        });
+  }
+
+  private CompletableFuture<?> deallocate(@Nullable String name) {
+    if (name == null) {
+      session.statements.removeNamed();
+      return session.output.complete("DEALLOCATE ALL");
+    }
+    session.statements.get(name);
+    session.statements.remove(name);
+    return session.output.complete("DEALLOCATE");
+  }
+
+  private CompletableFuture<?> discard(SessionStatement.DiscardTarget target) {
+    boolean discardsAll = target == SessionStatement.DiscardTarget.ALL;
+    if (discardsAll && session.state.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
+    return Steps.runAfter(
+        discardsAll ? session.portals.closeCursors() : session.portals.drainRunning(),
+        () -> {
+          if (discardsAll) {
+            session.statements.removeNamed();
+            session.transaction.releaseResources();
+            session.state.setSessionSettings(session.state.getSessionSettings().discardAll());
+          }
+          if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
+            session.state.getSequenceValues().clear();
+          }
+          return session.output.complete("DISCARD " + target);
+        });
+  }
+
+  private CompletableFuture<?> declareCursor(
+      SessionStatement.DeclareCursor declare, Portal portal) {
+    if (!declare.hold() && !session.state.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "DECLARE CURSOR can only be used in transaction blocks");
+    }
+    return session
+        .portals
+        .drainRunning()
+        .thenCompose(
+            _ -> prepare(declare.queryText(), portal.prepared.getSource().parameterTypeOids()))
+        .thenCompose(query -> {
+          Portal cursor =
+              new Portal(
+                  query, portal.parameters, declare.binary() ? Formats.BINARY : Formats.TEXT);
+          cursor.isHoldable = declare.hold();
+          session.portals.add(declare.name(), cursor);
+          return dataStatements
+              .start(cursor, 0, 0, false)
+              .thenApply(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
+        })
+        .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));
+  }
+
+  private CompletableFuture<?> fetch(
+      SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
+    Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
+    BufferedResult result = cursor.result;
+    List<Column> columns = findColumns(fetch);
+    if (result == null || (columns == null && !fetch.isMove())) {
+      throw SqlException.unsupported("FETCH from a portal that Bind created");
+    }
+    // Bind chooses the formats; a simple query has none, and gets those of the cursor.
+    boolean isSimpleQuery = options.describeFlags() == Request.Execute.DESCRIBE_ROWS;
+    Portal formatSource = isSimpleQuery ? cursor : portal;
+    dispatcher.writeDescription(formatSource, columns, options.describeFlags());
+    Consumer<ByteBuffer> sink =
+        columns == null
+            ? _ -> {}
+            : row ->
+                DataRows.writeConverted(
+                    session.output.getBuffer(),
+                    row,
+                    columns,
+                    cursor.resultFormats,
+                    formatSource.resultFormats,
+                    session.state);
+    return moveCursor(result, fetch.direction(), fetch.count(), sink)
+        .thenCompose(
+            rowCount -> session.output.complete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount));
+  }
+
+  private static CompletableFuture<Long> moveCursor(
+      BufferedResult result,
+      SessionStatement.FetchDirection direction,
+      long count,
+      Consumer<ByteBuffer> sink) {
+    long position = result.getPosition();
+    return switch (direction) {
+      case FORWARD, BACKWARD -> {
+        if (count == 0) {
+          yield result.readAt(position, sink);
+        }
+        long distance = Math.abs(Math.max(count, -Long.MAX_VALUE));
+        boolean isForward = (count > 0) == (direction == SessionStatement.FetchDirection.FORWARD);
+        yield isForward ? result.readForward(distance, sink) : result.readBackward(distance, sink);
+      }
+      case RELATIVE -> result.readAt(position + Math.min(count, Long.MAX_VALUE - position), sink);
+      case ABSOLUTE ->
+          count >= 0
+              ? result.readAt(count, sink)
+              : result
+                  .fill(Long.MAX_VALUE)
+                  .thenCompose(_ -> result.readAt(result.getRowCount() + 1 + count, sink));
+    };
+  }
+
+  private CompletableFuture<?> closeCursor(@Nullable String name) {
+    if (name == null) {
+      return Steps.runAfter(
+          session.portals.closeCursors(), () -> session.output.complete("CLOSE CURSOR ALL"));
+    }
+    session.portals.get(name, "cursor");
+    return Steps.runAfter(
+        session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
+  }
+
+  private static Description getDescription(PreparedStatement analyzed) {
+    return Objects.requireNonNull(analyzed.getDescription(), "description");
+  }
+}

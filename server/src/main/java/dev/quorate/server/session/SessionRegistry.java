@@ -1,0 +1,45 @@
+package dev.quorate.server.session;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of this node by process ID. It is thread-safe. */
+final class SessionRegistry {
+  /** A process ID is the node's ID followed by seven digits, so it shows where a session is. */
+  private static final int IDS_PER_NODE = 10_000_000;
+
+  private final int firstProcessId;
+  private final AtomicInteger counter = new AtomicInteger();
+  private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+
+  SessionRegistry(int nodeId) {
+    firstProcessId = nodeId % (Integer.MAX_VALUE / IDS_PER_NODE) * IDS_PER_NODE;
+  }
+
+  int allocateProcessId() {
+    int processId;
+    do {
+      processId = firstProcessId + 1 + Math.floorMod(counter.getAndIncrement(), IDS_PER_NODE - 1);
+    } while (sessions.containsKey(processId));
+    return processId;
+  }
+
+  void add(Session session) {
+    sessions.put(session.state.getProcessId(), session);
+  }
+
+  void remove(Session session) {
+    sessions.remove(session.state.getProcessId());
+  }
+
+  @Nullable Session find(int processId) {
+    return sessions.get(processId);
+  }
+
+  Collection<Session> getSessions() {
+    return sessions.values();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.quorate.server.session;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deadlines of a session, served by one scheduled task. Setting or clearing a deadline only
+ * writes a field unless it is earlier than that task, so most statements schedule nothing.
+ */
+final class SessionTimer {
+  /** The timeouts in force, and what to do when each is reached. */
+  interface Listener {
+    /** Returns how long the session may wait for its client now, or 0 for no limit. */
+    long getClientTimeoutMillis();
+
+    void handleClientTimeout();
+
+    void handleStatementTimeout();
+
+    void sendKeepAlive();
+  }
+
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  private final EventLoop eventLoop;
+  private final Listener listener;
+  private long statementDeadline = NEVER;
+  private long keepAliveDeadline = NEVER;
+  private long clientDeadline = NEVER;
+  private boolean isWaitingForClient;
+  private long taskDeadline = NEVER;
+  private @Nullable Future<?> task;
+
+  SessionTimer(EventLoop eventLoop, Listener listener) {
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  /** Starts the timeout, if it is not 0, of a step that did not complete at once. */
+  void startStep(long timeoutMillis) {
+    long now = readClock();
+    statementDeadline =
+        timeoutMillis == 0 ? NEVER : now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    if (keepAliveDeadline == NEVER) {
+      keepAliveDeadline = now + KEEP_ALIVE_NANOS;
+    }
+    scheduleTask();
+  }
+
+  void endStep() {
+    statementDeadline = NEVER;
+  }
+
+  void startClientWait() {
+    isWaitingForClient = true;
+    long timeoutMillis = listener.getClientTimeoutMillis();
+    clientDeadline =
+        timeoutMillis == 0 ? NEVER : readClock() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    scheduleTask();
+  }
+
+  void endClientWait() {
+    isWaitingForClient = false;
+    clientDeadline = NEVER;
+  }
+
+  /** Ends the keep-alive messages, since the session has answered everything. */
+  void startIdle() {
+    keepAliveDeadline = NEVER;
+    startClientWait();
+  }
+
+  void close() {
+    if (task != null) {
+      task.cancel(false);
+    }
+    taskDeadline = 0;
+  }
+
+  private void scheduleTask() {
+    long deadline = Math.min(statementDeadline, Math.min(keepAliveDeadline, clientDeadline));
+    if (deadline < taskDeadline) {
+      if (task != null) {
+        task.cancel(false);
+      }
+      taskDeadline = deadline;
+      task =
+          eventLoop.schedule(this::handleDeadlines, deadline - readClock(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void handleDeadlines() {
+    task = null;
+    taskDeadline = NEVER;
+    long now = readClock();
+    if (keepAliveDeadline <= now) {
+      keepAliveDeadline = now + KEEP_ALIVE_NANOS;
+      if (!isWaitingForClient) {
+        listener.sendKeepAlive();
+      }
+    }
+    if (statementDeadline <= now) {
+      statementDeadline = NEVER;
+      listener.handleStatementTimeout();
+    }
+    if (clientDeadline <= now) {
+      clientDeadline = NEVER;
+      listener.handleClientTimeout();
+    }
+    scheduleTask();
+  }
+
+  private static long readClock() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+}

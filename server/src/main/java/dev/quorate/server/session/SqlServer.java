@@ -1,0 +1,168 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.HandshakeHandler;
+import dev.quorate.pgwire.ScramVerifier;
+import dev.quorate.pgwire.ServerTls;
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.NodeContext;
+import dev.quorate.server.execution.AdmissionGate;
+import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.WorkerPool;
+import dev.quorate.server.forward.Router;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import io.micrometer.core.instrument.Gauge;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+
+/** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
+public final class SqlServer implements AutoCloseable {
+  private static final int MAX_OPEN_TRANSACTIONS = 4_096;
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The kernel lowers this to net.core.somaxconn. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  // The kernel closes the connection of a vanished host after 10 + 4 * 5 seconds.
+  private static final int TCP_KEEP_ALIVE_IDLE_SECONDS = 10;
+  private static final int TCP_KEEP_ALIVE_INTERVAL_SECONDS = 5;
+  private static final int TCP_KEEP_ALIVE_PROBE_COUNT = 4;
+
+  private final SessionServices services;
+  private final Map<EventLoop, Router> routers = new HashMap<>();
+  private final Channel listener;
+  private volatile boolean isClosed;
+
+  private SqlServer(NodeContext node, List<Extension> extensions) throws IOException {
+    services = createServices(node, extensions);
+    node.getEventLoopGroup()
+        .forEach(executor ->
+            routers.put(
+                (EventLoop) executor,
+                new Router(node, services.execution(), (EventLoop) executor)));
+    node.setForwardingAcceptor(
+        (peerId, channel) -> getRouter(channel).acceptChannel(peerId, channel));
+    node.addCoordinatorListener(_ -> refreshViews());
+    refreshViews();
+    listener = bindListener(node);
+    Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
+        .description("Client sessions on this node")
+        .register(node.getMeterRegistry());
+  }
+
+  /** Starts to accept clients. {@code extensions} adds the node's SQL functions and views. */
+  public static SqlServer start(NodeContext node, List<Extension> extensions) throws IOException {
+    return new SqlServer(node, extensions);
+  }
+
+  /** Ends every session, and waits for their statements to stop. */
+  @Override
+  public void close() {
+    isClosed = true;
+    listener.close().syncUninterruptibly();
+    services.registry().getSessions().forEach(Session::requestTermination);
+    routers.forEach((eventLoop, router) -> eventLoop.submit(router::close).syncUninterruptibly());
+    services.execution().workers().close();
+  }
+
+  private static SessionServices createServices(NodeContext node, List<Extension> extensions)
+      throws IOException {
+    Path temporaryDirectory =
+        Files.createDirectories(node.getConfig().dataDirectory().resolve("tmp"));
+    SessionRegistry registry = new SessionRegistry(node.getConfig().nodeId());
+    List<Extension> allExtensions = new ArrayList<>(extensions);
+    SqlEngine engine =
+        new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
+    ExecutionServices execution =
+        new ExecutionServices(
+            engine,
+            node.getDatabase(),
+            new WorkerPool(),
+            new AdmissionGate(MAX_OPEN_TRANSACTIONS, ADMISSION_TIMEOUT));
+    int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 8);
+    return new SessionServices(
+        execution, registry, temporaryDirectory, new Semaphore(largeMessageBytes));
+  }
+
+  private static Transaction beginIndependentTransaction(NodeContext node) {
+    Coordinator coordinator = node.getCoordinatorView().localCoordinator();
+    if (coordinator == null) {
+      throw new TransactionException(
+          TransactionException.Reason.TERM_ENDED, "this node is no longer the coordinator");
+    }
+    return coordinator.begin(Isolation.READ_COMMITTED);
+  }
+
+  private Channel bindListener(NodeContext node) throws IOException {
+    NodeConfig config = node.getConfig();
+    NodeConfig.Secrets secrets = config.secrets();
+    ServerTls tls =
+        secrets.tlsCertificateFile() == null || secrets.tlsKeyFile() == null
+            ? ServerTls.createSelfSigned()
+            : ServerTls.load(secrets.tlsCertificateFile(), secrets.tlsKeyFile());
+    Login.Policy policy =
+        new Login.Policy(
+            secrets.password() == null ? null : ScramVerifier.derive(secrets.password()),
+            config.maxConnections());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(node.getEventLoopGroup())
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, TCP_KEEP_ALIVE_IDLE_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, TCP_KEEP_ALIVE_INTERVAL_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPCNT, TCP_KEEP_ALIVE_PROBE_COUNT)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HandshakeHandler(
+                                tls, new Login(policy, services, getRouter(channel), channel)));
+                  }
+                })
+            .bind(config.listenAddress(), config.sqlPort())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on --sql-port " + config.sqlPort() + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return bound.channel();
+  }
+
+  private Router getRouter(Channel channel) {
+    return Objects.requireNonNull(routers.get(channel.eventLoop()), "router");
+  }
+
+  private void refreshViews() {
+    if (!isClosed) {
+      routers.forEach((eventLoop, router) -> eventLoop.execute(router::refreshView));
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.quorate.server.session;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Finds the settings in a startup message. */
+final class StartupParameters {
+  /** A word of {@code options}, in which a backslash escapes the next character. */
+  private static final Pattern WORD = Pattern.compile("(?:[^\\s\\\\]++|\\\\.)++");
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
+
+  private StartupParameters() {}
+
+  static Map<String, String> getSettings(Map<String, String> parameters) {
+    Map<String, String> settings = parseOptions(parameters.getOrDefault("options", ""));
+    parameters.forEach((name, value) -> {
+      switch (name) {
+        case "user", "database", "options" -> {}
+        case "replication" -> {
+          if (!value.matches("(?i)false|off|no|0")) {
+            throw SqlException.unsupported("the replication protocol");
+          }
+        }
+        default -> settings.put(name, value);
+      }
+    });
+    return settings;
+  }
+
+  /** Parses the forms {@code -c name=value}, {@code -cname=value} and {@code --name=value}. */
+  private static Map<String, String> parseOptions(String options) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    Iterator<String> words =
+        WORD.matcher(options)
+            .results()
+            .map(word -> ESCAPE.matcher(word.group()).replaceAll("$1"))
+            .iterator();
+    while (words.hasNext()) {
+      String word = words.next();
+      String argument = word.equals("-c") && words.hasNext() ? word + words.next() : word;
+      int equalsIndex = argument.indexOf('=');
+      if (equalsIndex < 0 || !(argument.startsWith("-c") || argument.startsWith("--"))) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "invalid startup option \"" + argument + "\": expected -c name=value");
+      }
+      settings.put(
+          argument.substring(2, equalsIndex).replace('-', '_'),
+          argument.substring(equalsIndex + 1));
+    }
+    return settings;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.quorate.server.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.ResultEncoder;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares, describes and executes a statement in the way that its kind requires. */
+final class StatementDispatcher {
+  private final Session session;
+  private final SqlEngine engine;
+  private final DataStatements dataStatements;
+  private final SessionCommands sessionCommands;
+
+  StatementDispatcher(Session session) {
+    this.session = session;
+    engine = session.services.execution().engine();
+    dataStatements = new DataStatements(session);
+    sessionCommands = new SessionCommands(session, this, dataStatements);
+  }
+
+  /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
+  <T> CompletableFuture<T> parse(String sql, Supplier<T> parser) {
+    return sql.length() <= StatementSource.MAX_INLINE_LENGTH
+        ? completedFuture(parser.get())
+        : session.services.execution().workers().supply(parser, session.eventLoop);
+  }
+
+  /** Parses {@code sql} without analyzing it. */
+  CompletableFuture<PreparedStatement> parseStatement(String sql, int[] parameterTypeOids) {
+    return parse(
+        sql,
+        () -> {
+          SqlStatement statement = engine.prepare(sql, parameterTypeOids);
+          return statement == null
+              ? PreparedStatement.EMPTY
+              : new PreparedStatement(statement, null);
+        });
+  }
+
+  /** Returns {@code prepared} with its description, and with the inferred parameter types fixed. */
+  CompletableFuture<PreparedStatement> analyze(PreparedStatement prepared) {
+    SqlStatement statement = prepared.getStatement();
+    if (statement == null || prepared.getDescription() != null) {
+      return completedFuture(prepared);
+    }
+    return describe(statement)
+        .thenCompose(description -> {
+          if (Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
+            return completedFuture(new PreparedStatement(statement, description));
+          }
+          // The padding keeps error positions relative to the client's text.
+          String sql = " ".repeat(statement.getOffset()) + statement.getText();
+          return parseStatement(sql, description.parameterTypeOids())
+              .thenApply(typed -> new PreparedStatement(typed.getStatement(), description));
+        });
+  }
+
+  /** Writes the RowDescription or NoData of {@code portal}. */
+  CompletableFuture<?> describePortal(Portal portal, int describeFlags) {
+    return analyze(portal.prepared)
+        .thenAccept(analyzed ->
+            writeDescription(
+                portal,
+                Objects.requireNonNull(analyzed.getDescription()).columns(),
+                describeFlags));
+  }
+
+  CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
+    SqlStatement statement = portal.prepared.getStatement();
+    if (statement == null) {
+      writeDescription(portal, null, options.describeFlags());
+      session.output.writeSignal(BackendEncoder.Signal.EMPTY_QUERY);
+      return Steps.DONE;
+    }
+    session.block.checkAllowed(statement);
+    session.recordStatement(statement.getText());
+    if (portal.result != null || portal.completedTag != null) {
+      CompletableFuture<?> described =
+          options.describeFlags() == 0
+              ? Steps.DONE
+              : describePortal(portal, options.describeFlags());
+      return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
+    }
+    return switch (statement.getKind()) {
+      case READ, WRITE ->
+          Steps.runAfter(
+              session.portals.drainRunning(),
+              () -> {
+                session.block.startStatement(options.isInScript());
+                return dataStatements.execute(portal, options);
+              });
+      case TRANSACTION_CONTROL -> {
+        session.block.startStatement(options.isInScript());
+        writeDescription(portal, null, options.describeFlags());
+        yield session.block.execute((TransactionStatement) statement.getSyntaxTree());
+      }
+      case SETTING ->
+          Steps.runAfter(
+              session.portals.drainRunning(), () -> executeSetting(portal, statement, options));
+      case SESSION_CONTROL -> {
+        session.block.startStatement(options.isInScript());
+        yield sessionCommands.execute(
+            (SessionStatement) statement.getSyntaxTree(), portal, options);
+      }
+    };
+  }
+
+  void writeDescription(Portal portal, @Nullable List<Column> columns, int describeFlags) {
+    ResultEncoder.writeDescription(
+        session.output.getBuffer(), columns, portal.resultFormats, describeFlags);
+  }
+
+  private CompletableFuture<?> resume(Portal portal, int rowLimit) {
+    if (portal.result != null) {
+      return dataStatements.resume(portal.result, rowLimit);
+    }
+    String tag = Objects.requireNonNull(portal.completedTag);
+    if (!tag.startsWith("SELECT ")) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run to completion");
+    }
+    return session.output.complete(DataStatements.replaceCount(tag, 0));
+  }
+
+  private CompletableFuture<?> executeSetting(
+      Portal portal, SqlStatement statement, ExecuteOptions options) {
+    session.block.startStatement(options.isInScript());
+    writeDescription(portal, describeSetting(statement).columns(), options.describeFlags());
+    ResultEncoder encoder = new ResultEncoder(session.output.getBuffer(), portal.resultFormats);
+    return session.output.complete(
+        engine.executeSetting(statement, session.state, encoder).getTag());
+  }
+
+  private Description describeSetting(SqlStatement statement) {
+    return ResultEncoder.toDescription(engine.describeSetting(statement));
+  }
+
+  private CompletableFuture<Description> describe(SqlStatement statement) {
+    int[] declaredTypeOids = statement.getDeclaredTypeOids();
+    return switch (statement.getKind()) {
+      case READ, WRITE -> describeInTransaction(statement);
+      case TRANSACTION_CONTROL -> completedFuture(new Description(declaredTypeOids, null));
+      case SETTING ->
+          completedFuture(new Description(declaredTypeOids, describeSetting(statement).columns()));
+      case SESSION_CONTROL ->
+          sessionCommands.describe((SessionStatement) statement.getSyntaxTree(), declaredTypeOids);
+    };
+  }
+
+  /** A transaction that has started may have changed the schema; otherwise this node's will do. */
+  private CompletableFuture<Description> describeInTransaction(SqlStatement statement) {
+    RoutedTransaction transaction = session.transaction;
+    Request request = new Request.Describe(StatementSource.of(statement));
+    if (transaction.isStarted()) {
+      return session
+          .portals
+          .drainRunning()
+          .thenCompose(_ -> transaction.submit(request))
+          .thenApply(Reply::getDescription);
+    }
+    return transaction.submitOutsideTransaction(request).thenApply(Reply::getDescription);
+  }
+}

@@ -1,0 +1,284 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.TransactionStatement.Modes;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.type.DateTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction state machine of a session, with PostgreSQL's behavior. BEGIN changes only this
+ * state: the transaction itself starts with the first statement that needs one.
+ */
+final class TransactionBlock {
+  private static final int MAX_SAVEPOINT_COUNT = 100_000;
+
+  private enum State {
+    NONE,
+    /** Statements outside BEGIN, until Sync or the end of the simple query. */
+    IMPLICIT,
+    EXPLICIT,
+    FAILED
+  }
+
+  private record Savepoint(
+      String name, int position, SessionSettings settings, boolean isReadOnly, long portalMark) {}
+
+  private final SessionState session;
+  private final RoutedTransaction transaction;
+  private final Portals portals;
+  private final ClientOutput output;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private State state = State.NONE;
+  private SessionSettings settingsAtStart;
+  private String isolationName = "";
+
+  TransactionBlock(
+      SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
+    this.session = session;
+    this.transaction = transaction;
+    this.portals = portals;
+    this.output = output;
+    settingsAtStart = session.getSessionSettings();
+  }
+
+  TransactionStatus getStatus() {
+    return switch (state) {
+      case NONE, IMPLICIT -> TransactionStatus.IDLE;
+      case EXPLICIT -> TransactionStatus.IN_TRANSACTION;
+      case FAILED -> TransactionStatus.FAILED;
+    };
+  }
+
+  boolean isOpen() {
+    return state != State.NONE;
+  }
+
+  boolean isImplicit() {
+    return state == State.IMPLICIT;
+  }
+
+  /** Throws 25P02 if the transaction has failed and {@code statement} does not end it. */
+  void checkAllowed(@Nullable SqlStatement statement) {
+    if (state == State.FAILED && statement != null) {
+      switch (statement.getSyntaxTree()) {
+        case TransactionStatement.Commit _,
+            TransactionStatement.Rollback _,
+            TransactionStatement.RollbackToSavepoint _ -> {}
+        default ->
+            throw new SqlException(
+                SqlState.IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block");
+      }
+    }
+  }
+
+  /** Opens an implicit transaction if none is open; {@code isInScript} makes it a block at once. */
+  void startStatement(boolean isInScript) {
+    if (state == State.NONE) {
+      state = State.IMPLICIT;
+      open(
+          session.getSettings().getDefaultIsolationName(),
+          session.getSettings().isDefaultReadOnly(),
+          isInScript);
+    } else {
+      session.setTransactionModes(isolationName, session.isReadOnly(), true);
+      session.setStatementTimestamp(DateTimes.readClock());
+    }
+  }
+
+  /** Commits the implicit transaction, if there is one, at Sync or the end of a simple query. */
+  CompletableFuture<?> finishImplicit() {
+    if (state == State.NONE) {
+      portals.endTransaction(true);
+    }
+    return state == State.IMPLICIT ? commit().thenApply(Reply::requireSuccess) : Steps.DONE;
+  }
+
+  /** Ends the transaction; the reply tells whether it committed. */
+  CompletableFuture<Reply> commit() {
+    return portals
+        .prepareCommit()
+        .thenCompose(_ -> transaction.commit())
+        .thenApply(reply -> {
+          close(reply.error() == null);
+          return reply;
+        });
+  }
+
+  /** Follows an error. Unless a savepoint may still be needed, locks are released right away. */
+  CompletableFuture<?> fail() {
+    if (state == State.NONE || state == State.IMPLICIT) {
+      return rollback();
+    }
+    state = State.FAILED;
+    return Steps.runAfter(
+        portals.stopRunning(), () -> savepoints.isEmpty() ? transaction.rollback() : Steps.DONE);
+  }
+
+  /** Executes {@code statement} and writes its command tag. */
+  CompletableFuture<?> execute(TransactionStatement statement) {
+    return switch (statement) {
+      case TransactionStatement.Begin begin -> {
+        if (state == State.EXPLICIT) {
+          output.writeWarning(
+              SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        applyModes(begin.modes());
+        state = State.EXPLICIT;
+        yield output.complete(begin.isStartTransaction() ? "START TRANSACTION" : "BEGIN");
+      }
+      case TransactionStatement.SetTransaction set -> {
+        if (session.isInTransactionBlock()) {
+          applyModes(set.modes());
+        } else {
+          output.writeWarning(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              "SET TRANSACTION can only be used in transaction blocks");
+        }
+        yield output.complete("SET");
+      }
+      case TransactionStatement.Commit commit -> end(state != State.FAILED, commit.chain());
+      case TransactionStatement.Rollback rollback -> end(false, rollback.chain());
+      case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
+      case TransactionStatement.ReleaseSavepoint release -> {
+        requireExplicit("RELEASE SAVEPOINT");
+        savepoints.subList(findSavepoint(release.name()), savepoints.size()).clear();
+        yield output.complete("RELEASE");
+      }
+      case TransactionStatement.RollbackToSavepoint rollback ->
+          rollbackToSavepoint(rollback.name());
+    };
+  }
+
+  private CompletableFuture<?> end(boolean commits, boolean chains) {
+    String tag = commits ? "COMMIT" : "ROLLBACK";
+    if (chains) {
+      requireExplicit(tag + " AND CHAIN");
+    } else if (state == State.IMPLICIT) {
+      output.writeWarning(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    }
+    boolean wasReadOnly = session.isReadOnly();
+    return Steps.runAfter(
+        commits ? commit().thenApply(Reply::requireSuccess) : rollback(),
+        () -> {
+          if (chains) {
+            state = State.EXPLICIT;
+            open(isolationName, wasReadOnly, true);
+          }
+          return output.complete(tag);
+        });
+  }
+
+  private CompletableFuture<?> rollback() {
+    return Steps.runAfter(portals.stopRunning(), transaction::rollback).thenRun(() -> close(false));
+  }
+
+  private CompletableFuture<?> createSavepoint(String name) {
+    requireExplicit("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction cannot have more than " + MAX_SAVEPOINT_COUNT + " unreleased savepoints");
+    }
+    return portals
+        .drainRunning()
+        .thenCompose(
+            _ -> transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, session.isReadOnly()))
+        .thenCompose(reply -> {
+          int position = (int) reply.requireSuccess().value();
+          savepoints.add(
+              new Savepoint(
+                  name,
+                  position,
+                  session.getSessionSettings(),
+                  session.isReadOnly(),
+                  portals.getMark()));
+          return output.complete("SAVEPOINT");
+        });
+  }
+
+  private CompletableFuture<?> rollbackToSavepoint(String name) {
+    requireExplicit("ROLLBACK TO SAVEPOINT");
+    int index = findSavepoint(name);
+    Savepoint savepoint = savepoints.get(index);
+    return portals
+        .stopRunning()
+        .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
+        .thenCompose(reply -> {
+          reply.requireSuccess();
+          savepoints.subList(index + 1, savepoints.size()).clear();
+          portals.closeSince(savepoint.portalMark());
+          session.setSessionSettings(savepoint.settings());
+          session.setTransactionModes(isolationName, savepoint.isReadOnly(), true);
+          state = State.EXPLICIT;
+          return output.complete("ROLLBACK");
+        });
+  }
+
+  private int findSavepoint(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new SqlException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+  }
+
+  private void requireExplicit(String command) {
+    if (state == State.IMPLICIT) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  private void applyModes(Modes modes) {
+    String newIsolationName =
+        modes.isolation() == null
+            ? isolationName
+            : modes.isolation().name().replace('_', ' ').toLowerCase(Locale.ROOT);
+    boolean isReadOnly = modes.readOnly() == null ? session.isReadOnly() : modes.readOnly();
+    if (transaction.isStarted() && !newIsolationName.equals(isolationName)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    if (transaction.isStarted() && session.isReadOnly() && !isReadOnly) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query");
+    }
+    isolationName = newIsolationName;
+    session.setTransactionModes(isolationName, isReadOnly, true);
+  }
+
+  private void open(String newIsolationName, boolean isReadOnly, boolean isBlock) {
+    isolationName = newIsolationName;
+    settingsAtStart = session.getSessionSettings();
+    session.beginTransaction(DateTimes.readClock());
+    session.setTransactionModes(isolationName, isReadOnly, isBlock);
+  }
+
+  private void close(boolean isCommitted) {
+    if (state != State.NONE) {
+      session.setSessionSettings(
+          isCommitted ? session.getSessionSettings().dropLocalValues() : settingsAtStart);
+    }
+    state = State.NONE;
+    savepoints.clear();
+    portals.endTransaction(isCommitted);
+  }
+}

@@ -45,7 +45,9 @@ public final class AdmissionGate {
 
   void release() {
     permits.release();
-    admitWaiters();
+    if (!waiters.isEmpty()) {
+      admitWaiters();
+    }
   }
 
   SqlException createRefusal() {
@@ -56,10 +58,10 @@ public final class AdmissionGate {
         .with(SqlException.Field.HINT, "Nothing was executed. Retry after a delay.");
   }
 
-  private void admitWaiters() {
+  private synchronized void admitWaiters() {
     for (var head = waiters.peek(); head != null; head = waiters.peek()) {
       if (head.isDone()) {
-        waiters.remove(head);
+        waiters.poll();
       } else if (!permits.tryAcquire()) {
         return;
       } else if (!head.complete(true)) {

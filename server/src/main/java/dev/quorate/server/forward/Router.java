@@ -34,12 +34,13 @@ public final class Router {
   private CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
 
-  /** The view for which {@link #route} or {@link #client} is wanted, or null if there is none. */
+  /** The view for which {@link #route} or {@link #client} is kept, or null if there is none. */
   private @Nullable CoordinatorView target;
 
   private @Nullable Route route;
   private @Nullable ForwardingClient client;
   private boolean isConnecting;
+  private long waitRound;
 
   public Router(NodeContext node, ExecutionServices services, EventLoop eventLoop) {
     this.node = node;
@@ -64,10 +65,10 @@ public final class Router {
       return CompletableFuture.failedFuture(createUnavailableError());
     }
     if (waiters.isEmpty()) {
-      List<CompletableFuture<Route>> timedWaiters = waiters;
+      long timedRound = waitRound;
       eventLoop.schedule(
           () -> {
-            if (waiters == timedWaiters) {
+            if (waitRound == timedRound) {
               failWaiters();
             }
           },
@@ -198,6 +199,7 @@ public final class Router {
   private List<CompletableFuture<Route>> takeWaiters() {
     List<CompletableFuture<Route>> taken = waiters;
     waiters = new ArrayList<>();
+    waitRound++;
     return taken;
   }
 

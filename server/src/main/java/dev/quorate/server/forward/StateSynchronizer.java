@@ -50,7 +50,7 @@ final class StateSynchronizer {
 
   /** Writes what a statement may change: the settings, and the values of currval. */
   void writeChanges(ByteBuf output) {
-    boolean hasNewSettings = state.getSessionSettings() != sharedSettings;
+    boolean hasNewSettings = !state.getSessionSettings().equals(sharedSettings);
     boolean hasNewSequences = state.getSequenceValues().getVersion() != sharedSequenceVersion;
     output.writeByte(
         (hasNewSettings ? SETTINGS_CHANGED : 0) | (hasNewSequences ? SEQUENCES_CHANGED : 0));

@@ -13,6 +13,7 @@ import dev.quorate.server.forward.Router;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +62,7 @@ final class RoutedTransaction {
   }
 
   boolean isOnCoordinator() {
-    return active != null && active != readBackend;
+    return active != null && !active.equals(readBackend);
   }
 
   long getTransactionId() {
@@ -71,7 +72,7 @@ final class RoutedTransaction {
   /** Returns whether the session's advisory locks ended with their coordinator or channel. */
   boolean hasLostSessionLocks() {
     return coordinatorBackend != null
-        && coordinatorRoute != router.getRoute()
+        && !Objects.equals(coordinatorRoute, router.getRoute())
         && coordinatorBackend.holdsSessionLocks();
   }
 
@@ -244,7 +245,7 @@ final class RoutedTransaction {
   }
 
   private Backend getBackend(Route route) {
-    if (coordinatorBackend == null || coordinatorRoute != route) {
+    if (coordinatorBackend == null || !route.equals(coordinatorRoute)) {
       closeCoordinatorBackend();
       coordinatorRoute = route;
       coordinatorBackend = route.openBackend(state);

@@ -23,7 +23,10 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds all data and logs.")
   Path dataDirectory = Path.of("data");
 
-  @Option(names = "--sql-port", paramLabel = "PORT", description = "SQL port of node 1; 0 chooses free ports.")
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      description = "SQL port of node 1; 0 chooses free ports.")
   int sqlPort = LocalCluster.DEFAULT_SQL_PORT;
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")

@@ -1,5 +1,11 @@
 package dev.quorate.cli;
 
+import dev.quorate.cli.admin.BackupCommand;
+import dev.quorate.cli.admin.MemberCommand;
+import dev.quorate.cli.admin.RecoverCommand;
+import dev.quorate.cli.admin.RestoreCommand;
+import dev.quorate.cli.admin.SwitchoverCommand;
+import dev.quorate.cli.admin.VerifyCommand;
 import dev.quorate.cli.bench.BenchCommand;
 import dev.quorate.cli.bench.DemoCommand;
 import java.io.IOException;
@@ -24,8 +30,15 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       DevCommand.class,
+      ServerCommand.class,
       StatusCommand.class,
       BenchCommand.class,
+      SwitchoverCommand.class,
+      MemberCommand.class,
+      VerifyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      RecoverCommand.class,
     })
 public final class QuorateCommand implements IVersionProvider {
   public static void main(String[] arguments) {

@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.replication.ReplicaSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one node. docs/configuration.md describes each.
  *
- * @param cluster the peer address of each node by ID, this node included; the logged configuration
- *     takes precedence once there is one
+ * @param cluster the peer address of each node by ID, this node included; a member that was added
+ *     later is reached at its logged address
  * @param bootstrap whether to create a cluster once every node in {@code cluster} is known to be
  *     empty
  * @param offHeapBytes the memory budget of the row store
@@ -28,6 +29,7 @@ public record NodeConfig(
     boolean bootstrap,
     long offHeapBytes,
     int maxConnections,
+    ReplicaSettings replicaSettings,
     Secrets secrets) {
 
   public static final int DEFAULT_MAX_CONNECTIONS = 40_000;

@@ -33,6 +33,29 @@ public record NodeStatus(
     List<Member> members,
     @Nullable String lastTakeover) {
 
+  /** Describes a node whose replica is not running. */
+  static NodeStatus createUnavailable(NodeConfig config, String reason) {
+    return new NodeStatus(
+        config.nodeId(),
+        "recovering",
+        0,
+        null,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        config.sqlPort(),
+        false,
+        reason,
+        null,
+        0,
+        List.of(),
+        null);
+  }
+
   /**
    * One member of the configuration.
    *

@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.RowStoreDirectory;
@@ -119,6 +120,16 @@ public final class Database implements AutoCloseable {
 
   public static AppliedState readCheckpointState(Path checkpoint) {
     return AppliedState.decode(RowStore.getFromCheckpoint(checkpoint, ReservedKeys.APPLIED_STATE));
+  }
+
+  /** Moves a checkpoint to the start of another log, for a restore into a new cluster. */
+  public static void writeCheckpointState(Path checkpoint, AppliedState state) {
+    try (RowStore rows = RowStore.open(checkpoint, 0)) {
+      RowBatch batch = new RowBatch();
+      batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+      rows.write(batch);
+      rows.flush();
+    }
   }
 
   /**

@@ -2,10 +2,9 @@ package dev.quorate.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.net.BindException;
@@ -18,8 +17,6 @@ public final class StatusServer implements AutoCloseable {
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final ObjectMapper mapper =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
   private final Supplier<NodeStatus> statusSupplier;
   private final Supplier<String> metricsSupplier;
   private final HttpServer server;
@@ -49,7 +46,7 @@ public final class StatusServer implements AutoCloseable {
       }
       switch (exchange.getRequestURI().getPath()) {
         case "/status" -> {
-          String json = mapper.writeValueAsString(statusSupplier.get());
+          String json = Json.format(statusSupplier.get());
           sendResponse(exchange, HttpURLConnection.HTTP_OK, "application/json", json + "\n");
         }
         case "/health" -> {

@@ -9,5 +9,7 @@ public enum ChannelKind {
   /** The files of one snapshot. */
   SNAPSHOT,
   /** SQL statements on their way to the coordinator, and their results. */
-  FORWARDING
+  FORWARDING,
+  /** One administrative request and its response. */
+  ADMIN
 }

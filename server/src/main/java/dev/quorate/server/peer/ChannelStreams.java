@@ -24,7 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * Blocking streams over a peer channel, for a thread that also does disk I/O. The socket is read
  * only on demand, so a slow reader slows the sender.
  */
-public final class ChannelStreams implements AutoCloseable {
+final class ChannelStreams implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 60;
   private static final ByteBuffer END_OF_STREAM = ByteBuffer.allocate(0);
 
@@ -34,17 +34,17 @@ public final class ChannelStreams implements AutoCloseable {
   private final OutputStream output = new BufferedOutputStream(new Output());
 
   /** Takes over {@code channel}; call it on the channel's event loop. */
-  public ChannelStreams(Channel channel) {
+  ChannelStreams(Channel channel) {
     this.channel = channel;
     channel.config().setAutoRead(false);
     channel.pipeline().addLast(new Receiver());
   }
 
-  public InputStream getInput() {
+  InputStream getInput() {
     return input;
   }
 
-  public OutputStream getOutput() {
+  OutputStream getOutput() {
     return output;
   }
 

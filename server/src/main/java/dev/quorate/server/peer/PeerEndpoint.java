@@ -67,6 +67,10 @@ public final class PeerEndpoint {
     tls = secret == null ? null : PeerTls.deriveFrom(secret);
   }
 
+  public PeerDirectory getDirectory() {
+    return directory;
+  }
+
   /** Moves accepted channels of {@code kind} to {@code eventLoops}, and initializes them there. */
   public void setAcceptor(
       ChannelKind kind, EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {

@@ -2,6 +2,9 @@ package dev.quorate.server.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.quorate.replication.MalformedDataException;
+import dev.quorate.replication.MessageCodec;
+import dev.quorate.replication.PeerMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -11,7 +14,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
   private static final List<ChannelKind> KINDS = List.of(ChannelKind.CONTROL, ChannelKind.LOG);
-  private static final int MAX_MESSAGE_BYTES = 160 << 20;
   private static final int RECONNECT_MILLIS = 100;
   private static final WriteBufferWaterMark CONTROL_BUFFER_BYTES =
       new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -42,13 +44,9 @@ public final class PeerLinks {
 
   /** Receives messages and connection events. */
   public interface Listener {
-    /** The buffer is valid only during the call. An exception closes the channel. */
-    void onMessage(int peerId, ByteBuffer message);
+    void onMessage(PeerMessage message);
 
-    /** Both channels to the peer are open. Earlier messages to it may have been lost. */
-    void onConnected(int peerId);
-
-    /** The peer closed its control channel, which usually means that its process has ended. */
+    /** A channel from the peer closed, which usually means that its process has ended. */
     void onDisconnected(int peerId);
   }
 
@@ -59,6 +57,10 @@ public final class PeerLinks {
     final Map<ChannelKind, Connection> outbound = new EnumMap<>(ChannelKind.class);
     final Map<ChannelKind, Connection> inbound = new EnumMap<>(ChannelKind.class);
     final List<ChannelKind> connecting = new ArrayList<>();
+
+    List<Connection> listConnections() {
+      return Stream.concat(outbound.values().stream(), inbound.values().stream()).toList();
+    }
   }
 
   private final PeerEndpoint endpoint;
@@ -91,43 +93,43 @@ public final class PeerLinks {
     return link != null && link.outbound.size() == KINDS.size() && !link.inbound.isEmpty();
   }
 
-  /**
-   * Queues a frame until {@link #flushFrames}, and takes ownership of it. It is dropped if the
-   * channel is closed or its buffer is full.
-   */
-  public void sendFrame(int peerId, ChannelKind kind, ByteBuf frame) {
-    Link link = links.get(peerId);
-    Connection connection = link == null ? null : link.outbound.get(kind);
+  /** Queues a message until {@link #flushMessages}; a closed or full channel drops it. */
+  public void sendMessage(int peerId, PeerMessage message) {
+    Connection connection =
+        getLink(peerId).outbound.get(message.isBulk() ? ChannelKind.LOG : ChannelKind.CONTROL);
     if (connection == null || !connection.channel().isWritable()) {
-      frame.release();
       return;
     }
     Channel channel = connection.channel();
-    channel.write(frame);
+    int size = MessageCodec.getEncodedSize(message);
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + size).writeInt(size);
+    MessageCodec.encode(message, frame.internalNioBuffer(Integer.BYTES, size));
+    channel.write(frame.writerIndex(Integer.BYTES + size));
     if (!unflushedChannels.contains(channel)) {
       unflushedChannels.add(channel);
     }
   }
 
-  public void flushFrames() {
+  public void flushMessages() {
     for (int index = 0; index < unflushedChannels.size(); index++) {
       unflushedChannels.get(index).flush();
     }
     unflushedChannels.clear();
   }
 
-  /**
-   * Repeats the handshake on every channel, after this node has joined a cluster. A peer that was
-   * empty during the previous handshake may have joined a different one.
-   */
-  public void closeChannels() {
-    List.copyOf(links.values()).forEach(PeerLinks::closeLink);
+  /** Closes the channels of peers of another cluster, after this node has joined one. */
+  public void closeForeignChannels() {
+    for (Link link : List.copyOf(links.values())) {
+      if (link.listConnections().stream()
+          .map(Connection::hello)
+          .anyMatch(endpoint::isForeignCluster)) {
+        closeLink(link);
+      }
+    }
   }
 
   private static void closeLink(Link link) {
-    List<Connection> connections = new ArrayList<>(link.outbound.values());
-    connections.addAll(link.inbound.values());
-    connections.forEach(connection -> connection.channel().close());
+    link.listConnections().forEach(connection -> connection.channel().close());
   }
 
   private Link getLink(int peerId) {
@@ -167,9 +169,6 @@ public final class PeerLinks {
     channel.pipeline().addLast(new MessageReader(hello.senderId()));
     link.outbound.put(hello.kind(), connection);
     channel.closeFuture().addListener(_ -> link.outbound.remove(hello.kind(), connection));
-    if (link.outbound.size() == KINDS.size()) {
-      listener.onConnected(hello.senderId());
-    }
   }
 
   private void acceptChannel(Hello hello, Channel channel) {
@@ -182,7 +181,8 @@ public final class PeerLinks {
     channel
         .pipeline()
         .addLast(
-            new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            new LengthFieldBasedFrameDecoder(
+                MessageCodec.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             new MessageReader(peerId));
     Connection connection = new Connection(channel, hello);
     Connection replaced = link.inbound.put(hello.kind(), connection);
@@ -192,8 +192,7 @@ public final class PeerLinks {
     channel
         .closeFuture()
         .addListener(_ -> {
-          if (link.inbound.remove(hello.kind(), connection)
-              && hello.kind() == ChannelKind.CONTROL) {
+          if (link.inbound.remove(hello.kind(), connection)) {
             listener.onDisconnected(peerId);
           }
         });
@@ -215,7 +214,11 @@ public final class PeerLinks {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-      listener.onMessage(peerId, message.nioBuffer());
+      PeerMessage decoded = MessageCodec.decode(message.nioBuffer());
+      if (decoded.senderId() != peerId) {
+        throw new MalformedDataException("a message names node " + decoded.senderId());
+      }
+      listener.onMessage(decoded);
     }
 
     @Override

@@ -8,11 +8,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
-import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -32,26 +30,26 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
 
   static PeerTls deriveFrom(String clusterSecret) {
     try {
-      KeyPair keyPair = deriveKeyPair(clusterSecret);
       // The validity is unbounded, so that a wrong clock cannot partition the cluster.
       X509Bundle bundle =
           new CertificateBuilder()
               .subject("CN=quorate-peer")
               .algorithm(CertificateBuilder.Algorithm.ed25519)
-              .keyPair(keyPair)
+              .secureRandom(deriveKeySource(clusterSecret))
+              .serial(BigInteger.ONE)
               .notBefore(Instant.EPOCH)
               .notAfter(Instant.parse("9999-12-31T00:00:00Z"))
               .setIsCertificateAuthority(true)
               .buildSelfSigned();
       return new PeerTls(
           SslContextBuilder.forClient()
-              .keyManager(keyPair.getPrivate(), bundle.getCertificate())
+              .keyManager(bundle.getKeyPair().getPrivate(), bundle.getCertificate())
               .trustManager(bundle.getCertificate())
               .endpointIdentificationAlgorithm(null)
               .sslProvider(SslProvider.JDK)
               .protocols(PROTOCOL)
               .build(),
-          SslContextBuilder.forServer(keyPair.getPrivate(), bundle.getCertificate())
+          SslContextBuilder.forServer(bundle.getKeyPair().getPrivate(), bundle.getCertificate())
               .trustManager(bundle.getCertificate())
               .clientAuth(ClientAuth.REQUIRE)
               .sslProvider(SslProvider.JDK)
@@ -62,23 +60,19 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
     }
   }
 
-  private static KeyPair deriveKeyPair(String clusterSecret) throws GeneralSecurityException {
+  /** An Ed25519 private key is 32 arbitrary bytes, which its generator takes from this source. */
+  private static SecureRandom deriveKeySource(String clusterSecret)
+      throws GeneralSecurityException {
     byte[] privateKey =
         SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
             .generateSecret(
                 new PBEKeySpec(clusterSecret.toCharArray(), SALT, ITERATION_COUNT, KEY_BITS))
             .getEncoded();
-    // An Ed25519 private key is 32 arbitrary bytes. The JDK computes the public key only in its
-    // generator, which takes those bytes from a SecureRandom.
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("Ed25519");
-    generator.initialize(
-        NamedParameterSpec.ED25519,
-        new SecureRandom() {
-          @Override
-          public void nextBytes(byte[] bytes) {
-            System.arraycopy(privateKey, 0, bytes, 0, bytes.length);
-          }
-        });
-    return generator.generateKeyPair();
+    return new SecureRandom() {
+      @Override
+      public void nextBytes(byte[] bytes) {
+        System.arraycopy(privateKey, 0, bytes, 0, bytes.length);
+      }
+    };
   }
 }

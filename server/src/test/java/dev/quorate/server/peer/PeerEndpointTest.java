@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
@@ -134,6 +135,7 @@ class PeerEndpointTest {
             false,
             0,
             1,
+            ReplicaSettings.DEFAULTS,
             new NodeConfig.Secrets(null, secret, null, null));
     return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
   }

@@ -126,8 +126,8 @@ final class LogRecovery {
     return nextSequence;
   }
 
-  /** Deletes the discarded files, and makes everything that the scan saw durable. */
-  void repairFiles() throws IOException {
+  /** Removes the discarded files, and makes everything that the scan saw durable. */
+  void repairFiles(Path quarantineDirectory) throws IOException {
     Segment last = segments.peekLast();
     if (last != null) {
       // After a failed sync, the page cache can hold clean pages that the disk lacks. Only the last
@@ -141,7 +141,12 @@ final class LogRecovery {
       }
     }
     for (Path file : discardedFiles) {
-      Files.delete(file);
+      if (damage == null) {
+        Files.delete(file);
+      } else {
+        DurableFiles.createDirectory(quarantineDirectory);
+        DurableFiles.renameDurably(file, quarantineDirectory.resolve(file.getFileName()));
+      }
     }
     DurableFiles.syncPath(directory);
   }

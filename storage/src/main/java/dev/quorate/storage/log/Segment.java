@@ -66,10 +66,6 @@ final class Segment {
     return entry == null || lsn > lastLsn ? -1 : entry.getValue();
   }
 
-  synchronized NavigableMap<Long, Long> getTermsByFirstLsn() {
-    return new TreeMap<>(termsByFirstLsn);
-  }
-
   synchronized void addFrame(int size, long term, int eventCount) {
     if (endOffset - lastIndexedOffset >= INDEX_INTERVAL_BYTES) {
       offsetsByLsn.put(lastLsn + 1, endOffset);

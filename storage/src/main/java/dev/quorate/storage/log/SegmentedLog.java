@@ -3,6 +3,7 @@ package dev.quorate.storage.log;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,9 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,6 @@ public final class SegmentedLog implements Closeable {
   private static final int PAGE_BYTES = 4096;
   private static final int MAX_FRAME_EVENT_BYTES = 2 << 20;
   private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
-
-  /** Learns that synced events are lost, before the evidence is removed from the disk. */
-  @FunctionalInterface
-  public interface DamageListener {
-    void onDamage(String description) throws IOException;
-  }
 
   private final int segmentBytes;
   private final SegmentAllocator allocator;
@@ -50,18 +43,24 @@ public final class SegmentedLog implements Closeable {
 
   /**
    * Opens or creates a log that contains, or directly follows, the committed event at {@code
-   * baseLsn}. It cuts a torn tail silently, and corruption after telling {@code damageListener}.
+   * baseLsn}. It cuts a torn tail silently, and corruption after telling {@code damageListener};
+   * the segments that follow the corruption move to {@code quarantineDirectory}.
    */
   public static SegmentedLog open(
-      Path directory, int segmentBytes, long baseLsn, long baseTerm, DamageListener damageListener)
+      Path directory,
+      Path quarantineDirectory,
+      int segmentBytes,
+      long baseLsn,
+      long baseTerm,
+      Consumer<String> damageListener)
       throws IOException {
     DurableFiles.createDirectory(directory);
     LogRecovery recovery = new LogRecovery(directory, baseLsn, baseTerm);
     String damage = recovery.getDamage();
     if (damage != null) {
-      damageListener.onDamage(damage);
+      damageListener.accept(damage);
     }
-    recovery.repairFiles();
+    recovery.repairFiles(quarantineDirectory);
     SegmentAllocator allocator =
         new SegmentAllocator(
             directory, segmentBytes, recovery.getNextSequence(), recovery.getSpareFiles());
@@ -84,22 +83,14 @@ public final class SegmentedLog implements Closeable {
     return getLastSegment().getLastLsn();
   }
 
-  public synchronized long getSizeBytes() {
-    return (long) segments.size() * segmentBytes;
+  public LogPosition getEndPosition() {
+    Segment segment = getLastSegment();
+    long lastLsn = segment.getLastLsn();
+    return new LogPosition(segment.getTerm(lastLsn), lastLsn);
   }
 
-  /** Returns the term of each run of events by its first LSN, from {@code getFirstLsn() - 1}. */
-  public synchronized NavigableMap<Long, Long> getTermsByFirstLsn() {
-    NavigableMap<Long, Long> terms = new TreeMap<>();
-    for (Segment segment : segments) {
-      terms.tailMap(segment.getFirstLsn()).clear();
-      for (Map.Entry<Long, Long> run : segment.getTermsByFirstLsn().entrySet()) {
-        if (terms.isEmpty() || !terms.lastEntry().getValue().equals(run.getValue())) {
-          terms.put(run.getKey(), run.getValue());
-        }
-      }
-    }
-    return terms;
+  public synchronized long getSizeBytes() {
+    return (long) segments.size() * segmentBytes;
   }
 
   /** Appends and syncs {@code events}, which continue the log. */
@@ -191,23 +182,6 @@ public final class SegmentedLog implements Closeable {
       segments.addLast(new Segment(spare.file(), header));
     }
     return opened;
-  }
-
-  /**
-   * Returns the greatest LSN up to {@code requiredLsn} that the log can start at, while it keeps at
-   * least {@code retainedBytes}.
-   */
-  public synchronized long findTrimLsn(long requiredLsn, long retainedBytes) {
-    long trimLsn = getFirstLsn();
-    long remainingBytes = getSizeBytes();
-    for (Segment segment : segments) {
-      if (segment.getFirstLsn() > requiredLsn || remainingBytes < retainedBytes) {
-        break;
-      }
-      trimLsn = segment.getFirstLsn();
-      remainingBytes -= segmentBytes;
-    }
-    return trimLsn;
   }
 
   /** Recycles the segments that hold only events before {@code lsn}. It does no I/O itself. */

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +25,7 @@ class SegmentedLogTest {
   private static final int SEGMENT_BYTES = 16 << 10;
 
   @TempDir Path directory;
+  @TempDir Path quarantineDirectory;
   private final List<String> damageReports = new ArrayList<>();
   private final List<LogEvent> expectedEvents = new ArrayList<>();
   private final Random random = new Random(1);
@@ -58,10 +58,6 @@ class SegmentedLogTest {
         appendEvents(term, 1 + random.nextInt(10), 1 + random.nextInt(900));
       }
       assertThat(readAllEvents()).isEqualTo(expectedEvents);
-    }
-    for (LogEvent event : expectedEvents) {
-      assertThat(log.getTermsByFirstLsn().floorEntry(event.getLsn()).getValue())
-          .isEqualTo(event.getTerm());
     }
     assertThat(damageReports).isEmpty();
   }
@@ -109,6 +105,7 @@ class SegmentedLogTest {
     closeLog();
     openLog();
     assertThat(readAllEvents()).isEqualTo(expectedEvents.subList(0, 29));
+    assertThat(quarantineDirectory).isNotEmptyDirectory();
     assertThat(damageReports).hasSize(1);
   }
 
@@ -137,8 +134,8 @@ class SegmentedLogTest {
   void recyclesTrimmedSegmentsWithoutRevivingTheirFrames() throws IOException {
     for (int round = 0; round < 10; round++) {
       appendFrames(100);
-      log.trimBefore(log.findTrimLsn(log.getLastLsn(), 3 * SEGMENT_BYTES));
-      assertThat(log.getSizeBytes()).isEqualTo(3 * SEGMENT_BYTES);
+      log.trimBefore(log.getLastLsn() - 20);
+      assertThat(log.getSizeBytes()).isBetween(2L * SEGMENT_BYTES, 3L * SEGMENT_BYTES);
     }
     assertThat(log.readEvents(1, 1000, 1 << 20)).isEmpty();
     closeLog();
@@ -156,7 +153,6 @@ class SegmentedLogTest {
     openLog(10, 7);
     assertThat(log.getFirstLsn()).isEqualTo(11);
     assertThat(log.getLastLsn()).isEqualTo(10);
-    assertThat(log.getTermsByFirstLsn()).isEqualTo(Map.of(10L, 7L));
     assertThat(damageReports).isEmpty();
   }
 
@@ -167,7 +163,9 @@ class SegmentedLogTest {
   }
 
   private void openLog(long baseLsn, long baseTerm) throws IOException {
-    log = SegmentedLog.open(directory, SEGMENT_BYTES, baseLsn, baseTerm, damageReports::add);
+    log =
+        SegmentedLog.open(
+            directory, quarantineDirectory, SEGMENT_BYTES, baseLsn, baseTerm, damageReports::add);
   }
 
   private void appendFrames(int frameCount) throws IOException {

@@ -1,0 +1,197 @@
+package dev.quorate.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.server.Node;
+import dev.quorate.server.NodeConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** Runs one node. */
+@Command(
+    name = "server",
+    description = "Runs one node until SIGINT or SIGTERM.",
+    footer = {
+      "%nA listen address other than loopback requires QUORATE_PASSWORD and QUORATE_CLUSTER_SECRET,"
+          + " or QUORATE_PASSWORD_FILE and QUORATE_CLUSTER_SECRET_FILE."
+    })
+final class ServerCommand implements Callable<Integer> {
+  /** bin/quorate derives the default heap size from the same percentage. */
+  private static final int DEFAULT_MEMORY_PERCENT = 15;
+
+  /** 60% is heap, and the last 10% is for the JVM itself and for network buffers. */
+  private static final int ROW_STORE_PERCENT = 30;
+
+  @Option(names = "--node-id", paramLabel = "N", required = true, description = "This node's ID.")
+  int nodeId;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Holds the log and the rows. If it is empty, the node rebuilds from its peers.")
+  Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "ID=HOST:PORT",
+      split = ",",
+      required = true,
+      converter = {NodeIdConverter.class, AddressConverter.class},
+      description = "The peer address of every node, this one included.")
+  Map<Integer, InetSocketAddress> cluster = Map.of();
+
+  @Option(names = "--sql-port", paramLabel = "PORT", required = true, description = "For clients.")
+  int sqlPort;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      required = true,
+      description = "For /status, /health and /metrics.")
+  int httpPort;
+
+  @Option(
+      names = "--listen-address",
+      paramLabel = "ADDRESS",
+      defaultValue = "127.0.0.1",
+      description = "The address of all three listeners. Default: ${DEFAULT-VALUE}.")
+  InetAddress listenAddress = InetAddress.getLoopbackAddress();
+
+  @Option(
+      names = "--bootstrap",
+      description = "Create a new cluster, once every listed node confirms that it is empty.")
+  boolean bootstrap;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = MemoryConverter.class,
+      description = "Memory of this node, such as 512m or 16g. Default: 15%% of the machine's.")
+  @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "COUNT",
+      description = "Limit on SQL sessions. Default: ${DEFAULT-VALUE}.")
+  int maxConnections = NodeConfig.DEFAULT_MAX_CONNECTIONS;
+
+  @Option(
+      names = "--election-timeout",
+      paramLabel = "MILLIS",
+      description = "The silence after which a coordinator is replaced. Default: ${DEFAULT-VALUE}.")
+  long electionTimeoutMillis = ReplicaSettings.DEFAULTS.electionTimeoutMillis();
+
+  @Option(
+      names = "--log-retention",
+      paramLabel = "MIB",
+      description = "The log kept for a node that is down. Default: ${DEFAULT-VALUE}.")
+  long retainedLogMebibytes = ReplicaSettings.DEFAULTS.retainedLogBytes() >> 20;
+
+  /** The parent holds the other end of stdin, which closes however the parent exits. */
+  @Option(names = "--exit-with-parent", hidden = true)
+  boolean exitWithParent;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Node node = Node.start(createConfig());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    if (exitWithParent) {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } else {
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  NodeConfig createConfig() {
+    int peerPort = cluster.getOrDefault(nodeId, new InetSocketAddress(0)).getPort();
+    if (Set.copyOf(List.of(sqlPort, httpPort, peerPort)).size() < 3) {
+      throw new IllegalArgumentException("the SQL, HTTP and peer ports of a node must differ");
+    }
+    if (electionTimeoutMillis < 100 || retainedLogMebibytes < 0) {
+      throw new IllegalArgumentException(
+          "--election-timeout must be at least 100, and --log-retention at least 0");
+    }
+    long retainedLogBytes = retainedLogMebibytes << 20;
+    long budgetBytes =
+        memoryBytes != null
+            ? memoryBytes
+            : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                / 100
+                * DEFAULT_MEMORY_PERCENT;
+    return new NodeConfig(
+        nodeId,
+        dataDirectory,
+        cluster,
+        listenAddress,
+        sqlPort,
+        httpPort,
+        bootstrap,
+        budgetBytes / 100 * ROW_STORE_PERCENT,
+        maxConnections,
+        ReplicaSettings.DEFAULTS
+            .withElectionTimeout(electionTimeoutMillis)
+            .withLogRetention(
+                retainedLogBytes,
+                Math.max(retainedLogBytes, ReplicaSettings.DEFAULTS.maxLogBytes())),
+        NodeConfig.Secrets.readFrom(System.getenv()));
+  }
+
+  static final class NodeIdConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      if (!text.matches("[1-9][0-9]{0,3}")) {
+        throw new TypeConversionException("node ID '" + text + "' is not between 1 and 9999");
+      }
+      return Integer.valueOf(text);
+    }
+  }
+
+  /** Leaves the host unresolved, because a peer's name may resolve later, or differently. */
+  static final class AddressConverter implements ITypeConverter<InetSocketAddress> {
+    @Override
+    public InetSocketAddress convert(String text) {
+      URI uri = URI.create("peer://" + text);
+      if (uri.getHost() == null || uri.getPort() < 1 || !text.equals(uri.getRawAuthority())) {
+        throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+      }
+      return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+  }
+
+  static final class MemoryConverter implements ITypeConverter<Long> {
+    private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,6})([mMgG])");
+    private static final long MIN_BYTES = 256L << 20;
+
+    @Override
+    public Long convert(String text) {
+      Matcher size = SIZE.matcher(text);
+      if (size.matches()) {
+        long bytes =
+            Long.parseLong(size.group(1)) << ("g".equalsIgnoreCase(size.group(2)) ? 30 : 20);
+        if (bytes >= MIN_BYTES) {
+          return bytes;
+        }
+      }
+      throw new TypeConversionException(
+          "'" + text + "' is not a size of at least 256m, such as 4g");
+    }
+  }
+}

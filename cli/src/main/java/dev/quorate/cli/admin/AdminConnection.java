@@ -1,0 +1,49 @@
+package dev.quorate.cli.admin;
+
+import dev.quorate.server.Json;
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A superuser's session, which calls the cluster's administration functions. */
+final class AdminConnection implements AutoCloseable {
+  private final Connection connection;
+
+  AdminConnection(Connection connection) {
+    this.connection = connection;
+  }
+
+  Object callFunction(String name, Object... arguments) throws SQLException {
+    return Objects.requireNonNull(callNullableFunction(name, arguments));
+  }
+
+  @Nullable Object callNullableFunction(String name, Object... arguments) throws SQLException {
+    String placeholders = String.join(", ", Collections.nCopies(arguments.length, "?"));
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT " + name + "(" + placeholders + ")")) {
+      for (int index = 0; index < arguments.length; index++) {
+        statement.setObject(index + 1, arguments[index]);
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        result.next();
+        return result.getObject(1);
+      }
+    }
+  }
+
+  /** Returns the status of the node that this session is on. */
+  NodeStatus fetchStatus() throws SQLException, IOException {
+    return Json.parse((String) callFunction("quorate_status"), NodeStatus.class);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.quorate.cli.admin;
+
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes the cluster's membership, one node at a time. */
+@Command(name = "member", description = "Lists, adds, promotes, removes or replaces members.")
+public final class MemberCommand {
+  private static final String REFUSED = "55000";
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final String TIMEOUT_DESCRIPTION =
+      "How long to wait for the learner to catch up. Default: ${DEFAULT-VALUE}.";
+
+  @Command(name = "list", description = "Lists the members.")
+  void listMembers(@Mixin ClusterOptions cluster) throws SQLException, IOException {
+    try (AdminConnection connection = cluster.connect()) {
+      NodeStatus status = connection.fetchStatus();
+      for (NodeStatus.Member member : status.members()) {
+        String role = member.voter() ? "voter" : "learner";
+        System.out.printf(
+            "%-4d %-11s %s%n",
+            member.nodeId(),
+            Objects.equals(status.coordinatorId(), member.nodeId()) ? "coordinator" : role,
+            member.peerAddress());
+      }
+    }
+  }
+
+  @Command(name = "add", description = "Adds a learner, which serves sessions but does not vote.")
+  void addLearner(
+      @Parameters(paramLabel = "N", description = "The new node's ID.") int nodeId,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its peer address.") String address,
+      @Mixin ClusterOptions cluster)
+      throws SQLException, IOException {
+    try (AdminConnection connection = cluster.connect()) {
+      connection.callFunction("quorate_add_learner", nodeId, address);
+      System.out.println("Node " + nodeId + " is a learner.");
+    }
+  }
+
+  @Command(name = "promote", description = "Makes a learner a voter, once it has caught up.")
+  void promoteLearner(
+      @Parameters(paramLabel = "N", description = "The learner's ID.") int nodeId,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              defaultValue = "86400",
+              description = TIMEOUT_DESCRIPTION)
+          int timeoutSeconds,
+      @Mixin ClusterOptions cluster)
+      throws SQLException, IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    ProgressPrinter progress = new ProgressPrinter();
+    try (AdminConnection connection = cluster.connect()) {
+      while (!findMember(connection.fetchStatus(), nodeId).voter()) {
+        try {
+          connection.callFunction("quorate_promote_learner", nodeId);
+        } catch (SQLException e) {
+          if (!REFUSED.equals(e.getSQLState()) || System.nanoTime() - deadlineNanos > 0) {
+            throw e;
+          }
+          progress.printProgress(
+              String.valueOf(e.getMessage()).replaceFirst("^ERROR:", "waiting:"));
+          Thread.sleep(RETRY_INTERVAL);
+        }
+      }
+      System.out.println("Node " + nodeId + " is a voter.");
+    }
+  }
+
+  @Command(name = "remove", description = "Removes a member. A coordinator hands over first.")
+  void removeMember(
+      @Parameters(paramLabel = "N", description = "The member's ID.") int nodeId,
+      @Mixin ClusterOptions cluster)
+      throws SQLException, IOException {
+    try (AdminConnection connection = cluster.connect(status -> status.nodeId() != nodeId)) {
+      if (Objects.equals(connection.fetchStatus().coordinatorId(), nodeId)) {
+        connection.callFunction("quorate_switchover");
+      }
+      connection.callFunction("quorate_remove_member", nodeId);
+      System.out.println("Node " + nodeId + " is removed; stop it and delete its data directory.");
+    }
+  }
+
+  @Command(name = "replace", description = "Adds and promotes a new node, then removes an old one.")
+  void replaceMember(
+      @Parameters(paramLabel = "OLD", description = "The ID of the member to remove.")
+          int oldNodeId,
+      @Parameters(paramLabel = "NEW", description = "The new node's ID.") int newNodeId,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its peer address.") String address,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              defaultValue = "86400",
+              description = TIMEOUT_DESCRIPTION)
+          int timeoutSeconds,
+      @Mixin ClusterOptions cluster)
+      throws SQLException, IOException, InterruptedException {
+    if (oldNodeId == newNodeId) {
+      throw new IllegalArgumentException("the new node needs an ID of its own");
+    }
+    NodeStatus status;
+    try (AdminConnection connection = cluster.connect()) {
+      status = connection.fetchStatus();
+    }
+    boolean voter = findMember(status, oldNodeId).voter();
+    // A repeated command continues where an interrupted one stopped.
+    if (status.members().stream()
+        .noneMatch(
+            member -> member.nodeId() == newNodeId && member.peerAddress().equals(address))) {
+      addLearner(newNodeId, address, cluster);
+    }
+    if (voter) {
+      promoteLearner(newNodeId, timeoutSeconds, cluster);
+    }
+    removeMember(oldNodeId, cluster);
+  }
+
+  private static NodeStatus.Member findMember(NodeStatus status, int nodeId) {
+    return status.members().stream()
+        .filter(member -> member.nodeId() == nodeId)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("node " + nodeId + " is not a member"));
+  }
+}

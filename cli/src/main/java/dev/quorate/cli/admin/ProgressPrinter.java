@@ -1,0 +1,23 @@
+package dev.quorate.cli.admin;
+
+import dev.quorate.storage.snapshot.SnapshotArchive;
+import java.time.Duration;
+
+/** Prints a long operation's progress to stderr, one line per interval. */
+final class ProgressPrinter {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private long nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
+
+  void printProgress(String line) {
+    if (System.nanoTime() - nextLineNanos >= 0) {
+      nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
+      System.err.println(line);
+    }
+  }
+
+  SnapshotArchive.ProgressListener createListener(String verb) {
+    return (bytes, totalBytes) ->
+        printProgress("%s %,d of %,d MiB".formatted(verb, bytes >> 20, totalBytes >> 20));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.quorate.cli.admin;
+
+import dev.quorate.server.Json;
+import dev.quorate.server.admin.Verification;
+import dev.quorate.server.admin.Verification.ReplicaChecksum;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Compares the replicas, or checks a backup. */
+@Command(
+    name = "verify",
+    description = "Compares a checksum of every replica's rows at one LSN, or checks a backup.")
+public final class VerifyCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--backup", paramLabel = "DIR", description = "Check this backup instead.")
+  @Nullable Path backupDirectory;
+
+  @Override
+  public Integer call() throws SQLException, IOException, InterruptedException {
+    if (backupDirectory != null) {
+      Backup backup = Backup.open(backupDirectory);
+      backup.verifyContents();
+      System.out.println("The backup is intact: " + backup.describeContents());
+      return 0;
+    }
+    Verification verification = compareReplicas();
+    for (ReplicaChecksum replica : verification.replicas()) {
+      String checksum = Objects.requireNonNullElse(replica.checksum(), "unavailable");
+      System.out.printf("node %-4d %s%n", replica.nodeId(), checksum);
+    }
+    String failure =
+        verification.hasMismatch() ? "The replicas DIFFER" : "Not every replica was compared";
+    System.out.println(
+        (verification.hasPassed() ? "All replicas are identical" : failure)
+            + " at LSN "
+            + verification.lsn()
+            + ".");
+    return verification.hasPassed() ? 0 : 1;
+  }
+
+  private Verification compareReplicas() throws SQLException, IOException, InterruptedException {
+    ProgressPrinter progress = new ProgressPrinter();
+    try (AdminConnection connection = cluster.connect()) {
+      Object lsn = connection.callFunction("quorate_start_verification");
+      while (true) {
+        String json = (String) connection.callFunction("quorate_verification_status", lsn);
+        Verification verification = Json.parse(json, Verification.class);
+        if (verification.hasFinished()) {
+          return verification;
+        }
+        progress.printProgress(
+            "MiB read by each replica: "
+                + verification.replicas().stream()
+                    .map(replica -> replica.scannedBytes() >> 20)
+                    .toList());
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.quorate.server;
+
+import dev.quorate.server.http.NodeMetrics;
+import dev.quorate.server.http.StatusServer;
+import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.DivergedRowsException;
+import dev.quorate.storage.rows.RowStoreException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node. It holds the data directory and the HTTP listener, and supervises the {@link
+ * NodeRuntime}: after a full disk it reopens it when there is space, after damage to the row store
+ * it reopens it with no rows, and after any other failure it halts the process.
+ */
+public final class Node implements AutoCloseable {
+  /** The exit code of a halt: EX_SOFTWARE. */
+  public static final int HALT_EXIT_CODE = 70;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final long MIN_USABLE_BYTES = 64 << 20;
+  private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
+
+  private final NodeConfig config;
+  private final DataDirectory directory;
+  private final CloseStack resources = new CloseStack();
+  private final NodeMetrics metrics;
+  private final AtomicBoolean reopening = new AtomicBoolean();
+  private volatile @Nullable NodeRuntime runtime;
+  private volatile String waitingReason = "opening the data directory";
+  private volatile boolean closed;
+
+  private Node(NodeConfig config) throws IOException {
+    this.config = config;
+    directory = resources.add(DataDirectory.open(config.dataDirectory()));
+    metrics = resources.add(new NodeMetrics(directory::getUsableBytes));
+  }
+
+  /** Opens the data directory and the listeners. The node then joins its cluster by itself. */
+  public static Node start(NodeConfig config) throws IOException {
+    Node node = new Node(config);
+    try {
+      node.startListeners();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  private void startListeners() throws IOException {
+    directory.claimForNode(config.nodeId());
+    resources.add(
+        new StatusServer(
+            new InetSocketAddress(config.listenAddress(), config.httpPort()),
+            this::getStatus,
+            () -> metrics.scrapeMetrics(getStatus())));
+    try {
+      openRuntime();
+    } catch (IOException | RuntimeException e) {
+      if (!isOutOfSpace(e) && !isRowCorruption(e)) {
+        throw e;
+      }
+      handleFailure(e);
+    }
+    LOGGER.info(
+        "node {} listens on {}: SQL port {}, peer port {}, HTTP port {}",
+        config.nodeId(),
+        config.listenAddress().getHostAddress(),
+        config.sqlPort(),
+        config.getPeerPort(),
+        config.httpPort());
+  }
+
+  private synchronized void openRuntime() throws IOException {
+    if (!closed) {
+      runtime = NodeRuntime.start(config, directory, metrics.getRegistry(), this::handleFailure);
+    }
+  }
+
+  private synchronized void closeRuntime() {
+    NodeRuntime current = runtime;
+    runtime = null;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  /** Returns the body of {@code GET /status}. It waits for the protocol thread. */
+  public NodeStatus getStatus() {
+    NodeRuntime current = runtime;
+    if (current == null || reopening.get()) {
+      return NodeStatus.createUnavailable(config, waitingReason);
+    }
+    try {
+      return current.getReplica().requestNodeStatus().join();
+    } catch (CompletionException e) {
+      return NodeStatus.createUnavailable(config, "the protocol thread does not answer");
+    }
+  }
+
+  /** Runs on the thread that failed, after the state machine has been stopped. */
+  private void handleFailure(Throwable cause) {
+    if (closed) {
+      LOGGER.warn("failure during shutdown: {}", cause.toString());
+    } else if (!isOutOfSpace(cause) && !isRowCorruption(cause)) {
+      haltProcess(cause);
+    } else if (reopening.compareAndSet(false, true)) {
+      Thread.ofPlatform().name("supervisor").start(() -> reopenRuntime(cause));
+    }
+  }
+
+  private void reopenRuntime(Throwable cause) {
+    boolean corruption = isRowCorruption(cause);
+    waitingReason =
+        (corruption ? "rebuilding the rows from peers: " : "waiting for disk space: ")
+            + cause.getMessage();
+    LOGGER.error(waitingReason);
+    try {
+      closeRuntime();
+      if (corruption) {
+        directory.quarantineRows();
+      }
+      directory.clearTemporaryDirectory();
+      do {
+        LockSupport.parkNanos(REOPEN_INTERVAL.toNanos());
+      } while (!closed && directory.getUsableBytes() < MIN_USABLE_BYTES);
+      reopening.set(false);
+      openRuntime();
+    } catch (IOException | RuntimeException e) {
+      reopening.set(false);
+      handleFailure(e);
+    }
+  }
+
+  private static boolean isOutOfSpace(Throwable cause) {
+    // Only the row store qualifies: the log allocates ahead, and its failures are never retried.
+    return cause instanceof RowStoreException failure && failure.isOutOfSpace();
+  }
+
+  private static boolean isRowCorruption(Throwable cause) {
+    return cause instanceof DivergedRowsException
+        || (cause instanceof RowStoreException failure && failure.isCorruption());
+  }
+
+  /**
+   * Skips the shutdown hooks: after a failed sync or a broken invariant, nothing may be written.
+   */
+  private static void haltProcess(Throwable cause) {
+    try {
+      LOGGER.error("halting: {}", cause.toString(), cause);
+    } finally {
+      Runtime.getRuntime().halt(HALT_EXIT_CODE);
+    }
+  }
+
+  /** Stops the node. A coordinator hands over first. */
+  @Override
+  public void close() {
+    closed = true;
+    waitingReason = "stopping";
+    NodeRuntime current = runtime;
+    if (current != null && !reopening.get()) {
+      current.leaveCoordinatorRole();
+    }
+    closeRuntime();
+    resources.close();
+  }
+}

@@ -1,0 +1,172 @@
+package dev.quorate.server.admin;
+
+import static dev.quorate.server.admin.AdminException.awaitResult;
+
+import dev.quorate.replication.Member;
+import dev.quorate.replication.TransactionEntry;
+import dev.quorate.server.Json;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.LockInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL functions and views of administration. docs/operations.md lists them. */
+final class AdminFunctions implements Extension {
+  private static final int TRANSACTIONS_OID = 15_901;
+  private static final int LOCKS_OID = 15_902;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final LocalReplica replica;
+  private final AdminRouter router;
+  private final Verifier verifier;
+  private final BackupStreams backups;
+
+  AdminFunctions(
+      LocalReplica replica, AdminRouter router, Verifier verifier, BackupStreams backups) {
+    this.replica = replica;
+    this.router = router;
+    this.verifier = verifier;
+    this.backups = backups;
+  }
+
+  @Override
+  public void defineFunctions(FunctionRegistry.Builder builder) {
+    define(
+        builder,
+        "quorate_status() text",
+        _ -> Json.format(awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status")));
+    define(builder, "quorate_switchover() int4", _ -> switchOver(Member.NO_NODE));
+    define(
+        builder, "quorate_switchover(int4) int4", arguments -> switchOver((Integer) arguments[0]));
+    define(
+        builder,
+        "quorate_add_learner(int4, text) bool",
+        arguments ->
+            changeMembership(
+                new AdminRequest.AddLearner((Integer) arguments[0], (String) arguments[1])));
+    define(
+        builder,
+        "quorate_promote_learner(int4) bool",
+        arguments -> changeMembership(new AdminRequest.Promote((Integer) arguments[0])));
+    define(
+        builder,
+        "quorate_remove_member(int4) bool",
+        arguments -> changeMembership(new AdminRequest.Remove((Integer) arguments[0])));
+    define(
+        builder,
+        "quorate_start_verification() int8",
+        _ -> router.sendToCoordinator(new AdminRequest.StartVerification(), Long.class));
+    define(
+        builder,
+        "quorate_verification_status(int8) text",
+        arguments -> Json.format(verifier.collectChecksums((Long) arguments[0], true)));
+    define(builder, "quorate_start_backup() text", _ -> backups.startBackup());
+    define(
+        builder,
+        "quorate_read_backup(text) bytea",
+        arguments -> backups.readChunk((String) arguments[0]));
+  }
+
+  @Override
+  public List<Relation> getRelations() {
+    return List.of(
+        createView(
+            TRANSACTIONS_OID,
+            "quorate_transactions",
+            List.of(
+                Column.of("transaction_id", Types.INT8),
+                Column.of("status", Types.TEXT),
+                Column.of("first_lsn", Types.INT8),
+                Column.of("last_lsn", Types.INT8),
+                Column.of("event_count", Types.INT8)),
+            this::listTransactions),
+        createView(
+            LOCKS_OID,
+            "quorate_locks",
+            List.of(
+                Column.of("transaction_id", Types.INT8),
+                Column.of("key", Types.BYTEA),
+                Column.of("mode", Types.TEXT),
+                Column.of("granted", Types.BOOL)),
+            this::listLocks));
+  }
+
+  private Integer switchOver(int successorId) {
+    return router.sendToCoordinator(new AdminRequest.SwitchOver(successorId), Integer.class);
+  }
+
+  private Boolean changeMembership(AdminRequest request) {
+    return router.sendToCoordinator(request, Boolean.class);
+  }
+
+  private List<Object[]> listTransactions() {
+    List<Object[]> rows = new ArrayList<>();
+    for (TransactionEntry entry :
+        awaitResult(replica.listUndecidedTransactions(), TIMEOUT, "the transaction table")) {
+      String status = entry.status().name().toLowerCase(Locale.ROOT);
+      rows.add(
+          new Object[] {
+            entry.transactionId(), status, entry.firstLsn(), entry.lastLsn(), entry.eventCount()
+          });
+    }
+    return rows;
+  }
+
+  private List<Object[]> listLocks() {
+    List<Object[]> rows = new ArrayList<>();
+    for (LockInfo lock : router.sendToCoordinator(new AdminRequest.ListLocks(), LockInfo[].class)) {
+      rows.add(new Object[] {lock.transactionId(), lock.key(), lock.mode(), lock.granted()});
+    }
+    return rows;
+  }
+
+  private static void define(
+      FunctionRegistry.Builder builder,
+      String signature,
+      Function<Object[], @Nullable Object> body) {
+    builder
+        .define(signature)
+        .markVolatile()
+        .asNary((context, arguments) ->
+            runOperation(ExecutionContext.from(context), () -> body.apply(arguments)));
+  }
+
+  private static VirtualTable createView(
+      int oid, String name, List<Column> columns, Supplier<List<Object[]>> rowSupplier) {
+    return new VirtualTable(
+        oid,
+        Catalog.PG_CATALOG_OID,
+        name,
+        Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID),
+        columns,
+        context -> runOperation(context, rowSupplier));
+  }
+
+  private static <T extends @Nullable Object> T runOperation(
+      ExecutionContext context, Supplier<T> operation) {
+    context.requireSuperuser("administer the cluster");
+    context.getTransaction().forbidRerun();
+    try {
+      return operation.get();
+    } catch (AdminException e) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, String.valueOf(e.getMessage()));
+    }
+  }
+}

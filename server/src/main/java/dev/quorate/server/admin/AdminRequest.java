@@ -1,0 +1,36 @@
+package dev.quorate.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** Work that one node asks of another. Its JSON form is part of the peer format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(AdminRequest.SwitchOver.class),
+  @JsonSubTypes.Type(AdminRequest.AddLearner.class),
+  @JsonSubTypes.Type(AdminRequest.Promote.class),
+  @JsonSubTypes.Type(AdminRequest.Remove.class),
+  @JsonSubTypes.Type(AdminRequest.StartVerification.class),
+  @JsonSubTypes.Type(AdminRequest.GetChecksum.class),
+  @JsonSubTypes.Type(AdminRequest.RebuildRows.class),
+  @JsonSubTypes.Type(AdminRequest.ListLocks.class)
+})
+sealed interface AdminRequest {
+  record SwitchOver(int successorId) implements AdminRequest {}
+
+  record AddLearner(int nodeId, String address) implements AdminRequest {}
+
+  record Promote(int nodeId) implements AdminRequest {}
+
+  record Remove(int nodeId) implements AdminRequest {}
+
+  record StartVerification() implements AdminRequest {}
+
+  /** Polls a checksum; {@code urgent} raises its rate, because an operator waits for it. */
+  record GetChecksum(long lsn, boolean urgent) implements AdminRequest {}
+
+  /** Tells a node that a majority has other rows at {@code lsn}. */
+  record RebuildRows(long lsn) implements AdminRequest {}
+
+  record ListLocks() implements AdminRequest {}
+}

@@ -1,0 +1,89 @@
+package dev.quorate.server.admin;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.peer.ChannelKind;
+import dev.quorate.server.replica.LocalReplica;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link AdminRequest} on a chosen node, this one included, and waits for its result. */
+final class AdminRouter {
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Response(@Nullable String error, @Nullable JsonNode result) {}
+
+  private final ObjectMapper mapper =
+      new ObjectMapper()
+          .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+          .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+  private final int localNodeId;
+  private final LocalReplica replica;
+  private final Function<AdminRequest, Object> handler;
+
+  AdminRouter(int localNodeId, LocalReplica replica, Function<AdminRequest, Object> handler) {
+    this.localNodeId = localNodeId;
+    this.replica = replica;
+    this.handler = handler;
+  }
+
+  void startAccepting() {
+    replica.getStreams().setHandler(ChannelKind.ADMIN, (_, input, output) -> answer(input, output));
+  }
+
+  <T> T sendToCoordinator(AdminRequest request, Class<T> resultType) {
+    CoordinatorView view =
+        AdminException.awaitResult(
+            replica
+                .getTracker()
+                .awaitView(current -> current.coordinatorId() != CoordinatorView.NO_COORDINATOR),
+            COORDINATOR_TIMEOUT,
+            "a coordinator");
+    return sendToNode(view.coordinatorId(), request, resultType);
+  }
+
+  <T> T sendToNode(int nodeId, AdminRequest request, Class<T> resultType) {
+    if (nodeId == localNodeId) {
+      return resultType.cast(handler.apply(request));
+    }
+    AtomicReference<Response> received = new AtomicReference<>();
+    try {
+      replica
+          .getStreams()
+          .exchange(
+              nodeId,
+              ChannelKind.ADMIN,
+              (_, input, output) -> {
+                mapper.writeValue(output, request);
+                received.set(mapper.readValue(input, Response.class));
+              });
+      Response response = Objects.requireNonNull(received.get());
+      if (response.error() != null) {
+        throw new AdminException(response.error());
+      }
+      return mapper.treeToValue(response.result(), resultType);
+    } catch (IOException e) {
+      throw new AdminException("no answer from node " + nodeId + ": " + e.getMessage());
+    }
+  }
+
+  private void answer(InputStream input, OutputStream output) throws IOException {
+    AdminRequest request = mapper.readValue(input, AdminRequest.class);
+    Response response;
+    try {
+      response = new Response(null, mapper.valueToTree(handler.apply(request)));
+    } catch (AdminException e) {
+      response = new Response(e.getMessage(), null);
+    }
+    mapper.writeValue(output, response);
+  }
+}

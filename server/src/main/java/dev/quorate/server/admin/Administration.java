@@ -1,0 +1,109 @@
+package dev.quorate.server.admin;
+
+import static dev.quorate.server.admin.AdminException.awaitResult;
+
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.peer.PeerDirectory;
+import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.DivergedRowsException;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.LockInfo;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+
+/** One node's part in administration: it carries out the requests that reach it. */
+public final class Administration implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final int nodeId;
+  private final LocalReplica replica;
+  private final AdminRouter router;
+  private final Switchover switchover;
+  private final RowChecksums checksums;
+  private final Verifier verifier;
+  private final BackupStreams backups;
+
+  public Administration(
+      int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
+    this.nodeId = nodeId;
+    this.replica = replica;
+    router = new AdminRouter(nodeId, replica, this::handleRequest);
+    switchover = new Switchover(nodeId, replica);
+    checksums = new RowChecksums(nodeId, replica);
+    verifier = new Verifier(replica, checksums, router, registry);
+    backups = new BackupStreams(directory, replica.getDatabase());
+    replica.getDatabase().setChecksumListener(checksums::startScan);
+    router.startAccepting();
+  }
+
+  /** Returns the SQL functions and views of administration. */
+  public Extension createExtension() {
+    return new AdminFunctions(replica, router, verifier, backups);
+  }
+
+  /** Hands over before a shutdown, if this node coordinates. */
+  public void leaveCoordinatorRole() {
+    switchover.leaveCoordinatorRole();
+  }
+
+  private Object handleRequest(AdminRequest request) {
+    return switch (request) {
+      case AdminRequest.SwitchOver(int successorId) ->
+          switchover.switchOver(awaitLocalCoordinator(), successorId);
+      case AdminRequest.AddLearner(int learnerId, String address) -> addLearner(learnerId, address);
+      case AdminRequest.Promote(int learnerId) ->
+          changeMembership(new MembershipChange.Promote(learnerId));
+      case AdminRequest.Remove(int memberId) ->
+          changeMembership(new MembershipChange.Remove(memberId));
+      case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
+      case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
+      case AdminRequest.RebuildRows(long lsn) -> {
+        replica.reportFailure(new DivergedRowsException(lsn));
+        yield true;
+      }
+      case AdminRequest.ListLocks() -> awaitLocalCoordinator().listLocks().toArray(LockInfo[]::new);
+    };
+  }
+
+  private boolean addLearner(int learnerId, String address) {
+    try {
+      // Checked here, because the state machine halts on an invalid input.
+      PeerDirectory.parseAddress(address);
+      var _ = new Member(learnerId, address, false);
+    } catch (IllegalArgumentException e) {
+      throw new AdminException(String.valueOf(e.getMessage()));
+    }
+    return changeMembership(new MembershipChange.AddLearner(learnerId, address));
+  }
+
+  private boolean changeMembership(MembershipChange change) {
+    awaitLocalCoordinator();
+    awaitResult(replica.changeMembership(change), TIMEOUT, "the change to commit; it still may");
+    return true;
+  }
+
+  private Coordinator awaitLocalCoordinator() {
+    CoordinatorView view =
+        awaitResult(
+            replica
+                .getTracker()
+                .awaitView(current ->
+                    current.localCoordinator() != null || current.coordinatorId() != nodeId),
+            TIMEOUT,
+            "the takeover");
+    if (view.localCoordinator() == null) {
+      throw new AdminException("node " + nodeId + " is no longer the coordinator; try again");
+    }
+    return view.localCoordinator();
+  }
+
+  @Override
+  public void close() {
+    verifier.close();
+    checksums.close();
+  }
+}

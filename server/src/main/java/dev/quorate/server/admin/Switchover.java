@@ -1,0 +1,126 @@
+package dev.quorate.server.admin;
+
+import static dev.quorate.server.admin.AdminException.awaitResult;
+
+import dev.quorate.replication.Member;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.transaction.Coordinator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the coordinator's role without failing a transaction: new transactions wait, open ones end,
+ * and a follower that holds the whole log is elected at once.
+ */
+final class Switchover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Switchover.class);
+
+  /**
+   * How long each attempt delays new transactions. The early ones give up quickly and try again, so
+   * that one batch job does not delay every other client for its whole length.
+   */
+  private static final List<Integer> DRAIN_TIMEOUTS_MILLIS =
+      List.of(100, 100, 100, 100, 250, 500, 1_000, 2_000);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
+
+  private final int nodeId;
+  private final LocalReplica replica;
+
+  Switchover(int nodeId, LocalReplica replica) {
+    this.nodeId = nodeId;
+    this.replica = replica;
+  }
+
+  /** Returns the new coordinator. It changes nothing if a transaction stays open. */
+  synchronized int switchOver(Coordinator coordinator, int successorId) {
+    if (successorId == nodeId) {
+      return nodeId;
+    }
+    checkSuccessor(successorId);
+    if (!drainTransactions(coordinator)) {
+      throw new AdminException(
+          coordinator.getOpenTransactionCount()
+              + " transactions stay open, and a switchover would fail them; end them, or stop node "
+              + nodeId
+              + " with SIGTERM");
+    }
+    return handOver(coordinator, successorId);
+  }
+
+  /** Hands over if this node coordinates, even if that fails transactions that stay open. */
+  synchronized void leaveCoordinatorRole() {
+    Coordinator coordinator = replica.getTracker().getView().localCoordinator();
+    if (coordinator == null) {
+      return;
+    }
+    try {
+      checkSuccessor(Member.NO_NODE);
+      if (!drainTransactions(coordinator)) {
+        LOGGER.warn("{} open transactions will fail", coordinator.getOpenTransactionCount());
+      }
+      handOver(coordinator, Member.NO_NODE);
+    } catch (AdminException e) {
+      LOGGER.info("stopping without a handover: {}", e.getMessage());
+    }
+  }
+
+  /** Refuses early what the handover would refuse after it has delayed the clients. */
+  private void checkSuccessor(int successorId) {
+    ReplicaStatus status =
+        awaitResult(replica.requestReplicaStatus(), ELECTION_TIMEOUT, "the status");
+    boolean available =
+        status.followers().stream()
+            .filter(follower -> successorId == Member.NO_NODE || follower.nodeId() == successorId)
+            .filter(follower -> status.configuration().isVoter(follower.nodeId()))
+            .anyMatch(follower -> follower.responsive() && follower.proven());
+    if (!available) {
+      throw new AdminException(
+          successorId == Member.NO_NODE
+              ? "no other voter is available"
+              : "node " + successorId + " is not an available voter");
+    }
+  }
+
+  private static boolean drainTransactions(Coordinator coordinator) {
+    for (int timeoutMillis : DRAIN_TIMEOUTS_MILLIS) {
+      boolean drained =
+          coordinator
+              .drain()
+              .handle((_, _) -> true)
+              .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+              .join();
+      if (drained) {
+        return true;
+      }
+      coordinator.resume();
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+    return false;
+  }
+
+  private int handOver(Coordinator coordinator, int successorId) {
+    try {
+      int chosenId =
+          awaitResult(replica.startHandover(successorId), ELECTION_TIMEOUT, "the handover");
+      return awaitResult(
+              replica
+                  .getTracker()
+                  .awaitView(view ->
+                      view.term() > coordinator.getTerm()
+                          && view.coordinatorId() != CoordinatorView.NO_COORDINATOR),
+              ELECTION_TIMEOUT,
+              "node " + chosenId + " to take over")
+          .coordinatorId();
+    } finally {
+      coordinator.resume();
+    }
+  }
+}

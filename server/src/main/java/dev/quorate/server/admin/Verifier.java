@@ -1,0 +1,137 @@
+package dev.quorate.server.admin;
+
+import static dev.quorate.server.admin.AdminException.awaitResult;
+
+import dev.quorate.replication.Member;
+import dev.quorate.server.admin.Verification.ReplicaChecksum;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.transaction.Coordinator;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the replicas' rows. The coordinator starts a comparison on demand and periodically,
+ * follows it to its end, and makes a replica that a majority contradicts rebuild its rows.
+ */
+final class Verifier implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Verifier.class);
+  private static final Duration FIRST_DELAY = Duration.ofHours(1);
+  private static final Duration INTERVAL = Duration.ofHours(24);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final LocalReplica replica;
+  private final RowChecksums checksums;
+  private final AdminRouter router;
+  private final Counter passedCounter;
+  private final Counter incompleteCounter;
+  private final Counter mismatchCounter;
+  private final Thread thread;
+  private volatile long requestedLsn;
+  private volatile boolean closed;
+
+  Verifier(
+      LocalReplica replica, RowChecksums checksums, AdminRouter router, MeterRegistry registry) {
+    this.replica = replica;
+    this.checksums = checksums;
+    this.router = router;
+    passedCounter = createCounter(registry, "passed");
+    incompleteCounter = createCounter(registry, "incomplete");
+    mismatchCounter = createCounter(registry, "mismatch");
+    thread = Thread.ofPlatform().name("verifier").daemon().start(this::runVerifications);
+  }
+
+  private static Counter createCounter(MeterRegistry registry, String result) {
+    return Counter.builder("quorate.verifications")
+        .description("Comparisons of the replicas' rows that this node coordinated")
+        .tag("result", result)
+        .register(registry);
+  }
+
+  /** Logs a checksum request, and returns its LSN once this node has applied it. */
+  synchronized long startVerification(Coordinator coordinator) {
+    long previousLsn = awaitResult(replica.requestReplicaStatus(), TIMEOUT, "the status").lastLsn();
+    awaitResult(coordinator.requestChecksum(), TIMEOUT, "the checksum request to commit");
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (checksums.getLatestLsn() <= previousLsn) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AdminException("timed out waiting for the checksum request to be applied");
+      }
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
+    requestedLsn = checksums.getLatestLsn();
+    LockSupport.unpark(thread);
+    return requestedLsn;
+  }
+
+  Verification collectChecksums(long lsn, boolean urgent) {
+    List<ReplicaChecksum> results = new ArrayList<>();
+    for (Member member :
+        awaitResult(replica.requestReplicaStatus(), TIMEOUT, "the status")
+            .configuration()
+            .members()) {
+      AdminRequest request = new AdminRequest.GetChecksum(lsn, urgent);
+      try {
+        results.add(router.sendToNode(member.nodeId(), request, ReplicaChecksum.class));
+      } catch (AdminException e) {
+        results.add(new ReplicaChecksum(member.nodeId(), Verification.State.UNAVAILABLE, 0, null));
+      }
+    }
+    return new Verification(lsn, results);
+  }
+
+  private void runVerifications() {
+    long dueNanos = System.nanoTime() + FIRST_DELAY.toNanos();
+    long reportedLsn = 0;
+    long seenLsn = 0;
+    while (!closed) {
+      try {
+        Coordinator coordinator = replica.getTracker().getView().localCoordinator();
+        if (requestedLsn != reportedLsn) {
+          Verification verification = collectChecksums(requestedLsn, false);
+          if (verification.hasFinished()) {
+            reportedLsn = verification.lsn();
+            reportResult(verification);
+          }
+        } else if (checksums.getLatestLsn() != seenLsn) {
+          // Followers keep the schedule too, so that a failover neither repeats nor skips a run.
+          seenLsn = checksums.getLatestLsn();
+          dueNanos = System.nanoTime() + INTERVAL.toNanos();
+        } else if (coordinator != null && System.nanoTime() - dueNanos > 0) {
+          startVerification(coordinator);
+        }
+      } catch (AdminException e) {
+        LOGGER.warn("cannot verify the replicas: {}", e.getMessage());
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private void reportResult(Verification verification) {
+    if (verification.hasPassed()) {
+      passedCounter.increment();
+      LOGGER.info("all replicas have the same rows at LSN {}", verification.lsn());
+    } else if (!verification.hasMismatch()) {
+      incompleteCounter.increment();
+      LOGGER.warn("not every replica computed a checksum: {}", verification);
+    } else {
+      mismatchCounter.increment();
+      LOGGER.error("the replicas' rows differ: {}", verification);
+      for (int nodeId : verification.findOutvotedNodeIds()) {
+        router.sendToNode(nodeId, new AdminRequest.RebuildRows(verification.lsn()), Boolean.class);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.quorate.server.replica;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.quorate.storage.log.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+
+/** The layout of a data directory, and the lock that gives it to one process. */
+public final class DataDirectory implements Closeable {
+  static final String LOCK_FILE = "lock";
+  static final String NODE_FILE = "node-id";
+
+  private static final String TRUST_FILE = "trust-disk";
+
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Locks {@code root}, which is created, for its owner only, if it does not exist. */
+  public static DataDirectory open(Path root) throws IOException {
+    if (!Files.exists(root)) {
+      DurableFiles.createDirectory(root);
+      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+    }
+    FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return new DataDirectory(root, channel);
+      }
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException(root + " is in use by this process", e);
+    }
+    channel.close();
+    throw new IOException(root + " is in use by another process");
+  }
+
+  /** Refuses another node's directory, whose votes and log this node would take for its own. */
+  public void claimForNode(int nodeId) throws IOException {
+    Path file = root.resolve(NODE_FILE);
+    if (!Files.exists(file)) {
+      Path temporaryFile = Files.writeString(root.resolve(NODE_FILE + ".tmp"), nodeId + "\n");
+      DurableFiles.syncPath(temporaryFile);
+      DurableFiles.renameDurably(temporaryFile, file);
+    }
+    String owner = Files.readString(file).strip();
+    if (!owner.equals(Integer.toString(nodeId))) {
+      throw new IOException(root + " belongs to node " + owner + ", but --node-id is " + nodeId);
+    }
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  public Path getLogDirectory() {
+    return root.resolve("log");
+  }
+
+  public Path getRowsDirectory() {
+    return root.resolve("rows");
+  }
+
+  public Path getMetadataFile() {
+    return root.resolve("metadata");
+  }
+
+  /** Returns the directory of files that no restart needs. */
+  public Path getTemporaryDirectory() {
+    return root.resolve("tmp");
+  }
+
+  public Path createTemporaryPath(String prefix) {
+    return getTemporaryDirectory().resolve(prefix + "-" + UUID.randomUUID());
+  }
+
+  public void clearTemporaryDirectory() throws IOException {
+    DurableFiles.deleteRecursively(getTemporaryDirectory());
+    Files.createDirectory(getTemporaryDirectory());
+  }
+
+  /** Returns where damaged files stay until a peer has replaced them: they may be the last copy. */
+  Path getQuarantineDirectory() {
+    return root.resolve("quarantine");
+  }
+
+  /** Moves the row store away atomically, so that the next start rebuilds it. */
+  public void quarantineRows() throws IOException {
+    DurableFiles.createDirectory(getQuarantineDirectory());
+    Path target = getQuarantineDirectory().resolve("rows-" + UUID.randomUUID());
+    DurableFiles.renameDurably(getRowsDirectory(), target);
+  }
+
+  public long getUsableBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  /** Makes the next start, and only that one, vote without proof that the disk is current. */
+  public void markTrusted() throws IOException {
+    Files.write(root.resolve(TRUST_FILE), new byte[0]);
+    DurableFiles.syncPath(root);
+  }
+
+  boolean takeTrustMark() throws IOException {
+    boolean trusted = Files.deleteIfExists(root.resolve(TRUST_FILE));
+    if (trusted) {
+      DurableFiles.syncPath(root);
+    }
+    return trusted;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.quorate.server.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.quorate.storage.log.DurableFiles;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The high-water mark, in a mapped file of a memory file system: it survives {@code kill -9}, is
+ * erased by a reboot, and is not rolled back with the disk. A write costs no system call.
+ *
+ * <p>There is one file for each cluster and node, and it names its data directory. A process with
+ * another directory replaces it, so a copy that was left behind cannot find a matching mark.
+ *
+ * <pre>
+ * offset    0  int   format version
+ *           4  int   offset of the current slot, or 0
+ *           8  int   size of the directory's path, then the path
+ *        4096  two slots: int size, then the mark
+ * </pre>
+ */
+final class HighWaterMarkFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HighWaterMarkFile.class);
+  private static final int FORMAT_VERSION = 1;
+  private static final int CURRENT_SLOT_OFFSET = 4;
+  private static final int PATH_OFFSET = 8;
+  private static final int SLOT_BYTES = 4096;
+  private static final int FILE_BYTES = 3 * SLOT_BYTES;
+
+  private final Path file;
+  private final Path dataDirectory;
+  private final byte[] identity;
+  private @Nullable ByteBuffer mapping;
+
+  HighWaterMarkFile(Path memoryDirectory, Path dataDirectory, long clusterId, int nodeId) {
+    this.dataDirectory = dataDirectory;
+    file = memoryDirectory.resolve("quorate-%016x-%d".formatted(clusterId, nodeId));
+    identity = dataDirectory.toString().getBytes(UTF_8);
+  }
+
+  /** Returns the mark that the previous process left, and deletes one of another directory. */
+  byte @Nullable [] loadMark() throws IOException {
+    if (!Files.isRegularFile(file, NOFOLLOW_LINKS) || !isOwnFile()) {
+      return null;
+    }
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (contents.capacity() != FILE_BYTES
+        || contents.getInt(0) != FORMAT_VERSION
+        || !Arrays.equals(readBytes(contents, PATH_OFFSET), identity)) {
+      deleteFile();
+      return null;
+    }
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    }
+    int slotOffset = contents.getInt(CURRENT_SLOT_OFFSET);
+    byte[] mark = slotOffset == 0 ? new byte[0] : readBytes(contents, slotOffset);
+    return mark.length == 0 ? null : mark;
+  }
+
+  void deleteFile() throws IOException {
+    if (Files.exists(file, NOFOLLOW_LINKS) && isOwnFile()) {
+      Files.delete(file);
+    }
+  }
+
+  /** Any user can create a file in the memory directory, and must not forge a proof there. */
+  private boolean isOwnFile() throws IOException {
+    return Files.getOwner(file, NOFOLLOW_LINKS)
+        .equals(Files.getOwner(dataDirectory.resolve(DataDirectory.LOCK_FILE)));
+  }
+
+  /** Replaces the mark, or erases it if empty. A kill meanwhile leaves the previous one. */
+  void storeMark(byte[] mark) {
+    if (mapping == null) {
+      mapping = createMapping();
+    }
+    int slotOffset =
+        mapping.getInt(CURRENT_SLOT_OFFSET) == SLOT_BYTES ? 2 * SLOT_BYTES : SLOT_BYTES;
+    mapping.putInt(slotOffset, mark.length).put(slotOffset + Integer.BYTES, mark);
+    VarHandle.releaseFence();
+    mapping.putInt(CURRENT_SLOT_OFFSET, slotOffset);
+  }
+
+  private ByteBuffer createMapping() {
+    ByteBuffer contents = ByteBuffer.allocate(FILE_BYTES).putInt(0, FORMAT_VERSION);
+    contents.putInt(PATH_OFFSET, identity.length).put(PATH_OFFSET + Integer.BYTES, identity);
+    var permissions =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    try (FileChannel channel =
+        FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), permissions)) {
+      // Written first, since a store into an unallocated page of a full file system raises SIGBUS.
+      DurableFiles.writeFully(channel, contents, 0);
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    } catch (IOException e) {
+      // The mark only speeds up a restart, and a file without one proves nothing.
+      LOGGER.warn(
+          "cannot create {}, so a restart needs a majority of the peers: {}", file, e.toString());
+      return contents.clear();
+    }
+  }
+
+  private static byte[] readBytes(ByteBuffer source, int offset) {
+    byte[] bytes = new byte[Math.clamp(source.getInt(offset), 0, SLOT_BYTES - Integer.BYTES)];
+    source.get(offset + Integer.BYTES, bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,237 @@
+package dev.quorate.server.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.Startup;
+import dev.quorate.replication.TransactionEntry;
+import dev.quorate.replication.protocol.RecoveredLog;
+import dev.quorate.replication.protocol.ReplicaStateMachine;
+import dev.quorate.server.CloseStack;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.NodeStatus;
+import dev.quorate.server.peer.PeerDirectory;
+import dev.quorate.server.peer.PeerEndpoint;
+import dev.quorate.server.peer.PeerStreams;
+import dev.quorate.transaction.Database;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's running replica: its storage, threads and peer sockets. Thread-safe. */
+public final class LocalReplica {
+  private final NodeConfig config;
+  private final ProtocolThread protocolThread;
+  private final ReplicaStorage storage;
+  private final EventLoopGroup bulkLoop;
+  private final PeerEndpoint endpoint;
+  private final PeerStreams streams;
+  private final SnapshotTransfers snapshots;
+  private final ReplicaDriver driver;
+
+  /**
+   * Opens the storage. Closing {@code resources} stops the replica.
+   *
+   * @param failureHandler learns that the replica has stopped itself; it must not block
+   */
+  public LocalReplica(
+      NodeConfig config,
+      DataDirectory directory,
+      MeterRegistry registry,
+      Consumer<Throwable> failureHandler,
+      CloseStack resources)
+      throws IOException {
+    this.config = config;
+    protocolThread = resources.add(new ProtocolThread(failureHandler));
+    ReadRounds readRounds = new ReadRounds(protocolThread);
+    storage = ReplicaStorage.open(config, directory, readRounds, resources);
+    Database database = storage.database();
+    ApplyThread applyThread = resources.add(new ApplyThread(database, protocolThread));
+    FlushMonitor flushMonitor = new FlushMonitor(database, protocolThread);
+    resources.add(
+        new BatchWorker<Void>(
+            "flush-monitor", _ -> flushMonitor.checkFlushedState(), protocolThread::fail));
+    bulkLoop =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            Thread.ofPlatform().name("peer-bulk").daemon().factory(),
+            EpollIoHandler.newFactory());
+    resources.addAction(
+        () -> bulkLoop.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly());
+    endpoint =
+        new PeerEndpoint(
+            config, new PeerDirectory(config.cluster()), storage.metadata()::getClusterId);
+    streams = new PeerStreams(endpoint, bulkLoop.next());
+    snapshots = new SnapshotTransfers(directory, database, streams, protocolThread, applyThread);
+    driver =
+        new ReplicaDriver(
+            config.nodeId(),
+            storage,
+            protocolThread,
+            readRounds,
+            applyThread,
+            snapshots,
+            endpoint,
+            registry,
+            resources);
+    // The state machine stops first, so that it never sees the workers stop.
+    resources.addAction(this::stopProtocol);
+  }
+
+  /** Recovers the state machine from the log, and joins the cluster. */
+  public void start() throws IOException {
+    endpoint.startListening(bulkLoop.next());
+    RecoveredLog log = storage.readLog(config);
+    Startup startup = storage.createStartup(config);
+    protocolThread.start(
+        () -> {
+          driver.getLinks().start();
+          return new ReplicaStateMachine(startup, log, driver);
+        },
+        driver::finishCycle);
+    snapshots.startAccepting();
+    // A view names a coordinator only once this node has caught up with it.
+    var _ =
+        getTracker()
+            .awaitView(view ->
+                view.coordinatorId() != CoordinatorView.NO_COORDINATOR
+                    && view.coordinatorId() != config.nodeId())
+            .thenRunAsync(storage::deleteQuarantine, Thread::startVirtualThread);
+  }
+
+  /** Leaves the cluster, and fails every waiting commit and read. */
+  public void stopProtocol() {
+    protocolThread.close();
+    driver.failWaitingWork();
+  }
+
+  public Database getDatabase() {
+    return storage.database();
+  }
+
+  public PeerEndpoint getEndpoint() {
+    return endpoint;
+  }
+
+  public PeerStreams getStreams() {
+    return streams;
+  }
+
+  public CoordinatorTracker getTracker() {
+    return driver.getTracker();
+  }
+
+  /** Stops the replica because of a failure that another component found. */
+  public void reportFailure(Throwable cause) {
+    protocolThread.fail(cause);
+  }
+
+  /** Starts a handover, and returns the successor. */
+  public CompletableFuture<Integer> startHandover(int successorId) {
+    return protocolThread.submitCall(replica -> replica.startHandover(successorId));
+  }
+
+  /** Completes when {@code change} is committed. */
+  public CompletableFuture<Void> changeMembership(MembershipChange change) {
+    return protocolThread
+        .submitCall(
+            replica -> driver.getCommitWaiters().awaitCommit(replica.changeMembership(change)))
+        .thenCompose(commit -> commit);
+  }
+
+  public CompletableFuture<List<TransactionEntry>> listUndecidedTransactions() {
+    return protocolThread.submitCall(Replica::listUndecidedTransactions);
+  }
+
+  public CompletableFuture<ReplicaStatus> requestReplicaStatus() {
+    return protocolThread.submitCall(Replica::getStatus);
+  }
+
+  public CompletableFuture<NodeStatus> requestNodeStatus() {
+    return protocolThread.submitCall(replica -> describeNode(replica.getStatus()));
+  }
+
+  private NodeStatus describeNode(ReplicaStatus status) {
+    String waitingReason = findWaitingReason(status);
+    boolean coordinating = status.role() == ReplicaStatus.Role.COORDINATOR;
+    ReplicaStatus.Takeover takeover = status.lastTakeover();
+    return new NodeStatus(
+        config.nodeId(),
+        status.role().name().toLowerCase(Locale.ROOT),
+        status.term(),
+        status.coordinatorId() == Member.NO_NODE ? null : status.coordinatorId(),
+        status.commitLsn(),
+        status.appliedLsn(),
+        status.durableLsn(),
+        status.firstLsn(),
+        status.lastLsn(),
+        storage.log().getSizeBytes(),
+        status.clusterId() == Configuration.NO_CLUSTER
+            ? null
+            : "%016x".formatted(status.clusterId()),
+        config.sqlPort(),
+        waitingReason == null,
+        waitingReason,
+        coordinating ? status.currentReplicaCount() : null,
+        status.activeTransactionCount(),
+        status.configuration().members().stream()
+            .map(member -> describeMember(member, status))
+            .toList(),
+        takeover == null ? null : takeover.describe());
+  }
+
+  private @Nullable String findWaitingReason(ReplicaStatus status) {
+    String snapshotProgress = snapshots.getReceiveProgress();
+    CoordinatorView view = getTracker().getView();
+    if (snapshotProgress != null || status.waitReason() != null) {
+      return snapshotProgress != null ? snapshotProgress : status.waitReason();
+    }
+    if (view.coordinatorId() == CoordinatorView.NO_COORDINATOR) {
+      return "no coordinator is known";
+    }
+    return view.coordinatorId() == config.nodeId() && view.localCoordinator() == null
+        ? "taking over"
+        : null;
+  }
+
+  private NodeStatus.Member describeMember(Member member, ReplicaStatus status) {
+    int memberId = member.nodeId();
+    boolean self = memberId == config.nodeId();
+    boolean connected = self || driver.getLinks().isConnected(memberId);
+    Long lagEvents = null;
+    if (self && status.role() == ReplicaStatus.Role.COORDINATOR) {
+      lagEvents = Math.max(0, status.commitLsn() - status.durableLsn());
+    }
+    for (ReplicaStatus.FollowerStatus follower : status.followers()) {
+      if (follower.nodeId() == memberId) {
+        lagEvents = Math.max(0, status.commitLsn() - follower.durableLsn());
+        connected = follower.responsive();
+      }
+    }
+    PeerDirectory peers = endpoint.getDirectory();
+    InetSocketAddress address = peers.findPeerAddress(memberId);
+    String host = address == null ? "" : address.getHostString();
+    return new NodeStatus.Member(
+        memberId,
+        address == null ? "" : PeerDirectory.formatAddress(host, address.getPort()),
+        self
+            ? PeerDirectory.formatAddress(host, config.httpPort())
+            : peers.findHttpAddress(memberId),
+        member.voter(),
+        connected,
+        lagEvents);
+  }
+}

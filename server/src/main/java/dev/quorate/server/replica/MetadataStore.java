@@ -1,0 +1,105 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.HighWaterMark;
+import dev.quorate.replication.Metadata;
+import dev.quorate.storage.log.CorruptDataException;
+import dev.quorate.storage.log.RecordFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The protocol's state beside the log: the metadata on disk, and the high-water mark in memory. */
+final class MetadataStore implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStore.class);
+
+  private final RecordFile file;
+  private final Path memoryDirectory;
+  private final Path dataDirectory;
+  private final int nodeId;
+  private final Metadata initialMetadata;
+  private @Nullable HighWaterMark initialMark;
+  private @Nullable HighWaterMarkFile markFile;
+  private volatile long clusterId;
+
+  MetadataStore(DataDirectory directory, Path memoryDirectory, int nodeId) throws IOException {
+    this.memoryDirectory = memoryDirectory;
+    this.nodeId = nodeId;
+    dataDirectory = directory.getRoot().toRealPath();
+    file = RecordFile.open(directory.getMetadataFile());
+    initialMetadata = readMetadata(file);
+    clusterId = initialMetadata.clusterId();
+    if (clusterId != Configuration.NO_CLUSTER) {
+      markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, clusterId, nodeId);
+      byte[] mark = markFile.loadMark();
+      initialMark = mark == null ? null : HighWaterMark.decode(ByteBuffer.wrap(mark));
+    }
+  }
+
+  static Metadata readMetadata(RecordFile file) throws IOException {
+    try {
+      byte[] record = file.readRecord();
+      if (record.length == 0) {
+        return Metadata.EMPTY;
+      }
+      Metadata metadata = Metadata.decode(ByteBuffer.wrap(record));
+      file.writeRecord(record); // The previous process may have ended before its sync.
+      return metadata;
+    } catch (CorruptDataException e) {
+      LOGGER.error("{}; this node recovers from its peers", e.getMessage());
+      return Metadata.EMPTY;
+    }
+  }
+
+  Metadata getInitialMetadata() {
+    return initialMetadata;
+  }
+
+  @Nullable HighWaterMark getInitialMark() {
+    return initialMark;
+  }
+
+  long getClusterId() {
+    return clusterId;
+  }
+
+  /**
+   * Notes, on the protocol thread, the cluster that this node belongs to. Returns true if it is
+   * new; then any mark that an earlier disk of this node left is erased.
+   */
+  boolean joinCluster(long joinedClusterId) {
+    if (joinedClusterId == clusterId || joinedClusterId == Configuration.NO_CLUSTER) {
+      return false;
+    }
+    clusterId = joinedClusterId;
+    markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, joinedClusterId, nodeId);
+    try {
+      markFile.deleteFile();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return true;
+  }
+
+  /** Blocks until {@code metadata} is durable. */
+  void writeMetadata(Metadata metadata) throws IOException {
+    file.writeRecord(metadata.encode());
+  }
+
+  /** Stores or erases the mark, on the protocol thread. A node without a cluster keeps none. */
+  void storeMark(@Nullable HighWaterMark mark) {
+    if (markFile != null) {
+      markFile.storeMark(mark == null ? new byte[0] : mark.encode());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

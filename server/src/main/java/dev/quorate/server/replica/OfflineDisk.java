@@ -1,0 +1,70 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.IncarnationVector;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.Metadata;
+import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.log.RecordFile;
+import dev.quorate.storage.log.SegmentedLog;
+import dev.quorate.transaction.AppliedState;
+import dev.quorate.transaction.Database;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** Operations on the data directory of a node that is not running. */
+public final class OfflineDisk {
+  private static final long ROW_STORE_BYTES = 64 << 20;
+
+  private OfflineDisk() {}
+
+  /** What a data directory holds; disks rank by {@code logEnd}. */
+  public record Summary(long clusterId, long term, LogPosition logEnd) {}
+
+  /** Opens the storage as a start would, and reads its positions. */
+  public static Summary readSummary(DataDirectory directory) throws IOException {
+    try (RecordFile file = RecordFile.open(directory.getMetadataFile());
+        Database database = openDatabase(directory);
+        SegmentedLog log = ReplicaStorage.openLog(directory, database.getAppliedState())) {
+      Metadata metadata = MetadataStore.readMetadata(file);
+      return new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition());
+    }
+  }
+
+  /**
+   * Makes a node of a new cluster out of {@code checkpoint}, which moves into {@code directory}.
+   * The cluster starts in {@code term}, so transactions that were undecided in the checkpoint are
+   * aborted. The same arguments give the same state on every node.
+   */
+  public static void initializeNode(
+      DataDirectory directory, int nodeId, Path checkpoint, Configuration configuration, long term)
+      throws IOException {
+    long lsn = Database.readCheckpointState(checkpoint).appliedLsn() + 1;
+    Database.writeCheckpointState(
+        checkpoint, new AppliedState(lsn, term, lsn + 1, term, lsn, configuration.encode()));
+    directory.claimForNode(nodeId);
+    try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
+      file.writeRecord(
+          new Metadata(configuration.clusterId(), term, Member.NO_NODE, IncarnationVector.EMPTY)
+              .encode());
+    }
+    try (Database database = openDatabase(directory)) {
+      database.installCheckpoint(checkpoint);
+    }
+    DurableFiles.syncPath(directory.getRoot());
+  }
+
+  public static boolean isDataDirectory(Path root) {
+    return Files.exists(root.resolve(DataDirectory.NODE_FILE));
+  }
+
+  private static Database openDatabase(DataDirectory directory) throws IOException {
+    return Database.open(
+        directory.getRowsDirectory(),
+        ROW_STORE_BYTES,
+        () -> CompletableFuture.failedFuture(new IllegalStateException("the node is offline")));
+  }
+}

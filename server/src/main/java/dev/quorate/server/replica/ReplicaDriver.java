@@ -1,0 +1,326 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Effects;
+import dev.quorate.replication.HighWaterMark;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.Metadata;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.server.CloseStack;
+import dev.quorate.server.peer.PeerDirectory;
+import dev.quorate.server.peer.PeerEndpoint;
+import dev.quorate.server.peer.PeerLinks;
+import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.TransactionException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out the state machine's effects. Everything here runs on the protocol thread. */
+final class ReplicaDriver implements Effects, PeerLinks.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDriver.class);
+  private static final long VIEW_REFRESH_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final TransactionException noQuorum =
+      new TransactionException(
+          TransactionException.Reason.NO_QUORUM,
+          "no majority of the cluster confirmed this read within "
+              + CoordinatorTracker.QUORUM_TIMEOUT.toSeconds()
+              + " s");
+
+  private final int nodeId;
+  private final ReplicaStorage storage;
+  private final ProtocolThread protocolThread;
+  private final ReadRounds readRounds;
+  private final PeerDirectory peerDirectory;
+  private final PeerLinks links;
+  private final LogWriter logWriter;
+  private final ApplyThread applyThread;
+  private final BatchWorker<BatchWorker.Task> metadataWriter;
+  private final BatchWorker<BatchWorker.Task> logReader;
+  private final SnapshotTransfers snapshots;
+  private final CoordinatorTracker tracker = new CoordinatorTracker();
+  private final CommitWaiters commitWaiters = new CommitWaiters();
+  private final Counter transactionCounter;
+  private final Counter electionCounter;
+
+  private @Nullable ReplicatedTermLog termLog;
+  private @Nullable Coordinator coordinator;
+  private long nextViewRefreshNanos = System.nanoTime();
+
+  ReplicaDriver(
+      int nodeId,
+      ReplicaStorage storage,
+      ProtocolThread protocolThread,
+      ReadRounds readRounds,
+      ApplyThread applyThread,
+      SnapshotTransfers snapshots,
+      PeerEndpoint endpoint,
+      MeterRegistry registry,
+      CloseStack resources) {
+    this.nodeId = nodeId;
+    this.storage = storage;
+    this.protocolThread = protocolThread;
+    this.readRounds = readRounds;
+    this.applyThread = applyThread;
+    this.snapshots = snapshots;
+    peerDirectory = endpoint.getDirectory();
+    Timer syncTimer =
+        Timer.builder("quorate.log.sync")
+            .description("Time to write and sync one group of log events")
+            .register(registry);
+    transactionCounter =
+        Counter.builder("quorate.transactions.decided")
+            .description("Commit and abort records that this node made durable as coordinator")
+            .register(registry);
+    electionCounter =
+        Counter.builder("quorate.coordinator.changes")
+            .description("Times that this node learned of a new coordinator")
+            .register(registry);
+    logWriter = resources.add(new LogWriter(storage.log(), protocolThread, syncTimer));
+    metadataWriter = resources.add(BatchWorker.startTaskWorker("metadata", protocolThread::fail));
+    logReader = resources.add(BatchWorker.startTaskWorker("log-reader", protocolThread::fail));
+    links = new PeerLinks(endpoint, protocolThread.getEventLoop(), this);
+  }
+
+  PeerLinks getLinks() {
+    return links;
+  }
+
+  CoordinatorTracker getTracker() {
+    return tracker;
+  }
+
+  CommitWaiters getCommitWaiters() {
+    return commitWaiters;
+  }
+
+  /** Passes in the work that other threads queued, and issues everything that the cycle batched. */
+  void finishCycle(Replica replica) {
+    long nowNanos = System.nanoTime();
+    applyThread.reportProgress(replica);
+    readRounds.startRoundIfDue(replica, nowNanos);
+    if (termLog != null) {
+      termLog.submitQueuedWork(replica, nowNanos);
+    }
+    replica.flush();
+    logWriter.submitOperations();
+    links.flushMessages();
+    if (termLog != null) {
+      termLog.updateBackpressure(replica.getBackpressure());
+    }
+    if (nowNanos - nextViewRefreshNanos >= 0) {
+      nextViewRefreshNanos = nowNanos + VIEW_REFRESH_NANOS;
+      ReplicaStatus status = replica.getStatus();
+      boolean recovering = status.role() == ReplicaStatus.Role.RECOVERING;
+      tracker.updateView(
+          status.term(),
+          recovering ? Member.NO_NODE : status.coordinatorId(),
+          coordinator,
+          nowNanos);
+      readRounds.failRoundsStartedBefore(
+          nowNanos - CoordinatorTracker.QUORUM_TIMEOUT.toNanos(), noQuorum);
+    }
+  }
+
+  private void requestViewRefresh() {
+    nextViewRefreshNanos = System.nanoTime() - VIEW_REFRESH_NANOS;
+    protocolThread.requestCycle();
+  }
+
+  /** Fails all waiting work. The protocol thread has ended. */
+  void failWaitingWork() {
+    endTerm();
+    readRounds.close(
+        new TransactionException(TransactionException.Reason.NO_QUORUM, "this node is stopping"));
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    protocolThread.runInput(replica -> replica.onMessage(message));
+  }
+
+  @Override
+  public void onDisconnected(int peerId) {
+    // Queued, because a channel can also close inside an effect.
+    protocolThread.submitInput(replica -> replica.onConnectionClosed(peerId));
+  }
+
+  @Override
+  public void send(int recipientId, PeerMessage message) {
+    links.sendMessage(recipientId, message);
+  }
+
+  @Override
+  public void appendToLog(List<LogEvent> events) {
+    logWriter.appendEvents(events);
+  }
+
+  @Override
+  public void syncLog(long syncId) {
+    logWriter.requestSync(syncId);
+  }
+
+  @Override
+  public void truncateLog(long lastKeptLsn) {
+    logWriter.truncateAfter(lastKeptLsn);
+  }
+
+  @Override
+  public void resetLog(LogPosition previous) {
+    logWriter.resetTo(previous);
+  }
+
+  @Override
+  public void trimLog(long firstKeptLsn) {
+    logWriter.trimBefore(firstKeptLsn);
+  }
+
+  @Override
+  public void readLog(long readId, long firstLsn, long lastLsn, int maxBytes) {
+    logReader.submit(() -> readEvents(readId, firstLsn, lastLsn, maxBytes));
+  }
+
+  private void readEvents(long readId, long firstLsn, long lastLsn, int maxBytes) {
+    try {
+      List<LogEvent> events = storage.log().readEvents(firstLsn, lastLsn, maxBytes);
+      protocolThread.submitInput(replica -> replica.onLogRead(readId, events));
+    } catch (IOException e) {
+      LOGGER.error("cannot read the log from LSN {}: {}", firstLsn, e.toString());
+      protocolThread.submitInput(replica -> replica.onLogDamaged(readId, firstLsn));
+    }
+  }
+
+  @Override
+  public void writeMetadata(Metadata metadata) {
+    joinCluster(metadata.clusterId());
+    metadataWriter.submit(() -> {
+      storage.metadata().writeMetadata(metadata);
+      protocolThread.submitInput(Replica::onMetadataWritten);
+    });
+  }
+
+  private void joinCluster(long clusterId) {
+    if (storage.metadata().joinCluster(clusterId)) {
+      links.closeForeignChannels();
+    }
+  }
+
+  @Override
+  public void writeHighWaterMark(@Nullable HighWaterMark mark) {
+    storage.metadata().storeMark(mark);
+  }
+
+  @Override
+  public void apply(List<LogEvent> events) {
+    applyThread.submitEvents(events);
+  }
+
+  @Override
+  public void sendSnapshot(int followerId) {
+    snapshots.startSending(followerId);
+  }
+
+  @Override
+  public void onCommitted(long commitLsn) {
+    if (termLog != null) {
+      transactionCounter.increment(termLog.acknowledgeEvents(commitLsn));
+      commitWaiters.completeUpTo(commitLsn);
+    }
+  }
+
+  @Override
+  public void onReadConfirmed(long readRound, long readLsn) {
+    readRounds.confirmRounds(readRound, readLsn);
+    if (termLog != null) {
+      termLog.confirmRounds(readRound, readLsn);
+    }
+  }
+
+  @Override
+  public void onCoordinatorChanged(long term, int coordinatorId) {
+    if (coordinatorId != Member.NO_NODE) {
+      electionCounter.increment();
+    }
+    requestViewRefresh();
+  }
+
+  @Override
+  public void onCoordinatorReady(long term) {
+    ReplicatedTermLog started = new ReplicatedTermLog(term, protocolThread);
+    termLog = started;
+    applyThread.submitTask(() -> {
+      Coordinator created = storage.database().startTerm(started);
+      protocolThread.submitInput(_ -> publishCoordinator(created));
+    });
+  }
+
+  private void publishCoordinator(Coordinator created) {
+    if (termLog != null && termLog.getTerm() == created.getTerm()) {
+      coordinator = created;
+      requestViewRefresh();
+    } else {
+      created.close();
+    }
+  }
+
+  @Override
+  public void onCoordinatorEnded(long term) {
+    endTerm();
+    requestViewRefresh();
+  }
+
+  private void endTerm() {
+    if (coordinator != null) {
+      coordinator.close();
+      coordinator = null;
+    }
+    if (termLog != null) {
+      termLog.close();
+      termLog = null;
+    }
+    commitWaiters.failAll();
+  }
+
+  @Override
+  public void onHandoverAbandoned() {
+    if (coordinator != null) {
+      coordinator.resume();
+    }
+  }
+
+  @Override
+  public void onConfigurationChanged(Configuration configuration) {
+    Map<Integer, InetSocketAddress> addresses = new HashMap<>();
+    Set<Integer> peerIds = new HashSet<>();
+    for (Member member : configuration.members()) {
+      peerIds.add(member.nodeId());
+      if (!member.address().isEmpty()) {
+        addresses.put(member.nodeId(), PeerDirectory.parseAddress(member.address()));
+      }
+    }
+    peerIds.remove(nodeId);
+    peerDirectory.setLoggedAddresses(addresses);
+    links.setPeers(peerIds);
+  }
+
+  @Override
+  public void logNotice(String message) {
+    LOGGER.info(message);
+  }
+}

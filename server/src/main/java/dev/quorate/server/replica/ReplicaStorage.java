@@ -1,0 +1,99 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.Member;
+import dev.quorate.replication.SnapshotDescriptor;
+import dev.quorate.replication.Startup;
+import dev.quorate.replication.protocol.RecoveredLog;
+import dev.quorate.server.CloseStack;
+import dev.quorate.server.NodeConfig;
+import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.log.SegmentedLog;
+import dev.quorate.transaction.AppliedState;
+import dev.quorate.transaction.Database;
+import dev.quorate.transaction.ReadIndex;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The open contents of a data directory, and what the state machine starts from. */
+record ReplicaStorage(
+    DataDirectory directory, Database database, SegmentedLog log, MetadataStore metadata) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
+  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int READ_BYTES = 1 << 20;
+
+  static ReplicaStorage open(
+      NodeConfig config, DataDirectory directory, ReadIndex readIndex, CloseStack resources)
+      throws IOException {
+    MetadataStore metadata =
+        resources.add(new MetadataStore(directory, MEMORY_DIRECTORY, config.nodeId()));
+    Database database =
+        resources.add(
+            Database.open(directory.getRowsDirectory(), config.offHeapBytes(), readIndex));
+    SegmentedLog log = resources.add(openLog(directory, database.getAppliedState()));
+    return new ReplicaStorage(directory, database, log, metadata);
+  }
+
+  static SegmentedLog openLog(DataDirectory directory, AppliedState state) throws IOException {
+    return SegmentedLog.open(
+        directory.getLogDirectory(),
+        directory.getQuarantineDirectory(),
+        SEGMENT_BYTES,
+        state.replayLsn() - 1,
+        state.termBeforeReplay(),
+        damage -> LOGGER.error("the log is damaged and will be repaired from peers: {}", damage));
+  }
+
+  void deleteQuarantine() {
+    try {
+      DurableFiles.deleteRecursively(directory.getQuarantineDirectory());
+    } catch (IOException e) {
+      LOGGER.warn("cannot delete {}: {}", directory.getQuarantineDirectory(), e.toString());
+    }
+  }
+
+  static SnapshotDescriptor describe(AppliedState state) {
+    return new SnapshotDescriptor(
+        state.appliedLsn(),
+        state.appliedTerm(),
+        state.replayLsn(),
+        state.termBeforeReplay(),
+        state.configurationLsn(),
+        state.configuration().length == 0
+            ? null
+            : Configuration.decode(ByteBuffer.wrap(state.configuration())));
+  }
+
+  RecoveredLog readLog(NodeConfig config) throws IOException {
+    RecoveredLog recovered =
+        new RecoveredLog(describe(database.getAppliedState()), config.replicaSettings());
+    for (long lsn = log.getFirstLsn(); lsn <= log.getLastLsn(); ) {
+      List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
+      events.forEach(recovered::add);
+      lsn = events.getLast().getLsn() + 1;
+    }
+    return recovered;
+  }
+
+  Startup createStartup(NodeConfig config) throws IOException {
+    // An empty address means "as in --cluster", which may differ between nodes, as behind NAT.
+    List<Member> members =
+        config.cluster().keySet().stream().map(nodeId -> new Member(nodeId, "", true)).toList();
+    Startup.Mode mode = config.bootstrap() ? Startup.Mode.BOOTSTRAP : Startup.Mode.NORMAL;
+    return new Startup(
+        config.nodeId(),
+        new Configuration(Configuration.NO_CLUSTER, members),
+        directory.takeTrustMark() ? Startup.Mode.TRUST_DISK : mode,
+        metadata.getInitialMetadata(),
+        metadata.getInitialMark(),
+        System.currentTimeMillis(),
+        new SecureRandom().nextLong());
+  }
+}

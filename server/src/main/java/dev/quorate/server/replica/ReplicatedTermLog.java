@@ -1,0 +1,167 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.replication.Backpressure;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.Replica;
+import dev.quorate.transaction.TermLog;
+import dev.quorate.transaction.TransactionException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log of one term, between the sessions' threads and the protocol thread.
+ *
+ * <p>Events are shipped in groups. A group starts when the previous one has committed or has run
+ * for {@link #PIPELINE_NANOS}; until then an append only enters a queue, and wakes no thread. See
+ * journal/replica-threads.md.
+ */
+final class ReplicatedTermLog implements TermLog {
+  private static final long PIPELINE_NANOS =
+      Long.getLong("quorate.pipelineNanos", Duration.ofMillis(1).toNanos());
+  private static final int QUEUE_CHUNK_SIZE = 4096;
+
+  /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */
+  private static final int MAX_GROUP_BYTES = 8 << 20;
+
+  private record Append(
+      long transactionId,
+      EventStatus status,
+      byte[] payload,
+      @Nullable CompletableFuture<Void> durability) {}
+
+  private record CommitWaiter(long lsn, CompletableFuture<Void> durability) {}
+
+  private final long term;
+  private final ProtocolThread protocolThread;
+  private final ReadRounds confirmations;
+  private final Queue<Append> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
+  private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
+  private volatile long holdUntilNanos = System.nanoTime();
+  private volatile @Nullable CompletableFuture<Void> backpressure;
+  private volatile @Nullable TransactionException endReason;
+
+  ReplicatedTermLog(long term, ProtocolThread protocolThread) {
+    this.term = term;
+    this.protocolThread = protocolThread;
+    confirmations = new ReadRounds(protocolThread);
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public void append(long transactionId, EventStatus status, byte[] payload) {
+    if (endReason == null) {
+      queue.add(new Append(transactionId, status, payload, null));
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> appendDurably(
+      long transactionId, EventStatus status, byte[] payload) {
+    CompletableFuture<Void> durability = new CompletableFuture<>();
+    queue.add(new Append(transactionId, status, payload, durability));
+    // Read after the add: either this sees the end of the term, or close() sees the append.
+    TransactionException reason = endReason;
+    if (reason != null) {
+      durability.completeExceptionally(reason);
+    } else if (System.nanoTime() - holdUntilNanos >= 0) {
+      protocolThread.requestCycle();
+    }
+    return durability;
+  }
+
+  @Override
+  public CompletableFuture<?> confirmTerm() {
+    return confirmations.requestReadLsn();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBackpressure() {
+    return backpressure;
+  }
+
+  // The remaining methods run on the protocol thread.
+
+  /** Passes the queued events and confirmation requests to the state machine, if they are due. */
+  void submitQueuedWork(Replica replica, long nowNanos) {
+    if (nowNanos - holdUntilNanos >= 0) {
+      appendGroup(replica, nowNanos);
+    }
+    confirmations.startRoundIfDue(replica, nowNanos);
+  }
+
+  private void appendGroup(Replica replica, long nowNanos) {
+    int waiterCount = commitWaiters.size();
+    long groupBytes = 0;
+    for (Append append; groupBytes < MAX_GROUP_BYTES && (append = queue.poll()) != null; ) {
+      long lsn = replica.append(term, append.transactionId(), append.status(), append.payload());
+      if (append.durability() != null) {
+        commitWaiters.addLast(new CommitWaiter(lsn, append.durability()));
+      }
+      if (lsn == Replica.NOT_APPENDED || endReason != null) {
+        close();
+        return;
+      }
+      groupBytes += append.payload().length;
+    }
+    if (groupBytes >= MAX_GROUP_BYTES) {
+      protocolThread.requestCycle();
+    } else if (commitWaiters.size() > waiterCount) {
+      holdUntilNanos = nowNanos + PIPELINE_NANOS;
+    }
+  }
+
+  void updateBackpressure(Backpressure level) {
+    CompletableFuture<Void> current = backpressure;
+    if (level == Backpressure.ALL_WORK && current == null) {
+      backpressure = new CompletableFuture<>();
+    } else if (level != Backpressure.ALL_WORK && current != null) {
+      backpressure = null;
+      current.complete(null);
+    }
+  }
+
+  /** Acknowledges the events up to {@code commitLsn}, and returns how many were awaited. */
+  int acknowledgeEvents(long commitLsn) {
+    int waiterCount = commitWaiters.size();
+    while (!commitWaiters.isEmpty() && commitWaiters.getFirst().lsn() <= commitLsn) {
+      commitWaiters.removeFirst().durability().complete(null);
+    }
+    if (waiterCount > 0 && commitWaiters.isEmpty()) {
+      holdUntilNanos = System.nanoTime();
+      if (!queue.isEmpty()) {
+        protocolThread.requestCycle();
+      }
+    }
+    return waiterCount - commitWaiters.size();
+  }
+
+  void confirmRounds(long lastRound, long readLsn) {
+    confirmations.confirmRounds(lastRound, readLsn);
+  }
+
+  /** Ends the term: every future fails, and every later event is dropped. */
+  void close() {
+    TransactionException reason =
+        new TransactionException(
+            TransactionException.Reason.TERM_ENDED, "this node no longer coordinates term " + term);
+    endReason = reason;
+    commitWaiters.forEach(waiter -> waiter.durability().completeExceptionally(reason));
+    commitWaiters.clear();
+    for (Append append; (append = queue.poll()) != null; ) {
+      if (append.durability() != null) {
+        append.durability().completeExceptionally(reason);
+      }
+    }
+    confirmations.close(reason);
+    updateBackpressure(Backpressure.NONE);
+  }
+}

@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -19,9 +21,9 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +44,7 @@ public final class SqlEngine {
 
   private static final int MIN_CACHE_WEIGHT = 128;
 
-  private record CacheKey(String sql, List<Integer> typeOids) {}
+  private record CacheKey(String sql, IntBuffer typeOids) {}
 
   private final EngineEnvironment environment;
   private final CatalogStore catalogStore;
@@ -52,7 +54,7 @@ public final class SqlEngine {
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_LENGTH)
           .<CacheKey, List<SqlStatement>>weigher(
-              (key, _) -> MIN_CACHE_WEIGHT + key.sql().length() + key.typeOids().size())
+              (key, _) -> MIN_CACHE_WEIGHT + key.sql().length() + key.typeOids().capacity())
           .build();
 
   /** The first two parameters are those of {@link EngineEnvironment}. */
@@ -115,6 +117,28 @@ public final class SqlEngine {
   public StatementDescription describe(
       SqlStatement statement, SessionState session, Transaction transaction) {
     return getPlan(statement, createContext(session, transaction)).description();
+  }
+
+  /**
+   * Returns whether constants in place of the parameters of {@code statement} might give a better
+   * plan, because one of its tables has a partial or an expression index.
+   */
+  public boolean dependsOnConstants(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    CompiledStatement compiled = getPlan(statement, createContext(session, transaction));
+    for (int tableOid : compiled.tableOids()) {
+      for (Index index : compiled.catalog().get(Table.class, tableOid).indexes()) {
+        if (index.predicate() != null) {
+          return true;
+        }
+        for (Index.Key key : index.keys()) {
+          if (key.expression() != null) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Describes a {@link StatementKind#SETTING} statement. */
@@ -188,9 +212,7 @@ public final class SqlEngine {
   }
 
   private List<SqlStatement> parseCached(String sql, int[] typeOids) {
-    CacheKey key =
-        new CacheKey(
-            sql, typeOids.length == 0 ? List.of() : Arrays.stream(typeOids).boxed().toList());
+    CacheKey key = new CacheKey(sql, IntBuffer.wrap(typeOids));
     List<SqlStatement> statements = statementCache.getIfPresent(key);
     if (statements == null) {
       List<SqlStatement> created = new ArrayList<>();

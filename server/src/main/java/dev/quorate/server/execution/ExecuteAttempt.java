@@ -65,9 +65,23 @@ final class ExecuteAttempt extends ResultEncoder {
 
   Reply run(SqlEngine engine, SessionState session) {
     try {
-      StatementDescription description = engine.describe(statement, session, transaction);
+      boolean isTemplate = request.hasFlag(Execute.LITERAL_TEMPLATE);
+      StatementDescription description;
+      Object[] parameters;
+      try {
+        description = engine.describe(statement, session, transaction);
+        parameters = decodeParameters(description.parameterTypes(), engine, session);
+      } catch (SqlException error) {
+        // The original text may be valid, and if it is not, its error has the right position.
+        if (isTemplate && error.getState() != SqlState.QUERY_CANCELED) {
+          return Reply.TEMPLATE_REJECTED;
+        }
+        throw error;
+      }
+      if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
+        return Reply.TEMPLATE_REJECTED;
+      }
       checkResultTypes(description.columns());
-      Object[] parameters = decodeParameters(description.parameterTypes(), engine, session);
       writeDescription(
           output, toWireColumns(description.columns()), request.resultFormats(), request.flags());
       String tag = engine.execute(statement, session, transaction, parameters, this).getTag();

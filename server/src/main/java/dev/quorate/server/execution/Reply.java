@@ -25,6 +25,9 @@ public record Reply(
   public static final byte[] NO_OUTPUT = {};
   public static final Reply COMPLETE = createComplete(0);
 
+  static final Reply TEMPLATE_REJECTED =
+      new Reply(Status.TEMPLATE_REJECTED, NO_OUTPUT, "", 0, null, null);
+
   /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
   public static final String SUSPENDED_TAG = "SUSPENDED";
 
@@ -40,7 +43,9 @@ public record Reply(
     /** The transaction ended with its coordinator or channel. It did not and will not commit. */
     LOST,
     /** The commit may or may not have happened. */
-    IN_DOUBT
+    IN_DOUBT,
+    /** Nothing ran: the statement is to be sent again with its literals. */
+    TEMPLATE_REJECTED
   }
 
   public static Reply createComplete(long value) {

@@ -32,6 +32,9 @@ public sealed interface Request {
     /** The session commits next, and shows a successful reply to no one before that succeeds. */
     public static final int COMMIT_FOLLOWS = 4;
 
+    /** The parameters stand for literals, so the reply may be TEMPLATE_REJECTED. */
+    public static final int LITERAL_TEMPLATE = 8;
+
     public boolean hasFlag(int flag) {
       return (flags & flag) != 0;
     }

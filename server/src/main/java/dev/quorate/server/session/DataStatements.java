@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
@@ -62,6 +63,27 @@ final class DataStatements {
 
   /** Starts the statement of {@code portal}, and returns its first reply. */
   CompletableFuture<Reply> start(Portal portal, int flags, int rowLimit, boolean isAlone) {
+    String literalSql = portal.literalSql;
+    if (literalSql == null) {
+      return submit(portal, flags, rowLimit, isAlone);
+    }
+    return submit(portal, flags | Request.Execute.LITERAL_TEMPLATE, rowLimit, isAlone)
+        .thenCompose(reply ->
+            reply.status() == Reply.Status.TEMPLATE_REJECTED
+                ? submitOriginal(literalSql, flags, isAlone)
+                : completedFuture(reply));
+  }
+
+  /** A statement that is alone in its transaction starts over, so that it is routed afresh. */
+  private CompletableFuture<Reply> submitOriginal(String sql, int flags, boolean isAlone) {
+    SqlStatement original = session.services.execution().engine().parse(sql).getFirst();
+    Portal portal =
+        new Portal(new PreparedStatement(original, null), Request.Parameters.NONE, Formats.TEXT);
+    return (isAlone ? session.transaction.rollback() : Steps.DONE)
+        .thenCompose(_ -> submit(portal, flags, 0, isAlone));
+  }
+
+  private CompletableFuture<Reply> submit(Portal portal, int flags, int rowLimit, boolean isAlone) {
     PreparedStatement prepared = portal.prepared;
     Request request =
         new Request.Execute(

@@ -10,6 +10,7 @@ import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.server.execution.ResultEncoder;
+import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class MessageHandler {
   private static final int DESCRIBE_PORTAL =
       Request.Execute.DESCRIBE_ROWS | Request.Execute.DESCRIBE_NO_DATA;
+
+  private static final ExecuteOptions SINGLE_QUERY =
+      new ExecuteOptions(0, Request.Execute.DESCRIBE_ROWS, false, true);
 
   private final Session session;
   private final ClientInput input;
@@ -144,12 +148,14 @@ final class MessageHandler {
   private CompletableFuture<?> startScript(String sql) {
     isReadyDue = true;
     session.statements.remove("");
-    return session
-        .portals
-        .close("")
-        .thenCompose(
-            _ -> dispatcher.parse(sql, () -> session.services.execution().engine().parse(sql)))
-        .thenAccept(this::setScript);
+    SqlEngine engine = session.services.execution().engine();
+    Portal template = LiteralTemplates.createPortal(engine, sql);
+    return Steps.runAfter(
+        session.portals.close(""),
+        () ->
+            template != null
+                ? dispatcher.execute(template, SINGLE_QUERY)
+                : dispatcher.parse(sql, () -> engine.parse(sql)).thenAccept(this::setScript));
   }
 
   private void setScript(List<SqlStatement> statements) {

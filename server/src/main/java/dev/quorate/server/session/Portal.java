@@ -16,6 +16,9 @@ final class Portal {
   /** Whether it is a WITH HOLD cursor. */
   boolean isHoldable;
 
+  /** The client's text, if {@link #prepared} is a template that was made from it. */
+  @Nullable String literalSql;
+
   /** The rows, if execution stopped at a row limit or this is a cursor. */
   @Nullable BufferedResult result;
 

@@ -91,6 +91,7 @@ public final class SqlServer implements AutoCloseable {
         Files.createDirectories(node.getConfig().dataDirectory().resolve("tmp"));
     SessionRegistry registry = new SessionRegistry(node.getConfig().nodeId());
     List<Extension> allExtensions = new ArrayList<>(extensions);
+    allExtensions.add(new ActivityExtension(registry));
     SqlEngine engine =
         new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
     ExecutionServices execution =

@@ -91,7 +91,7 @@ final class StatementDispatcher {
       return Steps.DONE;
     }
     session.block.checkAllowed(statement);
-    session.recordStatement(statement.getText());
+    session.recordStatement(Objects.requireNonNullElse(portal.literalSql, statement.getText()));
     if (portal.result != null || portal.completedTag != null) {
       CompletableFuture<?> described =
           options.describeFlags() == 0

@@ -1,0 +1,173 @@
+package dev.quorate.server.session;
+
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.NodeContext;
+import dev.quorate.transaction.Database;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** The SQL side of a node, with real sockets, whose view of the coordinator a test sets. */
+final class TestNode implements NodeContext, AutoCloseable {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final NodeConfig config;
+  private final Database database;
+  private final IntFunction<TestNode> peers;
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
+  private final ChannelGroup outgoingChannels =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final SqlServer server;
+  private volatile CoordinatorView view =
+      new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
+  private Consumer<CoordinatorView> listener;
+  private Channel forwardingListener;
+
+  TestNode(
+      int nodeId,
+      Path directory,
+      Database database,
+      NodeConfig.Secrets secrets,
+      int maxConnections,
+      IntFunction<TestNode> peers)
+      throws IOException {
+    this.database = database;
+    this.peers = peers;
+    int sqlPort;
+    try (ServerSocket probe = new ServerSocket(0, 1, LOOPBACK)) {
+      sqlPort = probe.getLocalPort();
+    }
+    config =
+        new NodeConfig(
+            nodeId,
+            directory,
+            Map.of(nodeId, new InetSocketAddress(LOOPBACK, 1)),
+            LOOPBACK,
+            sqlPort,
+            0,
+            false,
+            0,
+            maxConnections,
+            secrets);
+    server = SqlServer.start(this, List.of());
+  }
+
+  void setView(CoordinatorView newView) {
+    view = newView;
+    listener.accept(newView);
+  }
+
+  /** Closes the channels that this node has opened, as a network fault would. */
+  void closeForwardingChannels() {
+    outgoingChannels.close().syncUninterruptibly();
+  }
+
+  /** Stops the event loops until {@code resumption} completes, as a process pause would. */
+  void pauseUntil(CompletableFuture<?> resumption) {
+    eventLoops.forEach(eventLoop -> eventLoop.execute(resumption::join));
+  }
+
+  @Override
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  @Override
+  public Database getDatabase() {
+    return database;
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return new SimpleMeterRegistry();
+  }
+
+  @Override
+  public EventLoopGroup getEventLoopGroup() {
+    return eventLoops;
+  }
+
+  @Override
+  public CoordinatorView getCoordinatorView() {
+    return view;
+  }
+
+  @Override
+  public void addCoordinatorListener(Consumer<CoordinatorView> newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public CompletableFuture<Channel> openForwardingChannel(
+      int peerId, EventLoop eventLoop, Consumer<Channel> initializer) {
+    CompletableFuture<Channel> opened = new CompletableFuture<>();
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(peers.apply(peerId).forwardingListener.localAddress());
+    var _ =
+        connection.addListener(_ -> {
+          if (connection.isSuccess()) {
+            outgoingChannels.add(connection.channel());
+            initializer.accept(connection.channel());
+            opened.complete(connection.channel());
+          } else {
+            opened.completeExceptionally(connection.cause());
+          }
+        });
+    return opened;
+  }
+
+  @Override
+  public void setForwardingAcceptor(ForwardingAcceptor acceptor) {
+    forwardingListener =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptor.acceptChannel(0, channel);
+                  }
+                })
+            .bind(LOOPBACK, 0)
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

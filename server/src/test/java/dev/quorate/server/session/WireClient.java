@@ -1,0 +1,151 @@
+package dev.quorate.server.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.StringJoiner;
+
+/** A client that sends exactly the messages that a test names, and renders the replies as text. */
+final class WireClient implements AutoCloseable {
+  private static final int PROTOCOL_3_0 = 3 << 16;
+  private static final int READ_TIMEOUT_MILLIS = 30_000;
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
+
+  WireClient(int port) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    addBody(PROTOCOL_3_0, "user", "quorate", "");
+    readUntil('Z');
+  }
+
+  /** Queues a message. A field is a String, an Integer, a Short, a Character or raw bytes. */
+  WireClient add(char type, Object... fields) {
+    pending.write(type);
+    addBody(fields);
+    return this;
+  }
+
+  WireClient addBytes(byte[] bytes) {
+    pending.writeBytes(bytes);
+    return this;
+  }
+
+  WireClient parse(String name, String sql) {
+    return add('P', name, sql, (short) 0);
+  }
+
+  WireClient bind(String portalName, String statementName) {
+    return add('B', portalName, statementName, (short) 0, (short) 0, (short) 0);
+  }
+
+  WireClient execute(String portalName, int rowLimit) {
+    return add('E', portalName, rowLimit);
+  }
+
+  /** Queues Parse, Bind and Execute of the unnamed statement. */
+  WireClient run(String sql) {
+    return parse("", sql).bind("", "").execute("", 0);
+  }
+
+  String sync() throws IOException {
+    return add('S').readUntil('Z');
+  }
+
+  String query(String sql) throws IOException {
+    return add('Q', sql).readUntil('Z');
+  }
+
+  void flush() throws IOException {
+    pending.writeTo(socket.getOutputStream());
+    pending.reset();
+  }
+
+  /** Ends the input, so that the server closes the connection after what it has read. */
+  void shutDownOutput() throws IOException {
+    flush();
+    socket.shutdownOutput();
+  }
+
+  /** Sends what is queued, and renders the messages up to one of {@code lastType} or the end. */
+  String readUntil(char lastType) throws IOException {
+    flush();
+    StringJoiner transcript = new StringJoiner(" ");
+    for (int type = input.read(); type >= 0; type = input.read()) {
+      byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
+      String text = render((char) type, body);
+      if (!text.equals("S(in_hot_standby=off)") || lastType == 'S') {
+        transcript.add(text);
+      }
+      if (type == lastType) {
+        return transcript.toString();
+      }
+    }
+    return transcript.add("EOF").toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private static String render(char type, byte[] body) {
+    String text = new String(body, UTF_8);
+    return switch (type) {
+      case 'C', 'Z' -> type + "(" + text.replace("\0", "") + ")";
+      case 'S' -> "S(" + text.substring(0, text.length() - 1).replace('\0', '=') + ")";
+      case 'E', 'N' ->
+          Arrays.stream(text.split("\0"))
+                  .filter(field -> field.startsWith("C") || field.startsWith("P"))
+                  .map(field ->
+                      field.startsWith("C") ? field.substring(1) : "@" + field.substring(1))
+                  .reduce(type + "(", String::concat)
+              + ")";
+      case 'D' -> "D(" + renderValues(ByteBuffer.wrap(body)) + ")";
+      default -> String.valueOf(type);
+    };
+  }
+
+  private static String renderValues(ByteBuffer row) {
+    StringJoiner values = new StringJoiner(",");
+    for (int count = row.getShort(); count > 0; count--) {
+      int length = row.getInt();
+      byte[] value = new byte[Math.max(0, length)];
+      row.get(value);
+      values.add(length < 0 ? "NULL" : new String(value, UTF_8));
+    }
+    return values.toString();
+  }
+
+  private void addBody(Object... fields) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (DataOutputStream output = new DataOutputStream(body)) {
+      for (Object field : fields) {
+        switch (field) {
+          case String text -> output.write((text + "\0").getBytes(UTF_8));
+          case Integer number -> output.writeInt(number);
+          case Short number -> output.writeShort(number);
+          case Character code -> output.write(code);
+          default -> output.write((byte[]) field);
+        }
+      }
+      new DataOutputStream(pending).writeInt(Integer.BYTES + body.size());
+      body.writeTo(pending);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

@@ -143,13 +143,16 @@ public final class PeerEndpoint {
     // Name resolution blocks, and is repeated because a peer's address can change.
     Thread.startVirtualThread(() -> {
       try {
-        ChannelFuture connected = connectSocket(resolveAddress(peerId), eventLoop);
-        Channel channel = connected.awaitUninterruptibly().channel();
-        if (!connected.isSuccess()) {
-          result.completeExceptionally(connected.cause());
-          return;
-        }
-        eventLoop.execute(() -> sendHello(channel, createHello(kind, peerId), initializer, result));
+        InetSocketAddress address = resolveAddress(peerId);
+        eventLoop.execute(() ->
+            connectSocket(address, eventLoop)
+                .addListener((ChannelFuture connected) -> {
+                  if (connected.isSuccess()) {
+                    sendHello(connected.channel(), createHello(kind, peerId), initializer, result);
+                  } else {
+                    result.completeExceptionally(connected.cause());
+                  }
+                }));
       } catch (IOException | RuntimeException e) {
         result.completeExceptionally(e);
       }

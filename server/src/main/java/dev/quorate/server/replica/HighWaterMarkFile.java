@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
@@ -76,6 +78,24 @@ final class HighWaterMarkFile {
   void deleteFile() throws IOException {
     if (Files.exists(file, NOFOLLOW_LINKS) && isOwnFile()) {
       Files.delete(file);
+    }
+  }
+
+  /** Frees the memory of the marks whose data directories have been deleted. */
+  static void deleteOrphanedFiles(Path memoryDirectory) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(memoryDirectory, "quorate-*-*")) {
+      for (Path file : files) {
+        if (Files.isRegularFile(file, NOFOLLOW_LINKS)
+            && Files.isWritable(file)
+            && Files.size(file) == FILE_BYTES) {
+          byte[] path = readBytes(ByteBuffer.wrap(Files.readAllBytes(file)), PATH_OFFSET);
+          if (Files.notExists(Path.of(new String(path, UTF_8)))) {
+            Files.deleteIfExists(file);
+          }
+        }
+      }
+    } catch (IOException | InvalidPathException e) {
+      LOGGER.debug("cannot clean up {}", memoryDirectory, e);
     }
   }
 

@@ -31,6 +31,7 @@ final class MetadataStore implements Closeable {
     this.memoryDirectory = memoryDirectory;
     this.nodeId = nodeId;
     dataDirectory = directory.getRoot().toRealPath();
+    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
     file = RecordFile.open(directory.getMetadataFile());
     initialMetadata = readMetadata(file);
     clusterId = initialMetadata.clusterId();

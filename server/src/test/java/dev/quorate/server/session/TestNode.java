@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
@@ -75,6 +76,7 @@ final class TestNode implements NodeContext, AutoCloseable {
             false,
             0,
             maxConnections,
+            ReplicaSettings.DEFAULTS,
             secrets);
     server = SqlServer.start(this, List.of());
   }

@@ -1,0 +1,47 @@
+package dev.quorate.cluster.admin;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs commands and statements against a test cluster. */
+final class AdminCommands {
+  private AdminCommands() {}
+
+  static LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
+    return LocalCluster.builder(directory).nodeCount(3).memory("512m").start();
+  }
+
+  static CommandResult runCommand(LocalCluster cluster, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--hosts=" + String.join(",", cluster.getSqlAddresses()));
+    return CommandResult.runQuorate(command.toArray(String[]::new));
+  }
+
+  /** Returns the first value of the result, or null if the statement has none. */
+  static String runSql(LocalCluster cluster, int nodeId, String sql) throws SQLException {
+    try (Connection connection = cluster.connect(nodeId);
+        Statement statement = connection.createStatement()) {
+      if (!statement.execute(sql)) {
+        return null;
+      }
+      try (ResultSet result = statement.getResultSet()) {
+        return result.next() ? result.getString(1) : null;
+      }
+    }
+  }
+
+  static List<Integer> listFollowerIds(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    int coordinatorId = cluster.waitForCoordinator();
+    return cluster.getRunningNodeIds().stream().filter(nodeId -> nodeId != coordinatorId).toList();
+  }
+}

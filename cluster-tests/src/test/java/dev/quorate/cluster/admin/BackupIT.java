@@ -1,0 +1,95 @@
+package dev.quorate.cluster.admin;
+
+import static dev.quorate.cluster.CommandResult.runQuorate;
+import static dev.quorate.cluster.admin.AdminCommands.runCommand;
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.storage.log.DurableFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupIT {
+  @TempDir Path directory;
+
+  @Test
+  void restoresAnOnlineBackupIntoANewCluster() throws Exception {
+    String backup = directory.resolve("backup").toString();
+    Set<Long> expectedIds;
+    String originalClusterId;
+    long laterTransactionId;
+    try (LocalCluster cluster = AdminCommands.startCluster(directory.resolve("original"));
+        PairWriters writers = new PairWriters(cluster, List.of(1, 2));
+        Connection connection = cluster.connect(3);
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; INSERT INTO pair VALUES (-1, 0)"); // Open during the backup.
+      expectedIds = writers.getAcknowledgedIds();
+      assertThat(runCommand(cluster, "backup", backup).assertSuccess()).contains("(follower)");
+      statement.execute("ROLLBACK");
+      assertThat(runCommand(cluster, "backup", backup).output()).contains("is not empty");
+      runSql(cluster, 1, "SELECT quorate_switchover()");
+      laterTransactionId = Long.parseLong(runSql(cluster, 1, "SELECT txid_current()"));
+      originalClusterId = cluster.getStatus(1).orElseThrow().clusterId();
+      assertThat(writers.getFailures()).isEmpty();
+    }
+
+    Path restored = directory.resolve("restored");
+    String output =
+        runQuorate(
+                "restore",
+                backup,
+                "--members=1,2,3",
+                "--node-id=1",
+                "--data-dir=" + restored.resolve("node1"))
+            .assertSuccess();
+    String clusterId = output.replaceAll("(?s).*New cluster ID: (\\w+).*", "$1");
+    String[] secondRestore = {
+      "restore",
+      backup,
+      "--members=1,2",
+      "--node-id=2",
+      "--cluster-id=" + clusterId,
+      "--data-dir=" + restored.resolve("node2")
+    };
+    assertThat(runQuorate(secondRestore).output()).contains("another backup or other --members");
+    secondRestore[2] = "--members=1,2,3";
+    runQuorate(secondRestore).assertSuccess();
+    // Node 3 starts empty, and is rebuilt from the other two.
+    try (LocalCluster cluster = AdminCommands.startCluster(restored)) {
+      assertThat(cluster.getStatus(3).orElseThrow().clusterId())
+          .isEqualTo(clusterId)
+          .isNotEqualTo(originalClusterId);
+      PairWriters.assertStored(cluster, 3, expectedIds);
+      assertThat(Long.parseLong(runSql(cluster, 3, "SELECT txid_current()")))
+          .isGreaterThan(laterTransactionId);
+      runSql(cluster, 2, "INSERT INTO pair VALUES (-1, 0), (-1, 1)");
+      runCommand(cluster, "verify").assertSuccess();
+    }
+
+    runQuorate("verify", "--backup=" + backup).assertSuccess();
+    damageTables(Path.of(backup, "rows"));
+    assertThat(runQuorate("verify", "--backup=" + backup).output())
+        .contains("the backup is damaged");
+  }
+
+  /** Changes one byte in the middle of each table file in {@code rowsDirectory}. */
+  static void damageTables(Path rowsDirectory) throws Exception {
+    List<Path> tables =
+        DurableFiles.listDirectory(rowsDirectory).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .toList();
+    assertThat(tables).isNotEmpty();
+    for (Path table : tables) {
+      byte[] contents = Files.readAllBytes(table);
+      contents[contents.length / 2] ^= 1;
+      Files.write(table, contents);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.quorate.cluster.admin;
+
+import static dev.quorate.cluster.admin.AdminCommands.listFollowerIds;
+import static dev.quorate.cluster.admin.AdminCommands.runCommand;
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.server.NodeStatus;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MaintenanceIT {
+  @TempDir Path directory;
+
+  @Test
+  void switchoverAndRollingRestartFailNoTransactionOnOtherNodes() throws Exception {
+    try (LocalCluster cluster = AdminCommands.startCluster(directory);
+        PairWriters writers = new PairWriters(cluster, List.of(1, 1, 2, 2, 3, 3))) {
+      int successorId = listFollowerIds(cluster).getLast();
+      runCommand(cluster, "switchover", "--to=" + successorId).assertSuccess();
+      assertThat(cluster.waitForCoordinator()).isEqualTo(successorId);
+      writers.waitForCommits();
+      assertThat(writers.getFailures()).isEmpty();
+
+      for (int nodeId : cluster.getNodeIds()) {
+        runSql(cluster, nodeId, "SELECT quorate_switchover(" + nodeId + ")");
+        int failureCount = writers.getFailures().size();
+        cluster.stop(nodeId);
+        writers.waitForCommits();
+        cluster.start(nodeId);
+        cluster.waitUntilCaughtUp();
+        writers.waitForCommits();
+        assertThat(writers.getFailures().stream().skip(failureCount))
+            .allMatch(failure -> failure.nodeId() == nodeId);
+      }
+
+      assertThat(runCommand(cluster, "verify").assertSuccess()).contains("identical");
+      for (int nodeId : cluster.getNodeIds()) {
+        PairWriters.assertStored(cluster, nodeId, writers.getAcknowledgedIds());
+      }
+    }
+  }
+
+  @Test
+  void replacesTheCoordinatorsMachineUnderLoad() throws Exception {
+    try (LocalCluster cluster = AdminCommands.startCluster(directory)) {
+      int oldId = cluster.waitForCoordinator();
+      List<Integer> keptIds = listFollowerIds(cluster);
+      try (PairWriters writers = new PairWriters(cluster, keptIds)) {
+        cluster.start(4);
+        String address = "127.0.0.1:" + cluster.getPeerPort(4);
+        runCommand(cluster, "member", "replace", "" + oldId, "4", address).assertSuccess();
+        cluster.kill(oldId);
+        writers.waitForCommits();
+        assertThat(writers.getFailures()).isEmpty();
+        assertThat(cluster.getStatus(4).orElseThrow().members())
+            .extracting(NodeStatus.Member::nodeId, NodeStatus.Member::voter)
+            .containsExactly(
+                tuple(keptIds.get(0), true), tuple(keptIds.get(1), true), tuple(4, true));
+
+        cluster.kill(keptIds.getFirst()); // The quorum now needs the new node.
+        writers.waitForCommits();
+        PairWriters.assertStored(cluster, 4, writers.getAcknowledgedIds());
+        assertThat(runCommand(cluster, "verify").exitCode()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void showsOpenTransactionsAndRefusesBadRequests() throws Exception {
+    try (LocalCluster cluster = AdminCommands.startCluster(directory)) {
+      int followerId = listFollowerIds(cluster).getFirst();
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); CREATE USER reader");
+      try (Connection connection = cluster.connect(1);
+          Statement statement = connection.createStatement()) {
+        statement.execute("BEGIN; INSERT INTO item VALUES (1)");
+        runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+        String activeId =
+            runSql(
+                cluster,
+                followerId,
+                "SELECT transaction_id FROM quorate_transactions WHERE status = 'active'");
+        assertThat(runSql(cluster, followerId, "SELECT DISTINCT transaction_id FROM quorate_locks"))
+            .isNotNull()
+            .isEqualTo(activeId);
+      }
+      assertThatThrownBy(() -> runSql(cluster, followerId, "SELECT quorate_switchover(9)"))
+          .hasMessageContaining("node 9 is not an available voter");
+      assertThatThrownBy(() -> runSql(cluster, followerId, "SELECT quorate_add_learner(4, 'host')"))
+          .hasMessageContaining("HOST:PORT");
+      assertThatThrownBy(
+              () -> runSql(cluster, followerId, "SELECT quorate_add_learner(0, 'localhost:1')"))
+          .hasMessageContaining("node ID 0");
+      String readerUrl = cluster.getJdbcUrl(1).replace("user=quorate", "user=reader");
+      try (Connection connection = DriverManager.getConnection(readerUrl);
+          Statement statement = connection.createStatement()) {
+        assertThatThrownBy(() -> statement.execute("SELECT quorate_start_backup()"))
+            .hasMessageContaining("must be superuser");
+      }
+      cluster.checkNoNodeExited();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.quorate.cluster.differential;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A temporary PostgreSQL server on a free loopback port, with trust authentication for the user
+ * postgres. The environment variable PG_BIN names the directory of its programs.
+ */
+public final class PostgresServer implements AutoCloseable {
+  private static final String DEFAULT_PROGRAM_DIRECTORY = "/usr/lib/postgresql/15/bin";
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private final Path directory;
+  private final int port;
+
+  private PostgresServer(Path directory, int port) {
+    this.directory = directory;
+    this.port = port;
+  }
+
+  /** Creates a database cluster with the C.UTF-8 locale and UTC, and waits until it is ready. */
+  public static PostgresServer start() throws IOException, InterruptedException {
+    // PostgreSQL refuses to run as root, and its own user cannot enter JUnit's directories.
+    Path directory = Files.createTempDirectory("postgres");
+    if (IS_ROOT) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("postgres"));
+    }
+    PostgresServer server;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      server = new PostgresServer(directory, socket.getLocalPort());
+    }
+    server.runProgram(
+        "initdb",
+        "--auth=trust",
+        "--username=postgres",
+        "--encoding=UTF8",
+        "--locale=C.UTF-8",
+        "--no-sync");
+    server.runProgram(
+        "pg_ctl",
+        "start",
+        "--wait",
+        "--log=server.log",
+        "--options=-p "
+            + server.port
+            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC");
+    return server;
+  }
+
+  /** Returns the path of a program such as pg_dump. */
+  public static String findProgram(String name) {
+    return Path.of(System.getenv().getOrDefault("PG_BIN", DEFAULT_PROGRAM_DIRECTORY), name)
+        .toString();
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public String getJdbcUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
+  }
+
+  /** Returns the connection string for libpq programs. */
+  public String getConnectionString() {
+    return "host=127.0.0.1 port=" + port + " user=postgres dbname=postgres";
+  }
+
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl());
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      runProgram("pg_ctl", "stop", "--mode=immediate");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    LocalCluster.deleteRecursively(directory);
+  }
+
+  private void runProgram(String name, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
+    command.addAll(List.of(findProgram(name), "--pgdata=" + directory.resolve("data")));
+    command.addAll(List.of(arguments));
+    CommandResult.run(new ProcessBuilder(command).directory(directory.toFile())).assertSuccess();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.quorate.cluster.differential;
+
+import java.sql.Connection;
+import java.sql.JDBCType;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/**
+ * What a client observes from one statement.
+ *
+ * @param summary the SQLSTATE, the update count, or the names and types of the columns
+ * @param rows in text format; sorted unless the statement starts with {@link #ORDERED}
+ * @param message the error message, which is not compared
+ */
+record StatementResult(String summary, List<String> rows, String message) {
+  /** Marks a query whose ORDER BY determines the order of its rows completely. */
+  static final String ORDERED = "/* ordered */";
+
+  /**
+   * Marks a statement whose rows may violate several constraints, so any of them may be reported.
+   */
+  static final String ANY_VIOLATION = "/* any violation */";
+
+  static StatementResult execute(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return statement.execute(sql)
+          ? readRows(statement.getResultSet(), sql.startsWith(ORDERED))
+          : new StatementResult(statement.getUpdateCount() + " rows", List.of(), "");
+    } catch (SQLException e) {
+      String state =
+          sql.startsWith(ANY_VIOLATION) && e.getSQLState().startsWith("23")
+              ? "23"
+              : e.getSQLState();
+      return new StatementResult(
+          "error " + state, List.of(), e.getMessage().lines().findFirst().orElse(""));
+    }
+  }
+
+  boolean isError() {
+    return summary.startsWith("error");
+  }
+
+  /** Returns a report of how {@code actual} differs from this result of {@code sql}, if it does. */
+  Optional<String> findDifference(String sql, StatementResult actual) {
+    if (summary.equals(actual.summary) && rows.equals(actual.rows)) {
+      return Optional.empty();
+    }
+    int index = Math.max(0, Arrays.mismatch(rows.toArray(), actual.rows.toArray()));
+    return Optional.of(
+        sql
+            + "\n  PostgreSQL: "
+            + describeRow(index)
+            + "\n  Quorate:    "
+            + actual.describeRow(index));
+  }
+
+  private String describeRow(int index) {
+    return summary
+        + " "
+        + message
+        + (rows.size() > 1 ? "row " + index + " of " + rows.size() + ": " : "")
+        + (index < rows.size() ? rows.get(index) : "");
+  }
+
+  private static StatementResult readRows(ResultSet resultSet, boolean isOrdered)
+      throws SQLException {
+    ResultSetMetaData metadata = resultSet.getMetaData();
+    StringJoiner columns = new StringJoiner(", ", "(", ")");
+    for (int column = 1; column <= metadata.getColumnCount(); column++) {
+      columns.add(
+          metadata.getColumnLabel(column) + " " + JDBCType.valueOf(metadata.getColumnType(column)));
+    }
+    List<String> rows = new ArrayList<>();
+    while (resultSet.next()) {
+      StringJoiner row = new StringJoiner("|", "[", "]");
+      for (int column = 1; column <= metadata.getColumnCount(); column++) {
+        row.add(Objects.requireNonNullElse(resultSet.getString(column), "<null>"));
+      }
+      rows.add(row.toString());
+    }
+    return new StatementResult(
+        columns.toString(), isOrdered ? rows : rows.stream().sorted().toList(), "");
+  }
+}

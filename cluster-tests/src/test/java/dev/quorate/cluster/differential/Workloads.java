@@ -1,0 +1,67 @@
+package dev.quorate.cluster.differential;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The generated workloads that run in one session. A seed determines every statement. */
+final class Workloads {
+  private static final int EXPRESSIONS_PER_SEED = 500;
+  private static final int STATEMENTS_PER_SEED = 200;
+  private static final List<String> TABLES = List.of("t1", "t2", "t3");
+
+  private Workloads() {}
+
+  /** Evaluates scalar expressions, and set-returning functions and aggregates, of every type. */
+  static void compareExpressions(DatabasePair databases, long seed) throws IOException {
+    Grammar grammar = new Grammar("expressions.grammar");
+    RandomGenerator random = new SplittableRandom(seed);
+    databases.compare(grammar.generate("SET TimeZone = <zone>", 0, random));
+    for (int index = 0; index < EXPRESSIONS_PER_SEED; index++) {
+      databases.compare(grammar.generate("<statement>", 1 + index % 2, random));
+    }
+  }
+
+  /**
+   * Creates three tables, and runs queries, DML and DDL on them. It stops at the first write that
+   * differs, because the tables no longer match afterwards.
+   */
+  static void compareStatements(DatabasePair databases, long seed) throws IOException {
+    Grammar grammar = new Grammar("statements.grammar");
+    RandomGenerator random = new SplittableRandom(seed);
+    databases.compare("DROP TABLE IF EXISTS child, t1, t2, t3 CASCADE");
+    List<String> templates = new ArrayList<>();
+    for (String table : TABLES) {
+      templates.add("CREATE TABLE " + table + " <columns>");
+      templates.addAll(
+          Collections.nCopies(random.nextInt(4), "CREATE INDEX ON " + table + " <index>"));
+      templates.addAll(
+          Collections.nCopies(random.nextInt(40), "INSERT INTO " + table + " VALUES <row>"));
+    }
+    templates.add("<child_table>");
+    templates.addAll(Collections.nCopies(20, "INSERT INTO child VALUES <child_row>"));
+    for (String template : templates) {
+      if (!databases.compare(grammar.generate(template, 0, random))) {
+        return;
+      }
+    }
+    for (int index = 0; index < STATEMENTS_PER_SEED; index++) {
+      if (random.nextInt(4) > 0) {
+        databases.compare(grammar.generate("<query>", random.nextInt(4), random));
+      } else if (!databases.compare(grammar.generate("<write>", random.nextInt(3), random))
+          || !compareTables(databases)) {
+        break;
+      }
+    }
+    databases.compare("ROLLBACK");
+  }
+
+  private static boolean compareTables(DatabasePair databases) {
+    return Stream.concat(TABLES.stream(), Stream.of("child"))
+        .allMatch(table -> databases.compare("SELECT * FROM " + table));
+  }
+}

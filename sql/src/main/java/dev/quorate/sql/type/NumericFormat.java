@@ -47,13 +47,17 @@ final class NumericFormat implements TypeFormat {
     if (scale > Numerics.MAX_SCALE) {
       throw createBinaryError("scale");
     }
+    int exponent = GROUP_DIGITS * (weight + 1 - groupCount);
+    if (exponent > Numerics.MAX_IMPLIED_ZEROS || exponent < -Numerics.MAX_SCALE - GROUP_DIGITS) {
+      throw Numerics.createOverflowError();
+    }
     return switch (sign) {
       case NAN -> NonFiniteNumeric.NAN;
       case POSITIVE_INFINITY -> NonFiniteNumeric.POSITIVE_INFINITY;
       case NEGATIVE_INFINITY -> NonFiniteNumeric.NEGATIVE_INFINITY;
       case 0, NEGATIVE ->
-          new BigDecimal(digits.toString())
-              .scaleByPowerOfTen(GROUP_DIGITS * (weight + 1 - groupCount))
+          Numerics.parseMantissa(digits.toString())
+              .scaleByPowerOfTen(exponent)
               .setScale(scale, RoundingMode.DOWN);
       default -> throw createBinaryError("sign");
     };

@@ -12,7 +12,11 @@ public final class Numerics {
   public static final int MAX_INTEGER_DIGITS = 131_072;
   public static final int MAX_SCALE = 16_383;
 
+  /** How many zeros an exponent may add, which bounds the memory that a short input can claim. */
+  static final int MAX_IMPLIED_ZEROS = 2000;
+
   private static final int MAX_LONG_DIGITS = 18;
+  private static final int MAX_DIRECT_PARSE_LENGTH = 1000;
 
   private Numerics() {}
 
@@ -27,8 +31,12 @@ public final class Numerics {
     if (mantissaEnd > MAX_INTEGER_DIGITS + MAX_SCALE + 2 || number.length() - mantissaEnd > 10) {
       throw createOverflowError();
     }
-    BigDecimal value = new BigDecimal(number);
-    if (value.scale() > MAX_SCALE) {
+    BigDecimal value = parseMantissa(number.substring(0, mantissaEnd));
+    if (mantissaEnd < number.length()) {
+      value =
+          value.scaleByPowerOfTen(Integer.parseInt(number, mantissaEnd + 1, number.length(), 10));
+    }
+    if (value.scale() > MAX_SCALE || value.scale() < -MAX_IMPLIED_ZEROS) {
       throw createOverflowError();
     }
     return normalize(value);
@@ -94,6 +102,21 @@ public final class Numerics {
 
   public static SqlException createOverflowError() {
     return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+  }
+
+  /** Parses a number with no exponent. Halving long input avoids the JDK's quadratic conversion. */
+  static BigDecimal parseMantissa(String text) {
+    if (text.length() <= MAX_DIRECT_PARSE_LENGTH) {
+      return new BigDecimal(text);
+    }
+    int point = text.indexOf('.');
+    String digits = text.replace(".", "");
+    int middle = digits.length() / 2;
+    BigDecimal high =
+        parseMantissa(digits.substring(0, middle)).scaleByPowerOfTen(digits.length() - middle);
+    BigDecimal low = parseMantissa(digits.substring(middle));
+    return (text.startsWith("-") ? high.subtract(low) : high.add(low))
+        .scaleByPowerOfTen(point < 0 ? 0 : point - digits.length());
   }
 
   /** Returns where the exponent of a decimal number starts, or -1 if {@code text} is not one. */

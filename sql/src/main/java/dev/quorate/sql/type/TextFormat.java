@@ -26,7 +26,14 @@ enum TextFormat implements TypeFormat {
     return switch (this) {
       case TEXT, VARCHAR, BPCHAR -> text;
       case NAME -> truncateName(text);
-      case CHAR -> text.substring(0, Texts.findOffset(text, 1));
+      case CHAR ->
+          text.isEmpty()
+              ? text
+              : formatByte(
+                  (text.matches("\\\\[0-3][0-7]{2}")
+                          ? ByteStrings.parseEscaped(text)
+                          : text.getBytes(UTF_8))
+                      [0]);
     };
   }
 
@@ -38,16 +45,20 @@ enum TextFormat implements TypeFormat {
   @Override
   public Object parseBinary(ByteBuffer input, TypeContext context) {
     if (this == CHAR) {
-      int code = input.get() & 0xff;
-      return code == 0 ? "" : Character.toString(code);
+      return formatByte(input.get());
     }
     return parseText(Texts.decodeUtf8(input), context);
   }
 
   @Override
   public byte[] formatBinary(Object value) {
-    byte[] bytes = ((String) value).getBytes(UTF_8);
-    return this == CHAR ? Arrays.copyOf(bytes, 1) : bytes;
+    String text = (String) value;
+    if (this != CHAR) {
+      return text.getBytes(UTF_8);
+    }
+    return text.length() > 1
+        ? ByteStrings.parseEscaped(text)
+        : Arrays.copyOf(text.getBytes(UTF_8), 1);
   }
 
   @Override
@@ -88,6 +99,13 @@ enum TextFormat implements TypeFormat {
               + formatTypmod(this == VARCHAR ? "character varying" : "character", typmod));
     }
     return text.substring(0, end);
+  }
+
+  /** Returns the value of a {@code "char"}: an octal escape for a byte that is not ASCII. */
+  private static String formatByte(byte code) {
+    return code < 0
+        ? ByteStrings.formatEscaped(new byte[] {code})
+        : code == 0 ? "" : Character.toString(code);
   }
 
   private static String truncateName(String text) {

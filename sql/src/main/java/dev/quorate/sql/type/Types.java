@@ -97,7 +97,7 @@ public final class Types {
           Representation.STRING,
           TextFormat.NAME);
 
-  /** The catalog type {@code "char"}: a string of at most one character. */
+  /** The catalog type {@code "char"}: one byte, held in its text format. */
   public static final DataType CHAR =
       define(
           18,

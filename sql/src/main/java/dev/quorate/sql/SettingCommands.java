@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -97,7 +98,7 @@ final class SettingCommands {
     }
     boolean isIdentifierList = set.name().equals("search_path");
     return set.values().stream()
-        .map(value -> isIdentifierList ? "\"" + value + "\"" : value)
+        .map(value -> isIdentifierList ? Identifiers.quote(value) : value)
         .collect(Collectors.joining(", "));
   }
 

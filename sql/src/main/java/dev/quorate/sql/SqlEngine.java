@@ -7,8 +7,10 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
@@ -49,7 +51,7 @@ public final class SqlEngine {
   private final EngineEnvironment environment;
   private final CatalogStore catalogStore;
   private final StatementClassifier classifier;
-  private final StatementCompiler compiler;
+
   private final Cache<CacheKey, List<SqlStatement>> statementCache =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_LENGTH)
@@ -63,6 +65,7 @@ public final class SqlEngine {
       Supplier<Transaction> transactionFactory,
       List<Extension> extensions) {
     FunctionRegistry.Builder functions = FunctionRegistry.createBuilder();
+    WindowFunction.register(functions);
     Set<String> writingFunctionNames = new HashSet<>();
     List<Relation> relations = new ArrayList<>();
     for (Extension extension : BuiltInExtensions.prependTo(extensions)) {
@@ -78,7 +81,6 @@ public final class SqlEngine {
             transactionFactory);
     catalogStore = new CatalogStore(relations);
     classifier = new StatementClassifier(writingFunctionNames);
-    compiler = new StatementCompiler(catalogStore);
   }
 
   /** Parses the text of a simple query into zero or more statements without parameters. */
@@ -194,18 +196,20 @@ public final class SqlEngine {
    * Returns whether {@link #finishTransaction} must run before the session's transaction commits.
    */
   public boolean hasDeferredWork(SessionState session) {
-    return false;
+    return DeferredChecks.hasPendingChecks(session);
   }
 
   /** Checks deferred constraints. If it throws, the transaction must be rolled back. */
-  public void finishTransaction(SessionState session, Transaction transaction) {}
+  public void finishTransaction(SessionState session, Transaction transaction) {
+    DeferredChecks.checkAll(createContext(session, transaction));
+  }
 
   private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
     CompiledStatement plan =
         statement.findPlan(
             context.getCatalog(), context.getSession().getSettings().getEnvironment());
     if (plan == null) {
-      plan = compiler.compile(statement, context);
+      plan = new StatementCompiler(catalogStore, context, statement).compile();
       statement.addPlan(plan);
     }
     return plan;

@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import java.util.Set;
 
@@ -46,7 +47,7 @@ final class StatementClassifier {
   }
 
   private boolean isWriting(Query query) {
-    for (Object node : query.locking()) {
+    for (Object node : Trees.findAll(query, Object.class)) {
       boolean isWriting =
           switch (node) {
             case Query.Locking _,

@@ -1,13 +1,107 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.ddl.DdlPlan;
+import dev.quorate.sql.ddl.Maintenance;
+import dev.quorate.sql.dml.DataPlan;
+import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.Arrays;
+import java.util.List;
 
-/** Chooses the planner of each kind of statement. */
-@SuppressWarnings("DoNotCallSuggester") // The planners are not written yet.
-record StatementCompiler(CatalogStore catalogStore) {
-  CompiledStatement compile(SqlStatement statement, ExecutionContext context) {
-    throw SqlException.unsupported(statement.getText() + " as " + context.getCurrentRole().name());
+/** Plans one statement. A plan keeps no reference to the context that it was made in. */
+final class StatementCompiler {
+  /** Planning this many characters costs about as much as reading one row. */
+  private static final int CHARACTERS_PER_WORK_UNIT = 16;
+
+  private final CatalogStore store;
+  private final ExecutionContext context;
+  private final SqlStatement statement;
+
+  StatementCompiler(CatalogStore store, ExecutionContext context, SqlStatement statement) {
+    this.store = store;
+    this.context = context;
+    this.statement = statement;
+  }
+
+  CompiledStatement compile() {
+    context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
+    NameResolver resolver = context.createResolver();
+    List<DataType> declaredTypes =
+        Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
+    Binder binder = new Binder(context, resolver, declaredTypes, new DmlPlanner(context, resolver));
+    StatementPlan plan = plan(statement.getSyntaxTree(), binder, store);
+    boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
+    return new CompiledStatement(
+        context.getCatalog(),
+        context.getSession().getSettings().getEnvironment(),
+        new StatementDescription(
+            binder.getParameterTypes(takesParameters ? statement.getParameterCount() : 0),
+            plan.getColumns()),
+        resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
+        plan);
+  }
+
+  private StatementPlan plan(Statement tree, Binder binder, CatalogStore catalogs) {
+    return switch (tree) {
+      case DataStatement data -> new DataPlan(binder, data);
+      case DdlStatement ddl -> new DdlPlan(catalogs, ddl);
+      case UtilityStatement.Explain explain -> planExplain(explain, binder);
+      case UtilityStatement.Analyze analyze ->
+          (execution, _) -> Maintenance.analyze(execution, catalogs, analyze.tables());
+      case UtilityStatement.Vacuum vacuum ->
+          (execution, _) -> Maintenance.vacuum(execution, catalogs, vacuum);
+      case UtilityStatement.LockTables lock ->
+          (execution, _) -> Maintenance.lockTables(execution, lock);
+      case UtilityStatement.SetConstraints set ->
+          (execution, _) -> {
+            DeferredChecks.setConstraints(execution, set);
+            return CommandResult.of("SET CONSTRAINTS");
+          };
+      case UtilityStatement _ -> throw SqlException.unsupported("COPY");
+      case SessionStatement.SetVariable set ->
+          (execution, sink) -> {
+            CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);
+            execution.checkRoleSettings();
+            return result;
+          };
+      default ->
+          throw new IllegalArgumentException(
+              "the engine does not plan a statement of kind " + statement.getKind());
+    };
+  }
+
+  private StatementPlan planExplain(UtilityStatement.Explain explain, Binder binder) {
+    if (!(explain.statement() instanceof DataStatement data)) {
+      throw SqlException.unsupported(
+          "EXPLAIN of a statement other than SELECT, INSERT, UPDATE or DELETE");
+    }
+    binder.planStatement(data);
+    return new ExplainPlan(
+        data, binder.getParameterTypes(statement.getParameterCount()), explain.options());
+  }
+
+  private DataType resolveDeclaredType(int oid) {
+    DataType type = oid == 0 ? Types.UNKNOWN : context.getCatalog().findType(oid);
+    if (type == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "type with OID " + Integer.toUnsignedString(oid) + " does not exist");
+    }
+    return type;
   }
 }

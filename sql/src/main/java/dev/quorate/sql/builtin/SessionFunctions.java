@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class SessionFunctions implements Extension {
   private static final long INTERRUPT_POLL_NANOS = Duration.ofMillis(5).toNanos();
 
-  /** More work than an event loop accepts, which moves a statement to a thread that may block. */
-  private static final int BLOCKING_WORK_UNITS = 1 << 24;
-
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
     defineAccessor(
@@ -119,7 +116,7 @@ public final class SessionFunctions implements Extension {
   }
 
   private static String sleep(FunctionContext context, double seconds) {
-    context.chargeWork(BLOCKING_WORK_UNITS);
+    ExecutionContext.from(context).requireBlocking();
     long durationNanos = (long) (seconds * 1e9);
     long startNanos = System.nanoTime();
     for (long elapsedNanos = 0;

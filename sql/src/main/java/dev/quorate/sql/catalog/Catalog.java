@@ -29,6 +29,9 @@ public final class Catalog {
 
   public static final String BOOTSTRAP_ROLE_NAME = "quorate";
 
+  /** The search path of stored expressions. They qualify every name that is outside it. */
+  public static final List<String> STORED_SEARCH_PATH = List.of("public");
+
   /** A foreign key together with the table that declares it. */
   public record Referrer(Table table, Constraint.ForeignKey foreignKey) {}
 

@@ -40,6 +40,7 @@ final class CatalogCodec {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .visibility(PropertyAccessor.GETTER, Visibility.NONE)
           .addModule(
               new SimpleModule()
                   .addSerializer(DataType.class, new TypeSerializer())

@@ -6,6 +6,8 @@ import dev.quorate.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogEditor {
   private final CatalogStore store;
   private final Transaction transaction;
+  private final Set<Integer> changedOids = new TreeSet<>();
   private Catalog catalog;
   private boolean hasChanges;
   private boolean hasStaleColumnTypes;
@@ -36,15 +39,14 @@ public final class CatalogEditor {
   /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
   public void put(CatalogObject object) {
     hasStaleColumnTypes |= object instanceof EnumType && catalog.findType(object.oid()) != null;
-    transaction.put(
-        KeySpace.CATALOG.getPrefix(object.oid()), CatalogCodec.encode(object), ColumnMasks.ALL);
+    changedOids.add(object.oid());
     catalog = catalog.withObject(object.oid(), object);
     hasChanges = true;
   }
 
   /** Removes the object {@code oid} and its comments. */
   public void remove(int oid) {
-    transaction.delete(KeySpace.CATALOG.getPrefix(oid));
+    changedOids.add(oid);
     catalog = catalog.withObject(oid, null);
     hasChanges = true;
     replaceComments(oid, List.of());
@@ -60,8 +62,18 @@ public final class CatalogEditor {
     replaceComments(objectOid, List.copyOf(comments));
   }
 
-  /** Makes the changes visible to the transaction's later reads. */
+  /** Writes the changes, and makes them visible to the transaction's later reads. */
   public void publish() {
+    for (int oid : changedOids) {
+      CatalogObject object = catalog.find(CatalogObject.class, oid);
+      if (object == null) {
+        transaction.delete(KeySpace.CATALOG.getPrefix(oid));
+      } else {
+        transaction.put(
+            KeySpace.CATALOG.getPrefix(oid), CatalogCodec.encode(object), ColumnMasks.ALL);
+      }
+    }
+    changedOids.clear();
     if (hasChanges) {
       String stamp = UUID.randomUUID().toString();
       transaction.put(

@@ -36,6 +36,11 @@ public record Column(
     return generation == Generation.IDENTITY_BY_DEFAULT || generation == Generation.IDENTITY_ALWAYS;
   }
 
+  /** Returns whether a statement may not supply the column's value. */
+  public boolean isAlwaysGenerated() {
+    return generation == Generation.IDENTITY_ALWAYS || generation == Generation.STORED;
+  }
+
   public Column withName(String newName) {
     return new Column(newName, type, notNull, generation, expression, missingValue, dropped);
   }

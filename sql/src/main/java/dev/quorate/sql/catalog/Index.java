@@ -43,7 +43,11 @@ public record Index(
       String name,
       DataType type,
       boolean descending,
-      boolean nullsFirst) {}
+      boolean nullsFirst) {
+    public Key withSource(@Nullable String newExpression, String newName, DataType newType) {
+      return new Key(position, newExpression, newName, newType, descending, nullsFirst);
+    }
+  }
 
   public boolean isPrimary() {
     return kind == Kind.PRIMARY;

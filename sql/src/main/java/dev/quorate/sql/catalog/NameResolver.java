@@ -53,6 +53,12 @@ public final class NameResolver {
     }
   }
 
+  /** Returns the resolver for stored expressions, which mean the same to every session. */
+  public static NameResolver forStoredExpressions(Catalog catalog) {
+    return new NameResolver(
+        catalog, catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID), Catalog.STORED_SEARCH_PATH);
+  }
+
   /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
   public NameResolver forView(View view) {
     Role owner = catalog.get(Role.class, view.acl().ownerOid());

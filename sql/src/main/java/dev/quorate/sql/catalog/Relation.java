@@ -1,6 +1,9 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A table, index, view, sequence or virtual table. They share one namespace in each schema. */
 public interface Relation extends CatalogObject {
@@ -21,5 +24,25 @@ public interface Relation extends CatalogObject {
       }
     }
     return -1;
+  }
+
+  /** Is {@link #findColumn}, but throws 42703 if there is none. */
+  default int resolveColumn(String name) {
+    int position = findColumn(name);
+    if (position < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"" + name + "\" of relation \"" + name() + "\" does not exist");
+    }
+    return position;
+  }
+
+  /** Returns the positions of the columns that are not dropped. */
+  default List<Integer> getLivePositions() {
+    List<Column> columns = columns();
+    return IntStream.range(0, columns.size())
+        .filter(position -> !columns.get(position).dropped())
+        .boxed()
+        .toList();
   }
 }

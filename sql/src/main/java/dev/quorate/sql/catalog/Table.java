@@ -1,6 +1,9 @@
 package dev.quorate.sql.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,5 +120,36 @@ public record Table(
 
   public Table withEstimatedRowCount(long rowCount) {
     return new Table(oid, schemaOid, name, acl, storageId, columns, indexes, constraints, rowCount);
+  }
+
+  /** Returns the PRIMARY KEY or UNIQUE constraint that {@code index} enforces. */
+  public @Nullable Constraint findConstraintOf(Index index) {
+    return getConstraints(Constraint.Unique.class).stream()
+        .filter(unique -> unique.indexOid() == index.oid())
+        .findFirst()
+        .orElse(null);
+  }
+
+  public Table withColumn(int position, Column column) {
+    List<Column> changed = new ArrayList<>(columns);
+    changed.set(position, column);
+    return withColumns(changed);
+  }
+
+  /** Returns this table with {@code index} added, or in place of the one with its OID. */
+  public Table withIndex(Index index) {
+    return withIndexes(replaceOrAdd(indexes, index));
+  }
+
+  /** Returns this table with {@code constraint} added, or in place of the one with its OID. */
+  public Table withConstraint(Constraint constraint) {
+    return withConstraints(replaceOrAdd(constraints, constraint));
+  }
+
+  private static <T extends CatalogObject> List<T> replaceOrAdd(List<T> objects, T object) {
+    SortedMap<Integer, T> byOid = new TreeMap<>();
+    objects.forEach(existing -> byOid.put(existing.oid(), existing));
+    byOid.put(object.oid(), object);
+    return List.copyOf(byOid.values());
   }
 }

@@ -13,11 +13,23 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one attempt at a statement works with. One thread at a time uses it. */
 public final class ExecutionContext implements QueryContext {
+  private record EndBatch<T>(EndAction<T> action, List<T> items) {
+    void run(ExecutionContext context) {
+      action.run(context, items);
+    }
+  }
+
+  /** More work than an event loop accepts. */
+  private static final int BLOCKING_WORK_UNITS = 1 << 24;
+
   private final EngineEnvironment environment;
   private final Catalog catalog;
   private final SessionState session;
@@ -25,7 +37,8 @@ public final class ExecutionContext implements QueryContext {
   private final Object[] parameters;
   private @Nullable Workspace workspace;
   private @Nullable Role currentRole;
-  private @Nullable List<Runnable> endActions;
+  private boolean resolvesStoredNames;
+  private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable List<Notice> notices;
 
   public ExecutionContext(
@@ -44,6 +57,28 @@ public final class ExecutionContext implements QueryContext {
   /** Returns {@code context}, which the engine passed to a function. */
   public static ExecutionContext from(FunctionContext context) {
     return (ExecutionContext) context;
+  }
+
+  /** Returns a context of the same statement over {@code newCatalog}, which DDL has derived. */
+  public ExecutionContext withCatalog(Catalog newCatalog) {
+    return withTransaction(transaction, newCatalog);
+  }
+
+  /** Returns a context for a side transaction of the same statement. */
+  public ExecutionContext withTransaction(Transaction newTransaction, Catalog newCatalog) {
+    return new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
+  }
+
+  /** Returns a context that resolves names as {@link NameResolver#forStoredExpressions} does. */
+  public ExecutionContext forStoredExpressions() {
+    ExecutionContext context = withCatalog(catalog);
+    context.resolvesStoredNames = true;
+    return context;
+  }
+
+  /** Moves the statement off the event loop. Unlike {@code forbidRerun}, it still allows reruns. */
+  public void requireBlocking() {
+    transaction.countWork(BLOCKING_WORK_UNITS);
   }
 
   public EngineEnvironment getEnvironment() {
@@ -115,6 +150,9 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns a new resolver for the current role and search path. */
   public NameResolver createResolver() {
+    if (resolvesStoredNames) {
+      return NameResolver.forStoredExpressions(catalog);
+    }
     return new NameResolver(
         catalog, getCurrentRole(), session.getSettings().getEnvironment().searchPath());
   }
@@ -132,6 +170,14 @@ public final class ExecutionContext implements QueryContext {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + commandName + " in a read-only transaction");
+    }
+  }
+
+  /** Throws 25001 if other statements can share the transaction. */
+  public void requireNoTransactionBlock(String commandName) {
+    if (session.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, commandName + " cannot run inside a transaction block");
     }
   }
 
@@ -154,21 +200,24 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
-  /** Schedules {@code action}, such as a foreign key check, for when all rows have been written. */
-  public void addEndAction(Runnable action) {
-    if (endActions == null) {
-      endActions = new ArrayList<>();
+  /** Schedules {@code action} to handle {@code item} when the statement has written its rows. */
+  @SuppressWarnings("unchecked") // A batch is stored under its own action.
+  public <T> void addEndAction(EndAction<T> action, T item) {
+    if (endBatches == null) {
+      endBatches = new LinkedHashMap<>();
     }
-    endActions.add(action);
+    ((EndBatch<T>)
+            endBatches.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
+        .items()
+        .add(item);
   }
 
-  /** Runs the scheduled actions in rounds. Each round sees the writes of the earlier ones. */
+  /** Runs the scheduled actions, and then those that they schedule. */
   public void runEndActions() {
-    while (endActions != null) {
-      List<Runnable> round = endActions;
-      endActions = null;
-      transaction.exposeWrites();
-      round.forEach(Runnable::run);
+    while (endBatches != null) {
+      Collection<EndBatch<?>> round = endBatches.values();
+      endBatches = null;
+      round.forEach(batch -> batch.run(this));
     }
   }
 

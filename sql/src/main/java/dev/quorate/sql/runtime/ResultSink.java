@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.util.List;
 
 /** Receives the output of one attempt at a statement. */
-public interface ResultSink {
+public interface ResultSink extends RowConsumer {
   /**
    * Is called once before the rows of a statement that returns rows.
    *
@@ -13,9 +13,6 @@ public interface ResultSink {
    * @param context the context in which to format values
    */
   void startRows(List<ResultColumn> columns, TypeContext context);
-
-  /** Receives one row. The array is reused after the call, and its elements may be null. */
-  void addRow(Object[] values);
 
   void addNotice(Notice notice);
 

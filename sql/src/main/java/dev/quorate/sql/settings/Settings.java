@@ -50,7 +50,7 @@ public final class Settings {
                 sessionUser,
                 role.equals("none") ? sessionUser : role,
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
-                TimeZones.parse(get("TimeZone"))));
+                TimeZones.parseSetting(get("TimeZone"))));
     extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     statementTimeoutMillis = getMillis("statement_timeout");

@@ -1,0 +1,208 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.ColumnDefinition;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Column.Generation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns column definitions into columns, for CREATE TABLE and ADD COLUMN. */
+final class ColumnDefinitions {
+  private static final int MAX_COLUMN_COUNT = 1600;
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
+  private static final Set<String> CODE_POINT_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8");
+  private static final Map<String, DataType> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          Types.INT2,
+          "serial2",
+          Types.INT2,
+          "serial",
+          Types.INT4,
+          "serial4",
+          Types.INT4,
+          "bigserial",
+          Types.INT8,
+          "serial8",
+          Types.INT8);
+
+  private ColumnDefinitions() {}
+
+  /** Returns {@code table} with a column that has {@code definition}'s name, type and NOT NULL. */
+  static Table append(DdlContext context, Table table, ColumnDefinition definition) {
+    DataType serialType = findSerialType(definition);
+    if (definition.collation() != null
+        && !CODE_POINT_COLLATIONS.contains(definition.collation().name())) {
+      throw SqlException.unsupported("collation \"" + definition.collation().name() + "\"");
+    }
+    DataType type =
+        serialType != null ? serialType : context.createResolver().resolveType(definition.type());
+    return append(
+        table,
+        Column.of(definition.name(), type)
+            .withNotNull(
+                definition.notNull() || serialType != null || definition.identity() != null));
+  }
+
+  static Table append(Table table, Column column) {
+    checkNewName(table, column.name());
+    checkType(column);
+    if (table.columns().size() == MAX_COLUMN_COUNT) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
+    }
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.add(column);
+    return table.withColumns(columns);
+  }
+
+  static void checkNewName(Table table, String name) {
+    if (SYSTEM_COLUMNS.contains(name)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column name \"" + name + "\" conflicts with a system column name");
+    }
+    if (table.findColumn(name) >= 0) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+    }
+  }
+
+  static void checkType(Column column) {
+    DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
+    if (type.getCategory() == TypeCategory.PSEUDO || type.is(Types.UNKNOWN)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"" + column.name() + "\" has pseudo-type " + column.type().getDisplayName());
+    }
+  }
+
+  /** Returns {@code table} with the default, identity or generation of {@code definition}. */
+  static Table addValueSource(
+      DdlContext context, Table table, int position, ColumnDefinition definition) {
+    Column column = table.columns().get(position);
+    boolean isSerial = findSerialType(definition) != null;
+    long sourceCount =
+        Stream.of(
+                isSerial,
+                definition.defaultValue() != null,
+                definition.identity() != null,
+                definition.generatedAs() != null)
+            .filter(Boolean::booleanValue)
+            .count();
+    if (sourceCount > 1) {
+      throw definition
+          .position()
+          .attachTo(
+              new SqlException(
+                  SqlState.SYNTAX_ERROR,
+                  "multiple default values specified for column \""
+                      + column.name()
+                      + "\" of table \""
+                      + table.name()
+                      + "\""));
+    }
+    if (isSerial) {
+      Sequence sequence = SequenceDdl.createOwned(context, table, position, false, List.of());
+      return table.withColumn(
+          position,
+          column.withGeneration(
+              Generation.NONE,
+              StoredExpressions.createNextValueText(context.getCatalog(), sequence)));
+    }
+    if (definition.identity() != null) {
+      return addIdentity(context, table, position, definition.identity());
+    }
+    if (definition.generatedAs() != null) {
+      return table.withColumn(
+          position,
+          column.withGeneration(
+              Generation.STORED, StoredExpressions.store(context, definition.generatedAs())));
+    }
+    return definition.defaultValue() == null
+        ? table
+        : setDefault(context, table, position, definition.defaultValue());
+  }
+
+  static Table addIdentity(
+      DdlContext context, Table table, int position, ColumnDefinition.Identity identity) {
+    SequenceDdl.createOwned(context, table, position, true, identity.options());
+    return table.withColumn(
+        position,
+        table.columns().get(position).withGeneration(toGeneration(identity.always()), null));
+  }
+
+  static Generation toGeneration(boolean isAlways) {
+    return isAlways ? Generation.IDENTITY_ALWAYS : Generation.IDENTITY_BY_DEFAULT;
+  }
+
+  static Table setDefault(DdlContext context, Table table, int position, @Nullable Expr value) {
+    boolean isNull =
+        value == null
+            || (value instanceof Expr.Literal literal && literal.kind() == Expr.LiteralKind.NULL);
+    Table changed =
+        table.withColumn(
+            position,
+            table
+                .columns()
+                .get(position)
+                .withGeneration(
+                    Generation.NONE,
+                    value == null || isNull ? null : StoredExpressions.store(context, value)));
+    context.createExpressions(changed).compileDefault(position);
+    return changed;
+  }
+
+  /** Compiles and checks the expression of the generated column at {@code position}. */
+  static Scalar compileGenerated(DdlContext context, Table table, int position) {
+    Column column = table.columns().get(position);
+    String text = Objects.requireNonNull(column.expression());
+    for (int used : StoredExpressions.findColumns(table, text)) {
+      if (table.columns().get(used).generation() == Generation.STORED) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "cannot use generated column \""
+                + table.columns().get(used).name()
+                + "\" in column generation expression");
+      }
+    }
+    Scalar value =
+        context
+            .createExpressions(table)
+            .compileDerivedValue(Parser.parseExpression(text), column, Clause.GENERATED);
+    if (!Scalars.isImmutable(value)) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+    }
+    return value;
+  }
+
+  private static @Nullable DataType findSerialType(ColumnDefinition definition) {
+    QualifiedName name = definition.type().name();
+    DataType type = name.schema() == null ? SERIAL_TYPES.get(name.name()) : null;
+    if (type != null && definition.type().isArray()) {
+      throw SqlException.unsupported("array of serial");
+    }
+    return type;
+  }
+}

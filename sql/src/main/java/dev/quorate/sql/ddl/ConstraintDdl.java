@@ -1,0 +1,320 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.ForeignKeyMapping;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Adds constraints to a locked table, and checks its rows against them. */
+final class ConstraintDdl {
+  private ConstraintDdl() {}
+
+  /**
+   * Adds the primary key first, since it moves rows, and foreign keys last, since they need keys.
+   */
+  static void addAll(DdlContext context, int tableOid, List<TableConstraint> constraints) {
+    constraints.stream()
+        .sorted(
+            Comparator.comparingInt(constraint ->
+                switch (constraint) {
+                  case TableConstraint.Check _ -> 0;
+                  case TableConstraint.Key key -> key.primary() ? 1 : 2;
+                  case TableConstraint.ForeignKey _ -> 3;
+                }))
+        .forEachOrdered(constraint -> add(context, context.getTable(tableOid), constraint));
+  }
+
+  static void add(DdlContext context, Table table, TableConstraint constraint) {
+    if (constraint.name() != null) {
+      checkNewName(table, constraint.name());
+    }
+    switch (constraint) {
+      case TableConstraint.Check check -> addCheck(context, table, check);
+      case TableConstraint.Key key -> addKey(context, table, key);
+      case TableConstraint.ForeignKey foreignKey -> addForeignKey(context, table, foreignKey);
+    }
+  }
+
+  static void checkNewName(Table table, String name) {
+    if (table.findConstraint(name) != null) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "constraint \"" + name + "\" for relation \"" + table.name() + "\" already exists");
+    }
+  }
+
+  /** Checks the rows of {@code table} against a CHECK or foreign key, and marks it validated. */
+  static void validate(DdlContext context, Table table, Constraint constraint) {
+    switch (constraint) {
+      case Constraint.Check check -> {
+        StorageBuilder.validateCheck(context, table, check);
+        context.editor.put(
+            table.withConstraint(
+                new Constraint.Check(
+                    check.oid(), check.name(), check.columns(), check.expression(), true)));
+      }
+      case Constraint.ForeignKey foreignKey -> {
+        context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
+        StorageBuilder.validateForeignKey(context, table, foreignKey);
+        context.editor.put(table.withConstraint(foreignKey.asValidated()));
+      }
+      case Constraint.Unique _ ->
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "constraint \""
+                  + constraint.name()
+                  + "\" of relation \""
+                  + table.name()
+                  + "\" is not a foreign key or check constraint");
+    }
+  }
+
+  private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
+    String text = StoredExpressions.store(context, definition.condition());
+    context.createExpressions(table).compileCheck(text);
+    List<Integer> columns = StoredExpressions.findColumns(table, text);
+    String name =
+        chooseName(table, definition.name(), columns.size() == 1 ? columns : List.of(), "check");
+    addAndValidate(
+        context,
+        table,
+        new Constraint.Check(context.editor.allocateId(), name, columns, text, false),
+        definition.notValid());
+  }
+
+  private static void addAndValidate(
+      DdlContext context, Table table, Constraint constraint, boolean isNotValid) {
+    context.editor.put(table.withConstraint(constraint));
+    if (!isNotValid || context.isKnownEmpty(table)) {
+      validate(context, context.getTable(table.oid()), constraint);
+    }
+  }
+
+  private static void addKey(DdlContext context, Table table, TableConstraint.Key definition) {
+    if (definition.deferral() != TableConstraint.Deferral.NOT_DEFERRABLE) {
+      throw SqlException.unsupported("a deferrable unique or primary key constraint");
+    }
+    if (definition.primary() && table.findPrimaryKey() != null) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+    }
+    Index index =
+        definition.existingIndex() == null
+            ? defineIndex(context, table, definition)
+            : adoptIndex(context, table, definition, definition.existingIndex());
+    List<Integer> columns = index.keys().stream().map(Index.Key::position).toList();
+    if (definition.name() == null
+        && context.isKnownEmpty(table)
+        && table.indexes().stream().anyMatch(other -> isRedundant(index, other))) {
+      return;
+    }
+    Table changed =
+        table.withConstraint(
+            new Constraint.Unique(
+                context.editor.allocateId(),
+                index.name(),
+                columns,
+                index.oid(),
+                definition.primary()));
+    if (definition.primary()) {
+      for (int position : columns) {
+        changed = changed.withColumn(position, changed.columns().get(position).withNotNull(true));
+      }
+      StorageBuilder.rewriteTable(
+          context, table, changed.withIndex(index), UnaryOperator.identity());
+    } else if (definition.existingIndex() == null) {
+      IndexDdl.build(context, changed, index);
+    } else {
+      context.editor.put(changed.withIndex(index));
+    }
+  }
+
+  private static boolean isRedundant(Index index, Index other) {
+    return index.keys().equals(other.keys())
+        && index.includedColumns().equals(other.includedColumns())
+        && (other.isPrimary() || other.kind() == index.kind());
+  }
+
+  private static Index defineIndex(
+      DdlContext context, Table table, TableConstraint.Key definition) {
+    List<Index.Key> keys = new ArrayList<>();
+    for (String columnName : definition.columns()) {
+      int position = resolveKeyColumn(table, columnName, "named in key");
+      if (keys.stream().anyMatch(key -> key.position() == position)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "column \""
+                + columnName
+                + "\" appears twice in "
+                + (definition.primary() ? "primary key" : "unique")
+                + " constraint");
+      }
+      Column column = table.columns().get(position);
+      keys.add(new Index.Key(position, null, column.name(), column.type(), false, false));
+    }
+    String name = definition.name();
+    if (name == null) {
+      name =
+          GeneratedNames.chooseRelationName(
+              context.getCatalog(),
+              table,
+              definition.primary() ? List.of() : definition.columns(),
+              definition.primary() ? "pkey" : "key");
+    }
+    context.checkRelationNameIsFree(table.schemaOid(), name, false);
+    Index.Kind kind =
+        definition.primary()
+            ? Index.Kind.PRIMARY
+            : IndexDdl.getUniqueKind(definition.nullsNotDistinct());
+    return IndexDdl.createRecord(
+        context, table, name, kind, List.copyOf(keys), definition.includedColumns(), null);
+  }
+
+  /** Returns the index of {@code USING INDEX}, with the constraint's name and kind. */
+  private static Index adoptIndex(
+      DdlContext context, Table table, TableConstraint.Key definition, String indexName) {
+    if (!(context.getCatalog().findRelation(table.schemaOid(), indexName) instanceof Index index)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "index \"" + indexName + "\" does not exist");
+    }
+    if (index.tableOid() != table.oid()
+        || !index.valid()
+        || table.findConstraintOf(index) != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "index \""
+              + indexName
+              + "\" is not a valid index of table \""
+              + table.name()
+              + "\" that is free of constraints");
+    }
+    if (!index.isUnique() || !isOnPlainColumns(index)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"" + indexName + "\" is not a unique index on plain columns");
+    }
+    String name = definition.name() == null ? indexName : definition.name();
+    checkNewName(table, name);
+    if (!name.equals(indexName)) {
+      context.checkRelationNameIsFree(table.schemaOid(), name, false);
+    }
+    Index.Kind kind = definition.primary() ? Index.Kind.PRIMARY : index.kind();
+    return new Index(
+        index.oid(),
+        index.schemaOid(),
+        name,
+        table.oid(),
+        index.storageId(),
+        kind,
+        index.keys(),
+        index.includedColumns(),
+        null,
+        true);
+  }
+
+  private static void addForeignKey(
+      DdlContext context, Table table, TableConstraint.ForeignKey definition) {
+    NameResolver resolver = context.createResolver();
+    Table parent = resolver.resolveTable(definition.referencedTable());
+    resolver.requirePrivilege(parent, Privilege.REFERENCES);
+    context.transaction.lockTable(parent.oid(), TableLockMode.SHARE);
+    String role = "referenced in foreign key constraint";
+    List<Integer> columns =
+        definition.columns().stream().map(name -> resolveKeyColumn(table, name, role)).toList();
+    List<Integer> referenced =
+        definition.referencedColumns().stream()
+            .map(name -> resolveKeyColumn(parent, name, role))
+            .toList();
+    Index index = findReferencedIndex(parent, referenced);
+    if (referenced.isEmpty()) {
+      referenced = index.keys().stream().map(Index.Key::position).toList();
+    }
+    if (columns.size() != referenced.size()) {
+      throw new SqlException(
+          SqlState.INVALID_FOREIGN_KEY,
+          "number of referencing and referenced columns for foreign key disagree");
+    }
+    Constraint.ForeignKey foreignKey =
+        new Constraint.ForeignKey(
+            context.editor.allocateId(),
+            chooseName(table, definition.name(), columns, "fkey"),
+            columns,
+            parent.oid(),
+            referenced,
+            index.oid(),
+            definition.matchFull(),
+            Constraint.Action.valueOf(definition.onUpdate().name()),
+            Constraint.Action.valueOf(definition.onDelete().name()),
+            Constraint.Timing.valueOf(definition.deferral().name()),
+            false);
+    var _ = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
+    addAndValidate(context, table, foreignKey, definition.notValid());
+  }
+
+  /** Returns the unique index on {@code columns}, or the primary key's if there are none. */
+  private static Index findReferencedIndex(Table parent, List<Integer> columns) {
+    if (columns.isEmpty()) {
+      Index primaryKey = parent.findPrimaryKey();
+      if (primaryKey == null) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "there is no primary key for referenced table \"" + parent.name() + "\"");
+      }
+      return primaryKey;
+    }
+    return parent.indexes().stream()
+        .filter(index ->
+            index.isUnique()
+                && index.valid()
+                && isOnPlainColumns(index)
+                && index.keys().size() == columns.size())
+        .filter(index ->
+            Set.copyOf(index.keys().stream().map(Index.Key::position).toList())
+                .equals(Set.copyOf(columns)))
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_FOREIGN_KEY,
+                "there is no unique constraint matching given keys for referenced table \""
+                    + parent.name()
+                    + "\""));
+  }
+
+  private static boolean isOnPlainColumns(Index index) {
+    return index.predicate() == null
+        && index.keys().stream().allMatch(key -> key.expression() == null);
+  }
+
+  private static int resolveKeyColumn(Table table, String name, String role) {
+    int position = table.findColumn(name);
+    if (position < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" " + role + " does not exist");
+    }
+    return position;
+  }
+
+  private static String chooseName(
+      Table table, @Nullable String givenName, List<Integer> columns, String label) {
+    return givenName != null
+        ? givenName
+        : GeneratedNames.chooseConstraintName(
+            table,
+            columns.stream().map(position -> table.columns().get(position).name()).toList(),
+            label);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The state of one schema-changing statement. Its lookups see its own changes. */
+final class DdlContext {
+  final CatalogEditor editor;
+  final Transaction transaction;
+  private final ExecutionContext statementContext;
+  private final Set<Integer> emptyTableOids = new HashSet<>();
+
+  DdlContext(ExecutionContext statementContext, CatalogEditor editor) {
+    this.statementContext = statementContext;
+    this.editor = editor;
+    this.transaction = statementContext.getTransaction();
+  }
+
+  Catalog getCatalog() {
+    return editor.getCatalog();
+  }
+
+  /** Returns a context over the catalog as it is now. */
+  ExecutionContext createExecutionContext() {
+    return statementContext.withCatalog(getCatalog());
+  }
+
+  NameResolver createResolver() {
+    return createExecutionContext().createResolver();
+  }
+
+  TableExpressions createExpressions(Table table) {
+    return new TableExpressions(createExecutionContext(), table);
+  }
+
+  Role getCurrentRole() {
+    return statementContext.getCurrentRole();
+  }
+
+  Acl createAcl() {
+    return Acl.ownedBy(getCurrentRole().oid());
+  }
+
+  Table getTable(int oid) {
+    return getCatalog().get(Table.class, oid);
+  }
+
+  Role resolveRole(String name) {
+    Role role =
+        name.equals(DdlStatement.CURRENT_USER) ? getCurrentRole() : getCatalog().findRole(name);
+    if (role == null) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    }
+    return role;
+  }
+
+  /** Returns the table {@code name}, which the current role must own, locked in {@code mode}. */
+  Table lockOwnedTable(QualifiedName name, TableLockMode mode) {
+    Table table = createResolver().resolveTable(name);
+    requireOwner(table);
+    transaction.lockTable(table.oid(), mode);
+    return table;
+  }
+
+  void requireOwner(Relation relation) {
+    if (relation.oid() < Catalog.FIRST_USER_OID) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"" + relation.name() + "\" is a system catalog");
+    }
+    Relation owned = relation instanceof Index index ? getTable(index.tableOid()) : relation;
+    requireOwner(owned.acl().ownerOid(), NameResolver.getKindName(relation), relation);
+  }
+
+  void requireOwner(int ownerOid, String kindName, CatalogObject object) {
+    if (!getCatalog().isMember(getCurrentRole(), ownerOid)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + kindName + " " + object.name());
+    }
+  }
+
+  /** Returns whether a relation may be created as {@code name}; it throws unless told to skip. */
+  boolean checkRelationNameIsFree(int schemaOid, String name, boolean skipsExisting) {
+    if (getCatalog().findRelation(schemaOid, name) == null) {
+      return true;
+    }
+    skipOrThrow(
+        skipsExisting,
+        new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists"));
+    return false;
+  }
+
+  /**
+   * Reports {@code error} as a notice under IF EXISTS or IF NOT EXISTS, and throws it otherwise.
+   */
+  void skipOrThrow(boolean skips, SqlException error) {
+    if (!skips) {
+      throw error;
+    }
+    boolean isDuplicate = error.getState().name().startsWith("DUPLICATE");
+    addNotice(
+        isDuplicate ? error.getState() : SqlState.SUCCESSFUL_COMPLETION,
+        error.getMessage() + ", skipping");
+  }
+
+  void addNotice(SqlState state, String message) {
+    statementContext.addNotice(new Notice(Notice.Severity.NOTICE, state, message));
+  }
+
+  /** Records that this statement created the table {@code oid}, so it has no rows to process. */
+  void markEmpty(int oid) {
+    emptyTableOids.add(oid);
+  }
+
+  boolean isKnownEmpty(Table table) {
+    return emptyTableOids.contains(table.oid());
+  }
+
+  /** Frees the keys of {@code storageId} at commit. */
+  void discardStorage(int storageId) {
+    transaction.discardRange(
+        KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1));
+  }
+
+  /** Frees the rows and the index entries of {@code table} at commit. */
+  void discardStorage(Table table) {
+    discardStorage(table.storageId());
+    table.indexes().stream()
+        .filter(index -> index.storageId() != table.storageId())
+        .forEach(index -> discardStorage(index.storageId()));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Names indexes, constraints and sequences as PostgreSQL does: {@code table_columns_label}. */
+final class GeneratedNames {
+  private static final int MAX_NAME_BYTES = 63;
+
+  private GeneratedNames() {}
+
+  static String chooseRelationName(
+      Catalog catalog, Table table, List<String> columnNames, String label) {
+    return choose(
+        table,
+        columnNames,
+        label,
+        name ->
+            catalog.findRelation(table.schemaOid(), name) != null
+                || table.findConstraint(name) != null);
+  }
+
+  static String chooseConstraintName(Table table, List<String> columnNames, String label) {
+    return choose(table, columnNames, label, name -> table.findConstraint(name) != null);
+  }
+
+  private static String choose(
+      Table table, List<String> columnNames, String label, Predicate<String> isTaken) {
+    String columns = String.join("_", columnNames);
+    String name = join(table.name(), columns, label);
+    for (int suffix = 1; isTaken.test(name); suffix++) {
+      name = join(table.name(), columns, label + suffix);
+    }
+    return name;
+  }
+
+  /** Shortens the longer of the first two parts until the name fits. */
+  private static String join(String tableName, String columns, String label) {
+    String first = tableName;
+    String second = columns;
+    int availableBytes = MAX_NAME_BYTES - label.length() - (columns.isEmpty() ? 1 : 2);
+    while (countBytes(first) + countBytes(second) > availableBytes) {
+      if (countBytes(first) > countBytes(second)) {
+        first = dropLastCodePoint(first);
+      } else {
+        second = dropLastCodePoint(second);
+      }
+    }
+    return first + (columns.isEmpty() ? "" : "_" + second) + "_" + label;
+  }
+
+  private static int countBytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  private static String dropLastCodePoint(String text) {
+    return text.substring(0, text.offsetByCodePoints(text.length(), -1));
+  }
+}

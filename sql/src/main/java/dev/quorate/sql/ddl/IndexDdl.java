@@ -1,0 +1,137 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Defines and builds indexes. */
+final class IndexDdl {
+  private static final int MAX_KEY_COUNT = 32;
+
+  private IndexDdl() {}
+
+  static void create(DdlContext context, DdlStatement.CreateIndex statement) {
+    Table table = context.lockOwnedTable(statement.table(), TableLockMode.SHARE);
+    Index index = define(context, table, statement);
+    if (index != null) {
+      build(context, table, index);
+    }
+  }
+
+  /** Returns the index that {@code statement} describes, or null if IF NOT EXISTS skips it. */
+  static @Nullable Index define(
+      DdlContext context, Table table, DdlStatement.CreateIndex statement) {
+    // A hash index serves equality alone, so an ordered one does all that it does.
+    if (!statement.method().equals("btree") && !statement.method().equals("hash")) {
+      throw SqlException.unsupported("index access method \"" + statement.method() + "\"");
+    }
+    List<Index.Key> keys =
+        statement.keys().stream().map(key -> defineKey(context, table, key)).toList();
+    String predicate = null;
+    if (statement.where() != null) {
+      Expr condition = StoredExpressions.normalize(context, statement.where());
+      requireImmutable(
+          context.createExpressions(table).compileIndexPredicate(condition), "predicate");
+      predicate = SqlPrinter.print(condition);
+    }
+    List<String> columnNames = new ArrayList<>(keys.stream().map(Index.Key::name).toList());
+    columnNames.addAll(statement.includedColumns());
+    String name =
+        statement.name() != null
+            ? statement.name()
+            : GeneratedNames.chooseRelationName(context.getCatalog(), table, columnNames, "idx");
+    if (!context.checkRelationNameIsFree(table.schemaOid(), name, statement.ifNotExists())) {
+      return null;
+    }
+    Index.Kind kind =
+        statement.unique() ? getUniqueKind(statement.nullsNotDistinct()) : Index.Kind.NON_UNIQUE;
+    return createRecord(context, table, name, kind, keys, statement.includedColumns(), predicate);
+  }
+
+  static Index createRecord(
+      DdlContext context,
+      Table table,
+      String name,
+      Index.Kind kind,
+      List<Index.Key> keys,
+      List<String> includedColumns,
+      @Nullable String predicate) {
+    if (keys.size() + includedColumns.size() > MAX_KEY_COUNT) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "cannot use more than " + MAX_KEY_COUNT + " columns in an index");
+    }
+    keys.forEach(key -> requireComparable(key.type()));
+    int oid = context.editor.allocateId();
+    List<Integer> included = includedColumns.stream().map(table::resolveColumn).toList();
+    return new Index(
+        oid,
+        table.schemaOid(),
+        name,
+        table.oid(),
+        kind == Index.Kind.PRIMARY ? table.storageId() : oid,
+        kind,
+        keys,
+        included,
+        predicate,
+        true);
+  }
+
+  /** Adds the secondary {@code index} to {@code table} and fills it. */
+  static void build(DdlContext context, Table table, Index index) {
+    context.editor.put(table.withIndex(index));
+    StorageBuilder.buildIndex(context, table, index);
+  }
+
+  static Index.Kind getUniqueKind(boolean nullsNotDistinct) {
+    return nullsNotDistinct ? Index.Kind.UNIQUE_NULLS_NOT_DISTINCT : Index.Kind.UNIQUE;
+  }
+
+  static void requireComparable(DataType type) {
+    if (!type.isComparable()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "data type "
+              + type.getDisplayName()
+              + " has no default operator class for access method \"btree\"");
+    }
+  }
+
+  private static Index.Key defineKey(DdlContext context, Table table, SortKey key) {
+    Expr expression = StoredExpressions.normalize(context, key.expression());
+    Scalar value = context.createExpressions(table).compileIndexKey(expression);
+    Expr uncollated = expression instanceof Expr.Collate collate ? collate.operand() : expression;
+    if (uncollated instanceof Expr.ColumnRef reference) {
+      int position = table.resolveColumn(reference.getColumnName());
+      Column column = table.columns().get(position);
+      return new Index.Key(
+          position, null, column.name(), column.type(), key.descending(), key.nullsFirst());
+    }
+    requireImmutable(value, "expression");
+    String name = expression instanceof Expr.FunctionCall call ? call.name().name() : "expr";
+    ColumnDefinitions.checkType(Column.of(name, value.type()));
+    return new Index.Key(
+        -1, SqlPrinter.print(expression), name, value.type(), key.descending(), key.nullsFirst());
+  }
+
+  static void requireImmutable(Scalar value, String partName) {
+    if (!Scalars.isImmutable(value)) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "functions in index " + partName + " must be marked IMMUTABLE");
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.ast.UtilityStatement.LockLevel;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.List;
+
+/** ANALYZE, VACUUM and LOCK TABLE. */
+public final class Maintenance {
+  /** ANALYZE counts this many rows, and takes the row store's estimate for a larger table. */
+  private static final int MAX_COUNTED_ROWS = 100_000;
+
+  private Maintenance() {}
+
+  /** Records row counts. The new schema version also makes every statement plan again. */
+  public static CommandResult analyze(
+      ExecutionContext context, CatalogStore store, List<QualifiedName> names) {
+    context.requireBlocking();
+    CatalogEditor editor = store.startEditing(context.getTransaction());
+    for (Table table : resolveTables(context.withCatalog(editor.getCatalog()), names)) {
+      if (editor.getCatalog().isMember(context.getCurrentRole(), table.acl().ownerOid())) {
+        editor.put(table.withEstimatedRowCount(estimateRowCount(context.getTransaction(), table)));
+      }
+    }
+    editor.publish();
+    return CommandResult.of("ANALYZE");
+  }
+
+  /** Compaction reclaims space by itself, so only the ANALYZE option has work to do. */
+  public static CommandResult vacuum(
+      ExecutionContext context, CatalogStore store, UtilityStatement.Vacuum statement) {
+    context.requireNoTransactionBlock("VACUUM");
+    resolveTables(context, statement.tables());
+    if (statement.options().stream()
+        .anyMatch(option -> option.name().equals("analyze") && option.getBoolean())) {
+      analyze(context, store, statement.tables());
+    }
+    return CommandResult.of("VACUUM");
+  }
+
+  /** Readers use snapshots and take no locks, so no level blocks them. */
+  public static CommandResult lockTables(
+      ExecutionContext context, UtilityStatement.LockTables statement) {
+    if (!context.getSession().isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+    }
+    NameResolver resolver = context.createResolver();
+    Transaction transaction = context.getTransaction();
+    for (QualifiedName name : statement.tables()) {
+      Table table = resolver.resolveTable(name);
+      resolver.requirePrivilege(
+          table, statement.level() == LockLevel.ACCESS_SHARE ? Privilege.SELECT : Privilege.UPDATE);
+      TableLockMode mode =
+          switch (statement.level()) {
+            case ACCESS_SHARE -> TableLockMode.READ;
+            case ROW_SHARE, ROW_EXCLUSIVE, SHARE_UPDATE_EXCLUSIVE -> TableLockMode.WRITE;
+            case SHARE -> TableLockMode.SHARE;
+            case SHARE_ROW_EXCLUSIVE, EXCLUSIVE, ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
+          };
+      if (statement.nowait()) {
+        transaction.setLockTimeout(1);
+      }
+      try {
+        transaction.lockTable(table.oid(), mode);
+      } finally {
+        transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
+      }
+    }
+    return CommandResult.of("LOCK TABLE");
+  }
+
+  private static List<Table> resolveTables(ExecutionContext context, List<QualifiedName> names) {
+    Catalog catalog = context.getCatalog();
+    return names.isEmpty()
+        ? catalog.list(Table.class)
+        : names.stream()
+            .map(context.createResolver()::resolveRelation)
+            .filter(Table.class::isInstance)
+            .map(Table.class::cast)
+            .toList();
+  }
+
+  private static long estimateRowCount(Transaction transaction, Table table) {
+    TableLayout layout = new TableLayout(table);
+    long rowCount = 0;
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
+      while (rowCount < MAX_COUNTED_ROWS && cursor.next()) {
+        rowCount++;
+      }
+    }
+    return rowCount < MAX_COUNTED_ROWS
+        ? rowCount
+        : Math.max(
+            rowCount, transaction.estimateKeyCount(layout.getStartKey(), layout.getEndKey()));
+  }
+}

@@ -1,0 +1,267 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.SequenceOption;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.SequenceRange;
+import dev.quorate.transaction.SequenceState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and alters sequences. */
+final class SequenceDdl {
+  private SequenceDdl() {}
+
+  static void create(DdlContext context, DdlStatement.CreateSequence statement) {
+    Schema schema = context.createResolver().resolveCreationSchema(statement.name());
+    if (context.checkRelationNameIsFree(
+        schema.oid(), statement.name().name(), statement.ifNotExists())) {
+      create(
+          context,
+          schema.oid(),
+          statement.name().name(),
+          context.createAcl(),
+          Types.INT8,
+          null,
+          statement.options());
+    }
+  }
+
+  /** Creates the sequence of a serial or an identity column. */
+  static Sequence createOwned(
+      DdlContext context,
+      Table table,
+      int position,
+      boolean isIdentity,
+      List<SequenceOption> options) {
+    String name =
+        findOption(options, SequenceOption.SequenceName.class)
+                instanceof SequenceOption.SequenceName given
+            ? given.name().name()
+            : GeneratedNames.chooseRelationName(
+                context.getCatalog(), table, List.of(table.columns().get(position).name()), "seq");
+    context.checkRelationNameIsFree(table.schemaOid(), name, false);
+    DataType type = table.columns().get(position).type();
+    if (!type.isInteger()) {
+      throw createInvalidError("identity column type must be smallint, integer, or bigint");
+    }
+    return create(
+        context,
+        table.schemaOid(),
+        name,
+        Acl.ownedBy(table.acl().ownerOid()),
+        type,
+        new Sequence.Owner(table.oid(), position, isIdentity),
+        options);
+  }
+
+  /** Applies {@code options}. RESTART takes new storage, so that a rollback undoes it. */
+  static void alter(DdlContext context, Sequence old, List<SequenceOption> options) {
+    DataType type = resolveType(context, options, old.type());
+    SequenceRange range = resolveRange(options, type, old);
+    long cacheSize = resolveCacheSize(options, old.cacheSize());
+    Sequence sequence =
+        new Sequence(
+            old.oid(),
+            old.schemaOid(),
+            old.name(),
+            old.acl(),
+            old.storageId(),
+            old.firstValue(),
+            type,
+            range,
+            cacheSize,
+            resolveOwner(context, options, old));
+    if (findOption(options, SequenceOption.Restart.class)
+        instanceof SequenceOption.Restart restart) {
+      restart(context, sequence, Objects.requireNonNullElse(restart.value(), range.start()));
+    } else if (range.equals(old.range())) {
+      context.editor.put(sequence);
+    } else {
+      // Setting the position drops the values that were reserved under the old parameters.
+      SequenceState state = context.transaction.getSequenceState(old.storageId());
+      checkInRange("RESTART", state == null ? old.firstValue() : state.value(), range);
+      context.editor.put(sequence);
+      if (state != null) {
+        context.transaction.setSequenceState(old.storageId(), state);
+      }
+    }
+  }
+
+  static void restart(DdlContext context, Sequence sequence, long firstValue) {
+    checkInRange("RESTART", firstValue, sequence.range());
+    context.transaction.dropSequence(sequence.storageId());
+    context.editor.put(sequence.withStorage(context.editor.allocateId(), firstValue));
+  }
+
+  private static Sequence create(
+      DdlContext context,
+      int schemaOid,
+      String name,
+      Acl acl,
+      DataType defaultType,
+      Sequence.@Nullable Owner owner,
+      List<SequenceOption> options) {
+    DataType type = resolveType(context, options, defaultType);
+    SequenceRange range = resolveRange(options, type, null);
+    int oid = context.editor.allocateId();
+    Sequence sequence =
+        new Sequence(
+            oid,
+            schemaOid,
+            name,
+            acl,
+            oid,
+            range.start(),
+            type,
+            range,
+            resolveCacheSize(options, 1),
+            owner);
+    sequence = sequence.withOwner(resolveOwner(context, options, sequence));
+    context.editor.put(sequence);
+    return sequence;
+  }
+
+  private static DataType resolveType(
+      DdlContext context, List<SequenceOption> options, DataType current) {
+    DataType type =
+        findOption(options, SequenceOption.AsType.class) instanceof SequenceOption.AsType given
+            ? context.createResolver().resolveType(given.type())
+            : current;
+    if (!type.isInteger()) {
+      throw createInvalidError("sequence type must be smallint, integer, or bigint");
+    }
+    return type;
+  }
+
+  private static SequenceRange resolveRange(
+      List<SequenceOption> options, DataType type, @Nullable Sequence old) {
+    long increment =
+        findOption(options, SequenceOption.Increment.class)
+                instanceof SequenceOption.Increment given
+            ? given.value()
+            : old == null ? 1 : old.range().increment();
+    if (increment == 0) {
+      throw createInvalidError("INCREMENT must not be zero");
+    }
+    long typeMaximum = getMaximum(type);
+    long minimum = increment > 0 ? 1 : ~typeMaximum;
+    long maximum = increment > 0 ? typeMaximum : -1;
+    // A bound that was the old type's limit follows the type.
+    if (findOption(options, SequenceOption.MinValue.class)
+        instanceof SequenceOption.MinValue given) {
+      minimum = Objects.requireNonNullElse(given.value(), minimum);
+    } else if (old != null) {
+      minimum =
+          old.range().minimum() == ~getMaximum(old.type()) ? ~typeMaximum : old.range().minimum();
+    }
+    if (findOption(options, SequenceOption.MaxValue.class)
+        instanceof SequenceOption.MaxValue given) {
+      maximum = Objects.requireNonNullElse(given.value(), maximum);
+    } else if (old != null) {
+      maximum =
+          old.range().maximum() == getMaximum(old.type()) ? typeMaximum : old.range().maximum();
+    }
+    if (maximum > typeMaximum || minimum < ~typeMaximum) {
+      String bound = maximum > typeMaximum ? "MAXVALUE (" + maximum : "MINVALUE (" + minimum;
+      throw createInvalidError(
+          bound + ") is out of range for sequence data type " + type.getDisplayName());
+    }
+    if (minimum >= maximum) {
+      throw createInvalidError(
+          "MINVALUE (" + minimum + ") must be less than MAXVALUE (" + maximum + ")");
+    }
+    long defaultStart = old != null ? old.range().start() : increment > 0 ? minimum : maximum;
+    long start =
+        findOption(options, SequenceOption.Start.class) instanceof SequenceOption.Start given
+            ? given.value()
+            : defaultStart;
+    boolean cycles =
+        findOption(options, SequenceOption.Cycle.class) instanceof SequenceOption.Cycle given
+            ? given.enabled()
+            : old != null && old.range().cycle();
+    SequenceRange range = new SequenceRange(start, increment, minimum, maximum, cycles);
+    checkInRange("START", start, range);
+    return range;
+  }
+
+  private static long resolveCacheSize(List<SequenceOption> options, long current) {
+    long cacheSize =
+        findOption(options, SequenceOption.Cache.class) instanceof SequenceOption.Cache given
+            ? given.value()
+            : current;
+    if (cacheSize < 1) {
+      throw createInvalidError("CACHE (" + cacheSize + ") must be greater than zero");
+    }
+    return cacheSize;
+  }
+
+  private static Sequence.@Nullable Owner resolveOwner(
+      DdlContext context, List<SequenceOption> options, Sequence sequence) {
+    SequenceOption.OwnedBy ownedBy = findOption(options, SequenceOption.OwnedBy.class);
+    if (ownedBy == null && findOption(options, SequenceOption.OwnedByNone.class) == null) {
+      return sequence.owner();
+    }
+    if (sequence.owner() != null && sequence.owner().identity()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
+    }
+    if (ownedBy == null) {
+      return null;
+    }
+    Table table = context.createResolver().resolveTable(ownedBy.table());
+    if (table.schemaOid() != sequence.schemaOid()
+        || table.acl().ownerOid() != sequence.acl().ownerOid()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "sequence must have the same owner and schema as the table it is linked to");
+    }
+    return new Sequence.Owner(table.oid(), table.resolveColumn(ownedBy.column()), false);
+  }
+
+  private static <T extends SequenceOption> @Nullable T findOption(
+      List<SequenceOption> options, Class<T> kind) {
+    List<T> found = options.stream().filter(kind::isInstance).map(kind::cast).toList();
+    if (found.size() > 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+    }
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private static void checkInRange(String optionName, long value, SequenceRange range) {
+    if (value < range.minimum()) {
+      throw createInvalidError(
+          optionName
+              + " value ("
+              + value
+              + ") cannot be less than MINVALUE ("
+              + range.minimum()
+              + ")");
+    }
+    if (value > range.maximum()) {
+      throw createInvalidError(
+          optionName
+              + " value ("
+              + value
+              + ") cannot be greater than MAXVALUE ("
+              + range.maximum()
+              + ")");
+    }
+  }
+
+  private static long getMaximum(DataType integerType) {
+    return Long.MAX_VALUE >>> (Long.SIZE - Byte.SIZE * integerType.getLength());
+  }
+
+  private static SqlException createInvalidError(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

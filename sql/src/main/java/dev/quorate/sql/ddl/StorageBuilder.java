@@ -1,0 +1,223 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.ForeignKeyMapping;
+import dev.quorate.sql.dml.IndexWriter;
+import dev.quorate.sql.dml.RowKeys;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.dml.Violations;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
+final class StorageBuilder {
+  private StorageBuilder() {}
+
+  /** Fills the new secondary {@code index} of {@code table}. */
+  static void buildIndex(DdlContext context, Table table, Index index) {
+    ExecutionContext execution = context.createExecutionContext();
+    IndexWriter writer = new IndexWriter(context.createExpressions(table), index);
+    BulkWriter output = new BulkWriter(execution, List.of(index.storageId()));
+    scanRows(
+        context,
+        table,
+        writer.getColumns(),
+        (key, row) -> addEntry(execution, output, table, writer, row, TableLayout.toLocator(key)));
+    output.finish();
+  }
+
+  /**
+   * Stores {@code newTable} under new storage IDs, with the rows of {@code oldTable} as {@code
+   * transform} maps them, and frees the old storage. It checks NOT NULL and unique keys.
+   */
+  static void rewriteTable(
+      DdlContext context, Table oldTable, Table newTable, UnaryOperator<Object[]> transform) {
+    if (context.isKnownEmpty(oldTable)) {
+      context.editor.put(newTable);
+      return;
+    }
+    BitSet columns = new BitSet();
+    oldTable.getLivePositions().forEach(columns::set);
+    fillTable(
+        context,
+        assignNewStorage(context, newTable),
+        rows ->
+            scanRows(context, oldTable, columns, (_, row) -> rows.accept(transform.apply(row))));
+    context.discardStorage(oldTable);
+  }
+
+  /** Stores {@code table}, whose storage is new, with the rows that {@code producer} supplies. */
+  static void fillTable(DdlContext context, Table table, Consumer<Consumer<Object[]>> producer) {
+    context.editor.put(table);
+    ExecutionContext execution = context.createExecutionContext();
+    TableExpressions expressions = context.createExpressions(table);
+    TableLayout layout = new TableLayout(table);
+    RowKeys keys = new RowKeys(expressions, layout);
+    List<IndexWriter> indexes =
+        table.indexes().stream()
+            .filter(index -> !index.isPrimary())
+            .map(index -> new IndexWriter(expressions, index))
+            .toList();
+    List<Integer> storageIds = new ArrayList<>(List.of(table.storageId()));
+    indexes.forEach(index -> storageIds.add(index.getIndex().storageId()));
+    Index primaryKey = table.findPrimaryKey();
+    BulkWriter output = new BulkWriter(execution, storageIds);
+    producer.accept(row -> {
+      for (int position = 0; position < row.length; position++) {
+        checkNotNull(execution, table, position, row);
+      }
+      byte[] key = keys.createKey(execution, row);
+      output.add(
+          key,
+          layout.getRowCodec().encode(row),
+          primaryKey == null
+              ? null
+              : () ->
+                  createDuplicateError(
+                      execution, table, new IndexWriter(expressions, primaryKey), row));
+      for (IndexWriter index : indexes) {
+        addEntry(execution, output, table, index, row, TableLayout.toLocator(key));
+      }
+    });
+    output.finish();
+  }
+
+  /** Returns {@code table} with new, empty storage for itself and its indexes. */
+  static Table assignNewStorage(DdlContext context, Table table) {
+    int storageId = context.editor.allocateId();
+    return table
+        .withStorageId(storageId)
+        .withIndexes(
+            table.indexes().stream()
+                .map(index ->
+                    index.withStorageId(
+                        index.isPrimary() ? storageId : context.editor.allocateId()))
+                .toList());
+  }
+
+  static void validateNotNull(DdlContext context, Table table, int position) {
+    ExecutionContext execution = context.createExecutionContext();
+    BitSet columns = new BitSet();
+    columns.set(position);
+    scanRows(context, table, columns, (_, row) -> checkNotNull(execution, table, position, row));
+  }
+
+  static void validateCheck(DdlContext context, Table table, Constraint.Check check) {
+    ExecutionContext execution = context.createExecutionContext();
+    Scalar condition = context.createExpressions(table).compileCheck(check.expression());
+    scanRows(
+        context,
+        table,
+        Scalars.getSlots(condition),
+        (_, row) -> {
+          if (condition.evaluate(row, execution) instanceof Boolean holds && !holds) {
+            String message =
+                "check constraint \""
+                    + check.name()
+                    + "\" of relation \""
+                    + table.name()
+                    + "\" is violated by some row";
+            throw Violations.create(execution, SqlState.CHECK_VIOLATION, table, message, null)
+                .with(SqlException.Field.CONSTRAINT, check.name());
+          }
+        });
+  }
+
+  /** Checks {@code foreignKey} of {@code table}. Both tables must be locked against writers. */
+  static void validateForeignKey(
+      DdlContext context, Table table, Constraint.ForeignKey foreignKey) {
+    ExecutionContext execution = context.createExecutionContext();
+    ForeignKeyMapping mapping = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
+    BitSet columns = new BitSet();
+    foreignKey.columns().forEach(columns::set);
+    scanRows(
+        context,
+        table,
+        columns,
+        (_, row) -> {
+          ForeignKeyMapping.Reference reference = mapping.fromChildRow(execution, row);
+          if (reference == null) {
+            mapping.checkNulls(execution, row);
+          } else if (context.transaction.get(reference.key(), ColumnMasks.NONE) == null) {
+            throw mapping.createMissingParentError(execution, reference);
+          }
+        });
+  }
+
+  static SqlException createDuplicateError(
+      ExecutionContext context, Table table, IndexWriter index, Object[] row) {
+    String name = index.getIndex().name();
+    return Violations.create(
+            context,
+            SqlState.UNIQUE_VIOLATION,
+            table,
+            "could not create unique index \"" + name + "\"",
+            index.describeKey(context, row) + " is duplicated.")
+        .with(SqlException.Field.CONSTRAINT, name);
+  }
+
+  private static void addEntry(
+      ExecutionContext context,
+      BulkWriter output,
+      Table table,
+      IndexWriter index,
+      Object[] row,
+      byte[] locator) {
+    IndexWriter.Entry entry = index.computeEntry(context, row, locator);
+    if (entry != null) {
+      output.add(
+          entry.key(),
+          locator,
+          entry.isUnique() ? () -> createDuplicateError(context, table, index, row) : null);
+    }
+  }
+
+  private static void checkNotNull(
+      ExecutionContext context, Table table, int position, Object[] row) {
+    Column column = table.columns().get(position);
+    if (row[position] == null && column.notNull()) {
+      String message =
+          "column \""
+              + column.name()
+              + "\" of relation \""
+              + table.name()
+              + "\" contains null values";
+      throw Violations.create(context, SqlState.NOT_NULL_VIOLATION, table, message, null)
+          .with(SqlException.Field.COLUMN, column.name());
+    }
+  }
+
+  /** Passes {@code visitor} each row's key and a new array with the given {@code columns} set. */
+  private static void scanRows(
+      DdlContext context, Table table, BitSet columns, BiConsumer<byte[], Object[]> visitor) {
+    if (context.isKnownEmpty(table)) {
+      return;
+    }
+    TableLayout layout = new TableLayout(table);
+    int[] positions = columns.stream().toArray();
+    try (KeyCursor cursor =
+        context.transaction.scanWithoutValidation(
+            layout.getStartKey(), layout.getEndKey(), false)) {
+      while (cursor.next()) {
+        Object[] row = new Object[table.columns().size()];
+        layout.getRowCodec().decodeColumns(cursor.getValue(), positions, row, 0);
+        visitor.accept(cursor.getKey(), row);
+      }
+    }
+  }
+}

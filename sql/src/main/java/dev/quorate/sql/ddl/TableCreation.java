@@ -1,0 +1,77 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.ColumnDefinition;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE. UNLOGGED and storage options only tune PostgreSQL's storage, and are ignored. */
+final class TableCreation {
+  private TableCreation() {}
+
+  static void create(DdlContext context, DdlStatement.CreateTable statement) {
+    Table table =
+        createEmpty(context, statement.name(), statement.ifNotExists(), statement.persistence());
+    if (table == null) {
+      return;
+    }
+    context.markEmpty(table.oid());
+    List<TableConstraint> constraints = new ArrayList<>();
+    for (ColumnDefinition column : statement.columns()) {
+      table = ColumnDefinitions.append(context, table, column);
+      constraints.addAll(column.constraints());
+    }
+    constraints.addAll(statement.constraints());
+    context.editor.put(table);
+    for (int position = 0; position < table.columns().size(); position++) {
+      table =
+          ColumnDefinitions.addValueSource(
+              context, table, position, statement.columns().get(position));
+    }
+    for (int position = 0; position < table.columns().size(); position++) {
+      if (table.columns().get(position).generation() == Column.Generation.STORED) {
+        ColumnDefinitions.compileGenerated(context, table, position);
+      }
+    }
+    context.editor.put(table);
+    ConstraintDdl.addAll(context, table.oid(), constraints);
+  }
+
+  /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */
+  static @Nullable Table createEmpty(
+      DdlContext context,
+      QualifiedName name,
+      boolean ifNotExists,
+      DdlStatement.Persistence persistence) {
+    if (persistence == DdlStatement.Persistence.TEMPORARY) {
+      throw SqlException.unsupported("CREATE TEMPORARY TABLE");
+    }
+    Schema schema = context.createResolver().resolveCreationSchema(name);
+    if (!context.checkRelationNameIsFree(schema.oid(), name.name(), ifNotExists)) {
+      return null;
+    }
+    if (context.getCatalog().findEnum(schema.oid(), name.name()) != null) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, "type \"" + name.name() + "\" already exists");
+    }
+    int oid = context.editor.allocateId();
+    return new Table(
+        oid,
+        schema.oid(),
+        name.name(),
+        context.createAcl(),
+        context.editor.allocateId(),
+        List.of(),
+        List.of(),
+        List.of(),
+        -1);
+  }
+}

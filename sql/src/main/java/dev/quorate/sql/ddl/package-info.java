@@ -1,0 +1,14 @@
+/**
+ * Statements that change the schema. They are ordinary writes of their transaction, so they are
+ * atomic, replicated and undone by a rollback.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A statement holds the schema lock until its transaction ends, so schema changes are serial.
+ *   <li>A change that affects a table's writers takes that table's lock first.
+ *   <li>A rewrite or an index build fills a new storage ID, which nothing reads until the catalog
+ *       that names it commits.
+ * </ul>
+ */
+package dev.quorate.sql.ddl;

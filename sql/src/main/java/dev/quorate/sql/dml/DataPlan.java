@@ -1,0 +1,79 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.executor.Cursor;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.RowConsumer;
+import dev.quorate.sql.runtime.StatementPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The plan of a SELECT, INSERT, UPDATE or DELETE statement. */
+public final class DataPlan implements StatementPlan {
+  private final QueryPlan plan;
+  private final Scalar[] outputs;
+  private final String command;
+  private final boolean returnsRows;
+  private final boolean locksRows;
+
+  public DataPlan(Binder binder, DataStatement statement) {
+    plan = binder.planStatement(statement);
+    outputs = plan.outputs().toArray(Scalar[]::new);
+    locksRows = binder.locksRows();
+    returnsRows = statement instanceof Query || outputs.length > 0;
+    command =
+        switch (statement) {
+          case Query _ -> "SELECT";
+          case DataStatement.Insert _ -> "INSERT 0";
+          case DataStatement.Update _ -> "UPDATE";
+          case DataStatement.Delete _ -> "DELETE";
+        };
+  }
+
+  public QueryPlan getQueryPlan() {
+    return plan;
+  }
+
+  @Override
+  public @Nullable List<ResultColumn> getColumns() {
+    return returnsRows ? plan.columns() : null;
+  }
+
+  @Override
+  public CommandResult execute(ExecutionContext context, ResultSink sink) {
+    if (returnsRows) {
+      sink.startRows(plan.columns(), context);
+    }
+    return new CommandResult(command, run(context, sink));
+  }
+
+  /** Runs the statement, passes {@code consumer} the rows that it returns, and gives its count. */
+  public long run(ExecutionContext context, RowConsumer consumer) {
+    if (locksRows) {
+      context.requireWritable("SELECT FOR UPDATE");
+    }
+    Object[] frame = new Object[plan.frameSize()];
+    Object[] row = returnsRows ? new Object[outputs.length] : null;
+    long rowCount = 0;
+    try (Cursor cursor = plan.root().open(frame, context)) {
+      while (cursor.next()) {
+        rowCount++;
+        if (row != null) {
+          for (int index = 0; index < row.length; index++) {
+            row[index] = outputs[index].evaluate(frame, context);
+          }
+          consumer.addRow(row);
+        }
+      }
+    }
+    context.runEndActions();
+    return rowCount;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.ModificationPlanner;
+import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.transaction.LockMode;
+import java.util.List;
+import java.util.SortedMap;
+
+/** Plans INSERT, UPDATE and DELETE. A plan yields one row for each row that it writes. */
+public record DmlPlanner(ExecutionContext context, NameResolver resolver)
+    implements ModificationPlanner {
+  @Override
+  public QueryPlan planModification(Binder binder, Scope scope, DataStatement statement) {
+    return switch (statement) {
+      case DataStatement.Insert insert -> {
+        BoundTable table = bindTarget(binder, insert.table(), Privilege.INSERT);
+        yield checkReads(
+            binder,
+            table,
+            new InsertPlanner(context, resolver, binder, scope, table, insert).plan());
+      }
+      case DataStatement.Update update -> {
+        BoundTable table = bindTarget(binder, update.table(), Privilege.UPDATE);
+        yield checkReads(binder, table, planUpdate(binder, scope, table, update));
+      }
+      case DataStatement.Delete delete -> {
+        BoundTable table = bindTarget(binder, delete.table(), Privilege.DELETE);
+        yield checkReads(binder, table, planDelete(binder, scope, table, delete));
+      }
+      case Query _ -> throw new IllegalArgumentException("a query is not a modification");
+    };
+  }
+
+  /** Returns {@code relation} if it is a table on which the role holds {@code privilege}. */
+  public static Table requireWritableTable(
+      NameResolver resolver, Relation relation, Privilege privilege) {
+    return switch (relation) {
+      case Table table -> {
+        resolver.requirePrivilege(table, privilege);
+        yield table;
+      }
+      case View _ ->
+          throw SqlException.unsupported(privilege + " through view \"" + relation.name() + "\"");
+      case VirtualTable _ ->
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied: \"" + relation.name() + "\" is a system catalog");
+      default ->
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot change "
+                  + NameResolver.getKindName(relation)
+                  + " \""
+                  + relation.name()
+                  + "\"");
+    };
+  }
+
+  private BoundTable bindTarget(Binder binder, FromItem.Relation target, Privilege privilege) {
+    Table table =
+        requireWritableTable(resolver, resolver.resolveRelation(target.name()), privilege);
+    return binder.bindTable(table, target.getReferenceName());
+  }
+
+  /** Returns {@code plan}, after checking SELECT if the statement names a column of its target. */
+  private QueryPlan checkReads(Binder binder, BoundTable table, QueryPlan plan) {
+    if (binder.getUsedColumns().containsKey(table.getTable().oid())) {
+      resolver.requirePrivilege(table.getTable(), Privilege.SELECT);
+    }
+    return plan;
+  }
+
+  private QueryPlan planUpdate(
+      Binder binder, Scope scope, BoundTable table, DataStatement.Update update) {
+    TableExpressions expressions = new TableExpressions(context, table.getTable());
+    Binder.Target target = binder.bindTarget(scope, table, update.from(), update.where());
+    Binder.Outputs returning = binder.bindReturning(update.returning(), target.scope());
+    int firstSlot = table.getFirstSlot();
+    SortedMap<Integer, Scalar> assignments =
+        Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
+    RowUpdater updater = new RowUpdater(expressions, assignments);
+    // Removing a key takes the stronger lock, so only an update that changes one pays for it.
+    Operator rows =
+        binder.planTarget(
+            target, LockMode.UPDATE, List.copyOf(assignments.values()), returning.values());
+    Modify.RowAction action =
+        (execution, key, value, frame) ->
+            updater.updateInFrame(execution, key, value, frame, firstSlot);
+    Operator root =
+        new Modify(
+            "UPDATE",
+            "Update on " + table.getTable().name(),
+            rows,
+            table.getKeySlot(),
+            table.getValueSlot(),
+            action);
+    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+  }
+
+  private QueryPlan planDelete(
+      Binder binder, Scope scope, BoundTable table, DataStatement.Delete delete) {
+    Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
+    Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
+    RowDeleter deleter = new RowDeleter(new TableExpressions(context, table.getTable()));
+    Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
+    Modify.RowAction action = (execution, key, value, _) -> deleter.delete(execution, key, value);
+    Operator root =
+        new Modify(
+            "DELETE",
+            "Delete on " + table.getTable().name(),
+            rows,
+            table.getKeySlot(),
+            table.getValueSlot(),
+            action);
+    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+  }
+}

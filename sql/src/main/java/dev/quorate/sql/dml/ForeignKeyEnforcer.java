@@ -1,0 +1,230 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Constraint.Action;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.runtime.EndAction;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces one foreign key. A write that may break it leaves a {@link Removal} or a {@link Suspect}
+ * for the end of the statement, when each kind is settled in one batch.
+ */
+final class ForeignKeyEnforcer {
+  /** A key that must exist in the parent or have no children. Checking one twice is harmless. */
+  record Suspect(Object[] values, boolean isFromChild) {}
+
+  /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
+  private record Removal(Reference reference, Object @Nullable [] newParentRow) {}
+
+  private final ForeignKeyMapping mapping;
+  private final EndAction<Suspect> suspectAction = this::checkOrDeferSuspects;
+  private final EndAction<Removal> removalAction = this::applyActions;
+
+  // Compiled on first use, because foreign keys may form cycles.
+  private final Map<Action, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
+  private volatile @Nullable RowDeleter childDeleter;
+
+  ForeignKeyEnforcer(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
+    mapping = new ForeignKeyMapping(catalog, child, constraint);
+  }
+
+  void checkReferencingRow(ExecutionContext context, Object[] childRow) {
+    Reference reference = mapping.fromChildRow(context, childRow);
+    if (reference == null) {
+      mapping.checkNulls(context, childRow);
+    } else if (!lockParent(context, reference)) {
+      context.addEndAction(suspectAction, new Suspect(reference.values(), true));
+    }
+  }
+
+  void checkUpdatedReferencingRow(ExecutionContext context, Object[] oldRow, Object[] newRow) {
+    if (!isSameKey(mapping.fromChildRow(context, oldRow), mapping.fromChildRow(context, newRow))) {
+      checkReferencingRow(context, newRow);
+    }
+  }
+
+  /** Handles an update of a parent row, or its deletion if {@code newRow} is null. */
+  void checkReferencedRow(ExecutionContext context, Object[] oldRow, Object @Nullable [] newRow) {
+    Reference reference = mapping.fromParentRow(oldRow);
+    if (reference == null
+        || (newRow != null && isSameKey(reference, mapping.fromParentRow(newRow)))) {
+      return;
+    }
+    if (getAction(newRow) == Action.NO_ACTION) {
+      context.addEndAction(suspectAction, new Suspect(reference.values(), false));
+    } else {
+      context.addEndAction(removalAction, new Removal(reference, newRow));
+    }
+  }
+
+  /** Throws 23503 if one of {@code suspects} has children and no parent. */
+  void checkSuspects(ExecutionContext context, List<Suspect> suspects) {
+    Map<Reference, Suspect> orphaned = new IdentityHashMap<>();
+    List<Reference> references = new ArrayList<>();
+    for (Suspect suspect : suspects) {
+      Reference reference = mapping.fromValues(suspect.values());
+      if (!lockParent(context, reference)) {
+        orphaned.put(reference, suspect);
+        references.add(reference);
+      }
+    }
+    if (references.isEmpty()) {
+      return;
+    }
+    prepareChildScan(context.getTransaction());
+    mapping.visitChildren(
+        context,
+        references,
+        (reference, childKey) -> {
+          if (lockChild(context, childKey, LockMode.KEY_SHARE, reference) != null) {
+            throw Objects.requireNonNull(orphaned.get(reference)).isFromChild()
+                ? mapping.createMissingParentError(context, reference)
+                : mapping.createStillReferencedError(context, reference);
+          }
+        });
+  }
+
+  private void checkOrDeferSuspects(ExecutionContext context, List<Suspect> suspects) {
+    if (!DeferredChecks.tryDefer(
+        context.getSession(), mapping.child, mapping.constraint, suspects)) {
+      checkSuspects(context, suspects);
+    }
+  }
+
+  private void applyActions(ExecutionContext context, List<Removal> removals) {
+    Map<Reference, Removal> byReference = new IdentityHashMap<>();
+    removals.forEach(removal -> byReference.put(removal.reference(), removal));
+    prepareChildScan(context.getTransaction());
+    mapping.visitChildren(
+        context,
+        removals.stream().map(Removal::reference).toList(),
+        (reference, childKey) ->
+            applyAction(context, Objects.requireNonNull(byReference.get(reference)), childKey));
+  }
+
+  private void applyAction(ExecutionContext context, Removal removal, byte[] childKey) {
+    Object[] newParentRow = removal.newParentRow();
+    Action action = getAction(newParentRow);
+    byte[] childValue =
+        lockChild(
+            context,
+            childKey,
+            action == Action.RESTRICT ? LockMode.KEY_SHARE : LockMode.UPDATE,
+            removal.reference());
+    if (childValue == null) {
+      return;
+    }
+    if (action == Action.RESTRICT) {
+      throw mapping.createStillReferencedError(context, removal.reference());
+    }
+    if (action == Action.CASCADE && newParentRow == null) {
+      getChildDeleter(context).delete(context, childKey, childValue);
+      return;
+    }
+    Object[] frame =
+        action == Action.CASCADE && newParentRow != null
+            ? castToChild(context, newParentRow)
+            : new Object[0];
+    childUpdaters
+        .computeIfAbsent(action, _ -> createChildUpdater(context, action))
+        .update(context, childKey, childValue, frame);
+    if (action == Action.SET_DEFAULT) {
+      // The default may be the very key that was removed.
+      context.addEndAction(suspectAction, new Suspect(removal.reference().values(), false));
+    }
+  }
+
+  private Action getAction(Object @Nullable [] newParentRow) {
+    return newParentRow == null ? mapping.constraint.onDelete() : mapping.constraint.onUpdate();
+  }
+
+  /** Returns whether the parent has {@code reference}, which no one can then remove. */
+  private boolean lockParent(ExecutionContext context, Reference reference) {
+    Transaction transaction = context.getTransaction();
+    transaction.lockTable(mapping.parent.oid(), TableLockMode.WRITE);
+    return transaction.getForUpdate(reference.key(), LockMode.KEY_SHARE, ColumnMasks.NONE) != null;
+  }
+
+  /** Returns the newest value of a child row, or null if that no longer has {@code reference}. */
+  private byte @Nullable [] lockChild(
+      ExecutionContext context, byte[] childKey, LockMode mode, Reference reference) {
+    byte[] value = context.getTransaction().getForUpdate(childKey, mode, ColumnMasks.ALL);
+    return value != null && mapping.isReferencing(context, value, reference) ? value : null;
+  }
+
+  private void prepareChildScan(Transaction transaction) {
+    transaction.lockTable(mapping.child.oid(), TableLockMode.WRITE);
+    transaction.refreshSnapshot();
+    transaction.exposeWrites();
+  }
+
+  private RowDeleter getChildDeleter(ExecutionContext context) {
+    RowDeleter deleter = childDeleter;
+    if (deleter == null) {
+      deleter = new RowDeleter(new TableExpressions(context, mapping.child));
+      childDeleter = deleter;
+    }
+    return deleter;
+  }
+
+  /** For CASCADE, the updater's frame is the result of {@link #castToChild}. */
+  private RowUpdater createChildUpdater(ExecutionContext context, Action action) {
+    TableExpressions expressions = new TableExpressions(context, mapping.child);
+    SortedMap<Integer, Scalar> assignments = new TreeMap<>();
+    for (int index = 0; index < mapping.childPositions.length; index++) {
+      int position = mapping.childPositions[index];
+      DataType type = mapping.child.columns().get(position).type();
+      assignments.put(
+          position,
+          switch (action) {
+            case CASCADE -> new Slot(index, type, "");
+            case SET_DEFAULT -> expressions.compileDefault(position);
+            default -> new Constant(type, null);
+          });
+    }
+    return new RowUpdater(expressions, assignments);
+  }
+
+  private Object[] castToChild(ExecutionContext context, Object[] parentRow) {
+    Object[] values = new Object[mapping.parentPositions.length];
+    for (int index = 0; index < values.length; index++) {
+      Object value = parentRow[mapping.parentPositions[index]];
+      DataType source = mapping.parent.columns().get(mapping.parentPositions[index]).type();
+      DataType target = mapping.child.columns().get(mapping.childPositions[index]).type();
+      values[index] =
+          value == null
+              ? null
+              : Casts.resolve(source, target, CastContext.ASSIGNMENT)
+                  .function()
+                  .call(context, value);
+    }
+    return values;
+  }
+
+  private static boolean isSameKey(@Nullable Reference first, @Nullable Reference second) {
+    return first != null && second != null && Arrays.equals(first.key(), second.key());
+  }
+}

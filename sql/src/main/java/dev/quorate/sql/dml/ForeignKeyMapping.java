@@ -1,0 +1,269 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.Cast;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Representation;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Transaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Maps between the rows of a foreign key's child table and the keys of its parent's index. */
+public final class ForeignKeyMapping {
+  /**
+   * A key of the referenced index.
+   *
+   * @param values in the order of the index's columns, and of their types
+   */
+  public record Reference(byte[] key, Object[] values) {}
+
+  final Table child;
+  final Table parent;
+  final Constraint.ForeignKey constraint;
+
+  /** The columns of each table, in the order of the referenced index. */
+  final int[] childPositions;
+
+  final int[] parentPositions;
+
+  private final TableLayout childLayout;
+  private final int[] ascendingChildPositions;
+  private final KeyCodec parentCodec;
+
+  /** An element is null where the child's value already has the parent's key encoding. */
+  private final Cast[] castsToParent;
+
+  /** An index of the child that starts with the foreign key's columns. */
+  private final @Nullable Index childIndex;
+
+  /** Throws 42804 if the two tables' columns cannot be compared. */
+  public ForeignKeyMapping(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
+    this.child = child;
+    this.constraint = constraint;
+    parent = catalog.get(Table.class, constraint.referencedTableOid());
+    childLayout = new TableLayout(child);
+    Index parentIndex = parent.getIndex(constraint.referencedIndexOid());
+    parentCodec = TableLayout.createKeyCodec(parentIndex);
+    parentPositions = parentIndex.keys().stream().mapToInt(Index.Key::position).toArray();
+    childPositions =
+        Arrays.stream(parentPositions)
+            .map(position ->
+                constraint.columns().get(constraint.referencedColumns().indexOf(position)))
+            .toArray();
+    ascendingChildPositions = Arrays.stream(childPositions).distinct().sorted().toArray();
+    castsToParent = new Cast[childPositions.length];
+    for (int index = 0; index < childPositions.length; index++) {
+      castsToParent[index] =
+          findCast(
+              child.columns().get(childPositions[index]),
+              parent.columns().get(parentPositions[index]));
+    }
+    childIndex =
+        Arrays.stream(castsToParent).allMatch(cast -> cast == null)
+            ? child.indexes().stream().filter(this::isUsable).findFirst().orElse(null)
+            : null;
+  }
+
+  /** Returns what {@code childRow} references, or null if one of its columns is null. */
+  public @Nullable Reference fromChildRow(ExecutionContext context, Object[] childRow) {
+    Object[] values = new Object[childPositions.length];
+    for (int index = 0; index < values.length; index++) {
+      Object value = childRow[childPositions[index]];
+      if (value == null) {
+        return null;
+      }
+      values[index] =
+          castsToParent[index] == null
+              ? value
+              : castsToParent[index].function().call(context, value);
+    }
+    return new Reference(parentCodec.encode(values), values);
+  }
+
+  /** Returns the key of {@code parentRow}, or null if it has a null and so has no referrers. */
+  @Nullable Reference fromParentRow(Object[] parentRow) {
+    Object[] values = new Object[parentPositions.length];
+    Arrays.setAll(values, index -> parentRow[parentPositions[index]]);
+    return Arrays.asList(values).contains(null) ? null : fromValues(values);
+  }
+
+  Reference fromValues(Object[] values) {
+    return new Reference(parentCodec.encode(values), values);
+  }
+
+  /** Returns whether the child row that is stored as {@code childValue} has {@code reference}. */
+  boolean isReferencing(ExecutionContext context, byte[] childValue, Reference reference) {
+    Reference actual = fromStoredChild(context, childValue);
+    return actual != null && Arrays.equals(actual.key(), reference.key());
+  }
+
+  /**
+   * Passes {@code visitor} the key of each child row that has one of {@code references} in the
+   * snapshot. Without a suitable index, this is one scan for all of them.
+   */
+  void visitChildren(
+      ExecutionContext context,
+      Collection<Reference> references,
+      BiConsumer<Reference, byte[]> visitor) {
+    Transaction transaction = context.getTransaction();
+    if (childIndex != null) {
+      KeyCodec codec = TableLayout.createKeyCodec(childIndex);
+      for (Reference reference : references) {
+        byte[] prefix =
+            codec.encode(reorder(reference.values(), childIndex), childPositions.length);
+        try (KeyCursor cursor =
+            transaction.scanWithoutValidation(prefix, KeyCodec.getSuccessor(prefix), false)) {
+          while (cursor.next()) {
+            visitor.accept(
+                reference,
+                childIndex.isPrimary() ? cursor.getKey() : childLayout.toRowKey(cursor.getValue()));
+          }
+        }
+      }
+      return;
+    }
+    Map<ByteBuffer, Reference> byKey = new HashMap<>();
+    references.forEach(reference -> byKey.put(ByteBuffer.wrap(reference.key()), reference));
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(
+            childLayout.getStartKey(), childLayout.getEndKey(), false)) {
+      while (cursor.next()) {
+        Reference actual = fromStoredChild(context, cursor.getValue());
+        Reference match = actual == null ? null : byKey.get(ByteBuffer.wrap(actual.key()));
+        if (match != null) {
+          visitor.accept(match, cursor.getKey());
+        }
+      }
+    }
+  }
+
+  /** Throws 23503 if {@code childRow}, which has a null in the key, breaks MATCH FULL. */
+  public void checkNulls(ExecutionContext context, Object[] childRow) {
+    if (constraint.matchFull()
+        && Arrays.stream(childPositions).anyMatch(position -> childRow[position] != null)) {
+      throw createChildViolation(
+          context, "MATCH FULL does not allow mixing of null and nonnull key values.");
+    }
+  }
+
+  public SqlException createMissingParentError(ExecutionContext context, Reference reference) {
+    return createChildViolation(
+        context,
+        describe(context, child, childPositions, reference)
+            + " is not present in table \""
+            + parent.name()
+            + "\".");
+  }
+
+  SqlException createStillReferencedError(ExecutionContext context, Reference reference) {
+    String message =
+        "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
+            .formatted(parent.name(), constraint.name(), child.name());
+    String detail =
+        describe(context, parent, parentPositions, reference)
+            + " is still referenced from table \""
+            + child.name()
+            + "\".";
+    return Violations.create(context, SqlState.FOREIGN_KEY_VIOLATION, child, message, detail)
+        .with(SqlException.Field.CONSTRAINT, constraint.name());
+  }
+
+  private SqlException createChildViolation(ExecutionContext context, String detail) {
+    String message =
+        "insert or update on table \""
+            + child.name()
+            + "\" violates foreign key constraint \""
+            + constraint.name()
+            + "\"";
+    return Violations.create(context, SqlState.FOREIGN_KEY_VIOLATION, child, message, detail)
+        .with(SqlException.Field.CONSTRAINT, constraint.name());
+  }
+
+  private String describe(
+      ExecutionContext context, Table table, int[] positions, Reference reference) {
+    List<String> names = new ArrayList<>();
+    List<DataType> types = new ArrayList<>();
+    for (int index = 0; index < positions.length; index++) {
+      names.add(table.columns().get(positions[index]).name());
+      types.add(parent.columns().get(parentPositions[index]).type());
+    }
+    return Violations.describeKey(context, names, types, reference.values());
+  }
+
+  private @Nullable Reference fromStoredChild(ExecutionContext context, byte[] childValue) {
+    Object[] row = new Object[child.columns().size()];
+    childLayout.getRowCodec().decodeColumns(childValue, ascendingChildPositions, row, 0);
+    return fromChildRow(context, row);
+  }
+
+  private boolean isUsable(Index index) {
+    int[] leadingPositions =
+        index.keys().stream()
+            .limit(childPositions.length)
+            .mapToInt(Index.Key::position)
+            .sorted()
+            .toArray();
+    return index.valid()
+        && index.predicate() == null
+        && leadingPositions.length == childPositions.length
+        && Arrays.equals(leadingPositions, ascendingChildPositions);
+  }
+
+  private Object[] reorder(Object[] values, Index index) {
+    Object[] reordered = new Object[values.length];
+    for (int target = 0; target < values.length; target++) {
+      for (int source = 0; source < values.length; source++) {
+        if (childPositions[source] == index.keys().get(target).position()) {
+          reordered[target] = values[source];
+        }
+      }
+    }
+    return reordered;
+  }
+
+  private @Nullable Cast findCast(Column childColumn, Column parentColumn) {
+    DataType source = childColumn.type();
+    DataType target = parentColumn.type().withoutTypmod();
+    if (source.is(target)
+        || (source.isInteger() && target.isInteger())
+        || (source.isComparable()
+            && source.getRepresentation() == Representation.STRING
+            && target.getRepresentation() == Representation.STRING)) {
+      return null;
+    }
+    Cast cast = Casts.find(source, target, CastContext.IMPLICIT);
+    if (cast == null) {
+      throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "foreign key constraint \"" + constraint.name() + "\" cannot be implemented")
+          .with(
+              SqlException.Field.DETAIL,
+              "Key columns \"%s\" and \"%s\" are of incompatible types: %s and %s."
+                  .formatted(
+                      childColumn.name(),
+                      parentColumn.name(),
+                      source.getDisplayName(),
+                      target.getDisplayName()));
+    }
+    return cast;
+  }
+}

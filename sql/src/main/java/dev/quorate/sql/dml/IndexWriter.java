@@ -1,0 +1,181 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the keys of one index, and writes the entries of a secondary one. */
+public final class IndexWriter {
+  private static final int MAX_KEY_BYTES = 32 << 10;
+
+  /**
+   * The key of an entry.
+   *
+   * @param isUnique whether another row with the same index values would have the same key
+   */
+  public record Entry(byte[] key, boolean isUnique) {}
+
+  private final Table table;
+  private final Index index;
+  private final KeyCodec codec;
+  private final List<Scalar> parts = new ArrayList<>();
+  private final @Nullable Scalar predicate;
+
+  public IndexWriter(TableExpressions expressions, Index index) {
+    this.table = expressions.getTable();
+    this.index = index;
+    codec = TableLayout.createKeyCodec(index);
+    for (Index.Key key : index.keys()) {
+      parts.add(
+          key.expression() == null
+              ? new Slot(key.position(), key.type(), key.name())
+              : expressions.compileIndexKey(Parser.parseExpression(key.expression())));
+    }
+    predicate =
+        index.predicate() == null
+            ? null
+            : expressions.compileIndexPredicate(Parser.parseExpression(index.predicate()));
+  }
+
+  public Index getIndex() {
+    return index;
+  }
+
+  List<Scalar> getParts() {
+    return parts;
+  }
+
+  @Nullable Scalar getPredicate() {
+    return predicate;
+  }
+
+  /** Returns the positions of the columns that the keys and the predicate read. */
+  public BitSet getColumns() {
+    BitSet columns = Scalars.getSlots(parts);
+    if (predicate != null) {
+      predicate.collectSlots(columns);
+    }
+    return columns;
+  }
+
+  /** Returns the entry of {@code row}, or null if it is outside a partial index. */
+  public @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
+    if (predicate != null && !predicate.test(row, context)) {
+      return null;
+    }
+    Object[] values = Scalars.evaluateAll(parts, row, context);
+    byte[] key = checkLength(codec.encode(values));
+    boolean isUnique =
+        index.isUnique()
+            && (index.kind() != Index.Kind.UNIQUE || !Arrays.asList(values).contains(null));
+    return new Entry(isUnique ? key : TableLayout.concatenate(key, locator), isUnique);
+  }
+
+  /** Returns {@code key}, or throws 54000 if it is too long. */
+  byte[] checkLength(byte[] key) {
+    if (key.length > MAX_KEY_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "index row size "
+              + key.length
+              + " exceeds maximum "
+              + MAX_KEY_BYTES
+              + " for index \""
+              + index.name()
+              + "\"");
+    }
+    return key;
+  }
+
+  void insert(ExecutionContext context, Object[] row, byte[] locator) {
+    Entry entry = computeEntry(context, row, locator);
+    if (entry != null) {
+      insertEntry(context, entry, row, locator);
+    }
+  }
+
+  void update(
+      ExecutionContext context,
+      Object[] oldRow,
+      byte[] oldLocator,
+      Object[] newRow,
+      byte[] newLocator) {
+    Entry oldEntry = computeEntry(context, oldRow, oldLocator);
+    Entry newEntry = computeEntry(context, newRow, newLocator);
+    if (oldEntry != null
+        && newEntry != null
+        && Arrays.equals(oldEntry.key(), newEntry.key())
+        && Arrays.equals(oldLocator, newLocator)) {
+      return;
+    }
+    if (oldEntry != null) {
+      deleteEntry(context.getTransaction(), oldEntry, oldLocator);
+    }
+    if (newEntry != null) {
+      insertEntry(context, newEntry, newRow, newLocator);
+    }
+  }
+
+  void delete(ExecutionContext context, Object[] row, byte[] locator) {
+    Entry entry = computeEntry(context, row, locator);
+    if (entry != null) {
+      deleteEntry(context.getTransaction(), entry, locator);
+    }
+  }
+
+  /** Returns {@code Key (columns)=(values)} for {@code row}. */
+  public String describeKey(ExecutionContext context, Object[] row) {
+    return Violations.describeKey(
+        context,
+        index.keys().stream()
+            .map(key -> key.expression() == null ? key.name() : key.expression())
+            .toList(),
+        Scalars.getTypes(parts),
+        Scalars.evaluateAll(parts, row, context));
+  }
+
+  SqlException createViolation(ExecutionContext context, Object[] row) {
+    return Violations.create(
+            context,
+            SqlState.UNIQUE_VIOLATION,
+            table,
+            "duplicate key value violates unique constraint \"" + index.name() + "\"",
+            describeKey(context, row) + " already exists.")
+        .with(SqlException.Field.CONSTRAINT, index.name());
+  }
+
+  private void insertEntry(ExecutionContext context, Entry entry, Object[] row, byte[] locator) {
+    Transaction transaction = context.getTransaction();
+    if (entry.isUnique()
+        && transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE) != null) {
+      throw createViolation(context, row);
+    }
+    transaction.put(entry.key(), locator, ColumnMasks.ALL);
+  }
+
+  private void deleteEntry(Transaction transaction, Entry entry, byte[] locator) {
+    // While a unique index is being built, the entry may be that of a duplicate row.
+    if (index.valid()
+        || !entry.isUnique()
+        || Arrays.equals(
+            locator, transaction.getForUpdate(entry.key(), LockMode.EXCLUSIVE, ColumnMasks.NONE))) {
+      transaction.delete(entry.key());
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.executor.Cursor;
+import dev.quorate.sql.executor.Description;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.TableLockMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inserts rows, and yields each one that was inserted or updated.
+ *
+ * @param source the query whose every row gives {@code rows[0]}; null if {@code rows} is VALUES
+ * @param rows a value for every column of the table
+ * @param firstSlot where to put the row for RETURNING, or -1
+ */
+record Insert(
+    Table table,
+    @Nullable Operator source,
+    Scalar[][] rows,
+    RowInserter inserter,
+    @Nullable ConflictHandler conflictHandler,
+    int firstSlot)
+    implements Operator {
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext queryContext) {
+    ExecutionContext context = ExecutionContext.from(queryContext);
+    context.requireWritable("INSERT");
+    context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
+    Cursor input = source == null ? null : source.open(frame, context);
+    return new Cursor() {
+      private int nextRowIndex;
+
+      @Override
+      public boolean next() {
+        while (input == null ? nextRowIndex < rows.length : input.next()) {
+          if (insertRow(rows[input == null ? nextRowIndex++ : 0], frame, context)) {
+            return true;
+          }
+        }
+        return false;
+      }
+
+      @Override
+      public void close() {
+        if (input != null) {
+          input.close();
+        }
+      }
+    };
+  }
+
+  @Override
+  public Description describe() {
+    String title = "Insert on " + table.name();
+    Description description =
+        source == null ? Description.of(title) : Description.of(title, source);
+    return conflictHandler == null ? description : conflictHandler.addDetails(description);
+  }
+
+  private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
+    Object[] row = new Object[values.length];
+    for (int position = 0; position < row.length; position++) {
+      row[position] = values[position].evaluate(frame, context);
+    }
+    inserter.prepare(context, row);
+    if (conflictHandler != null) {
+      byte[] conflictingKey = conflictHandler.findConflict(context, row);
+      if (conflictingKey != null) {
+        return conflictHandler.resolveConflict(context, conflictingKey, row, frame);
+      }
+    }
+    inserter.insert(context, row);
+    if (firstSlot >= 0) {
+      System.arraycopy(row, 0, frame, firstSlot, row.length);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,302 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.DataStatement.OnConflict;
+import dev.quorate.sql.ast.DataStatement.Overriding;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one INSERT. */
+final class InsertPlanner {
+  private final ExecutionContext context;
+  private final NameResolver resolver;
+  private final Binder binder;
+  private final Scope scope;
+  private final BoundTable target;
+  private final Table table;
+  private final DataStatement.Insert insert;
+  private final TableExpressions expressions;
+  private final List<Integer> targetPositions = new ArrayList<>();
+
+  /** Compiled on demand, by position. */
+  private final Scalar[] defaults;
+
+  InsertPlanner(
+      ExecutionContext context,
+      NameResolver resolver,
+      Binder binder,
+      Scope scope,
+      BoundTable target,
+      DataStatement.Insert insert) {
+    this.context = context;
+    this.resolver = resolver;
+    this.binder = binder;
+    this.scope = scope;
+    this.target = target;
+    this.insert = insert;
+    table = target.getTable();
+    expressions = new TableExpressions(context, table);
+    defaults = new Scalar[table.columns().size()];
+    for (DataStatement.TargetColumn column : insert.columns()) {
+      int position = Assignments.resolveColumn(table, column);
+      if (!column.subscripts().isEmpty()) {
+        throw SqlException.unsupported("INSERT into an array element");
+      }
+      if (targetPositions.contains(position)) {
+        throw column
+            .position()
+            .attachTo(
+                new SqlException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"" + column.name() + "\" specified more than once"));
+      }
+      targetPositions.add(position);
+    }
+    if (insert.columns().isEmpty()) {
+      targetPositions.addAll(table.getLivePositions());
+    }
+  }
+
+  QueryPlan plan() {
+    Query query = insert.source();
+    Operator source = null;
+    List<Scalar[]> rows = new ArrayList<>();
+    if (query == null) {
+      rows.add(completeRow(new Scalar[defaults.length]));
+    } else if (query.body() instanceof Query.Values values
+        && query.equals(Query.of(values))
+        && !expandsSet(values)) {
+      for (List<Expr> row : values.rows()) {
+        if (row.size() != values.rows().getFirst().size()) {
+          throw row.getFirst()
+              .position()
+              .attachTo(
+                  new SqlException(
+                      SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length"));
+        }
+        rows.add(bindRow(row));
+      }
+    } else {
+      List<Column> columns = targetPositions.stream().map(table.columns()::get).toList();
+      QueryPlan plan = binder.planInsertSource(rewriteSetValues(query), scope, columns);
+      checkValueCount(plan.outputs().size());
+      Scalar[] row = new Scalar[defaults.length];
+      for (int index = 0; index < plan.outputs().size(); index++) {
+        setValue(row, targetPositions.get(index), plan.outputs().get(index));
+      }
+      rows.add(completeRow(row));
+      source = plan.root();
+    }
+    Binder.Outputs returning = binder.bindReturning(insert.returning(), scope.withTable(target));
+    ConflictHandler conflictHandler =
+        insert.onConflict() == null ? null : planConflict(insert.onConflict(), returning.values());
+    int firstSlot = insert.returning().isEmpty() ? -1 : target.getFirstSlot();
+    Operator root =
+        new Insert(
+            table,
+            source,
+            rows.toArray(Scalar[][]::new),
+            new RowInserter(expressions),
+            conflictHandler,
+            firstSlot);
+    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+  }
+
+  /** Returns whether {@code values} is one row that calls a set-returning function. */
+  private boolean expandsSet(Query.Values values) {
+    return values.rows().size() == 1
+        && values.rows().getFirst().stream()
+            .anyMatch(value ->
+                Trees.anyMatch(
+                    value,
+                    node ->
+                        node instanceof Expr.FunctionCall call
+                            && context
+                                .getEnvironment()
+                                .functions()
+                                .hasFunction(
+                                    call.name().name(), FunctionDefinition.Kind.SET_RETURNING)));
+  }
+
+  private Query rewriteSetValues(Query query) {
+    if (!(query.body() instanceof Query.Values values && query.equals(Query.of(values)))) {
+      return query;
+    }
+    List<SelectItem> items =
+        values.rows().getFirst().stream().map(value -> new SelectItem(value, null)).toList();
+    return Query.of(
+        new Query.Select(false, List.of(), items, List.of(), null, List.of(), null, List.of()));
+  }
+
+  private Scalar[] bindRow(List<Expr> values) {
+    checkValueCount(values.size());
+    Scalar[] row = new Scalar[defaults.length];
+    for (int index = 0; index < values.size(); index++) {
+      int position = targetPositions.get(index);
+      if (!(values.get(index) instanceof Expr.Default)) {
+        setValue(
+            row,
+            position,
+            binder.bindAssignment(
+                values.get(index), scope, Clause.VALUES, table.columns().get(position)));
+      }
+    }
+    return completeRow(row);
+  }
+
+  private void setValue(Scalar[] row, int position, Scalar value) {
+    Column column = table.columns().get(position);
+    if (column.isIdentity() && insert.overriding() == Overriding.USER_VALUE) {
+      return;
+    }
+    if (column.isAlwaysGenerated()
+        && !(column.isIdentity() && insert.overriding() == Overriding.SYSTEM_VALUE)) {
+      SqlException error =
+          Assignments.createGeneratedError(
+              column, "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"");
+      throw column.isIdentity()
+          ? error.with(SqlException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.")
+          : error;
+    }
+    row[position] = value;
+  }
+
+  private Scalar[] completeRow(Scalar[] row) {
+    for (int position = 0; position < row.length; position++) {
+      if (row[position] == null) {
+        if (defaults[position] == null) {
+          defaults[position] = expressions.compileDefault(position);
+        }
+        row[position] = defaults[position];
+      }
+    }
+    return row;
+  }
+
+  private void checkValueCount(int valueCount) {
+    if (valueCount > targetPositions.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (valueCount < insert.columns().size()) {
+      throw insert
+          .columns()
+          .get(valueCount)
+          .position()
+          .attachTo(
+              new SqlException(
+                  SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions"));
+    }
+  }
+
+  private ConflictHandler planConflict(OnConflict clause, List<Scalar> returnedValues) {
+    List<IndexWriter> arbiters = findArbiters(clause);
+    if (clause.assignments().isEmpty()) {
+      return new ConflictHandler(new TableLayout(table), arbiters, null);
+    }
+    resolver.requirePrivilege(table, Privilege.UPDATE);
+    BoundTable excluded = binder.bindTable(table, "excluded");
+    Scope updateScope = scope.withTable(target).withTable(excluded);
+    SortedMap<Integer, Scalar> assignments =
+        Assignments.bind(
+            binder, updateScope, expressions, target.getFirstSlot(), clause.assignments());
+    Scalar condition =
+        clause.where() == null
+            ? null
+            : binder.bindCondition(clause.where(), updateScope, Clause.WHERE);
+    long revealedMask =
+        condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;
+    return new ConflictHandler(
+        new TableLayout(table),
+        arbiters,
+        new ConflictHandler.Update(
+            new RowUpdater(expressions, assignments),
+            condition,
+            target.getFirstSlot(),
+            excluded.getFirstSlot(),
+            revealedMask));
+  }
+
+  private List<IndexWriter> findArbiters(OnConflict clause) {
+    if (clause.constraintName() != null) {
+      Constraint constraint = table.findConstraint(clause.constraintName());
+      if (constraint == null) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "constraint \""
+                + clause.constraintName()
+                + "\" for table \""
+                + table.name()
+                + "\" does not exist");
+      }
+      if (!(constraint instanceof Constraint.Unique unique)) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
+      }
+      return List.of(new IndexWriter(expressions, table.getIndex(unique.indexOid())));
+    }
+    List<IndexWriter> candidates =
+        table.indexes().stream()
+            .filter(Index::isUnique)
+            .filter(Index::valid)
+            .map(index -> new IndexWriter(expressions, index))
+            .toList();
+    if (clause.indexKeys().isEmpty()) {
+      if (!clause.assignments().isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+      }
+      return candidates;
+    }
+    Set<Scalar> keys =
+        Set.copyOf(clause.indexKeys().stream().map(expressions::compileIndexKey).toList());
+    Scalar predicate =
+        clause.indexPredicate() == null
+            ? null
+            : expressions.compileIndexPredicate(clause.indexPredicate());
+    List<IndexWriter> arbiters =
+        candidates.stream()
+            .filter(index ->
+                keys.equals(Set.copyOf(index.getParts()))
+                    && splitConjuncts(predicate).containsAll(splitConjuncts(index.getPredicate())))
+            .toList();
+    if (arbiters.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return arbiters;
+  }
+
+  private static List<Scalar> splitConjuncts(@Nullable Scalar condition) {
+    return condition == null ? List.of() : Junction.getConjuncts(condition);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.executor.Cursor;
+import dev.quorate.sql.executor.Description;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.runtime.ExecutionContext;
+
+/**
+ * Updates or deletes each row that {@code lockedRows} yields.
+ *
+ * @param title the operator's name in EXPLAIN
+ */
+record Modify(
+    String commandName,
+    String title,
+    Operator lockedRows,
+    int keySlot,
+    int valueSlot,
+    RowAction action)
+    implements Operator {
+
+  @FunctionalInterface
+  interface RowAction {
+    void apply(ExecutionContext context, byte[] key, byte[] value, Object[] frame);
+  }
+
+  @Override
+  public Cursor open(Object[] frame, QueryContext queryContext) {
+    ExecutionContext context = ExecutionContext.from(queryContext);
+    context.requireWritable(commandName);
+    Cursor input = lockedRows.open(frame, context);
+    return new Cursor() {
+      @Override
+      public boolean next() {
+        if (!input.next()) {
+          return false;
+        }
+        action.apply(context, (byte[]) frame[keySlot], (byte[]) frame[valueSlot], frame);
+        return true;
+      }
+
+      @Override
+      public void close() {
+        input.close();
+      }
+    };
+  }
+
+  @Override
+  public Description describe() {
+    return Description.of(title, lockedRows);
+  }
+}

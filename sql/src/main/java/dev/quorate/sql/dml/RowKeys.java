@@ -1,0 +1,43 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.SequenceRange;
+import org.jspecify.annotations.Nullable;
+
+/** Gives rows their keys: the primary key, or a row ID from a sequence with the table's OID. */
+public final class RowKeys {
+  private static final SequenceRange ROW_IDS = new SequenceRange(1, 1, 1, Long.MAX_VALUE, false);
+
+  private final int tableOid;
+  private final KeyCodec codec;
+  private final @Nullable IndexWriter primaryKey;
+  private final int[] positions;
+
+  public RowKeys(TableExpressions expressions, TableLayout layout) {
+    tableOid = expressions.getTable().oid();
+    codec = layout.getKeyCodec();
+    Index index = expressions.getTable().findPrimaryKey();
+    primaryKey = index == null ? null : new IndexWriter(expressions, index);
+    positions =
+        index == null ? new int[0] : index.keys().stream().mapToInt(Index.Key::position).toArray();
+  }
+
+  public byte[] createKey(ExecutionContext context, Object[] row) {
+    return primaryKey == null
+        ? codec.encode(new Object[] {context.getTransaction().nextSequenceValue(tableOid, ROW_IDS)})
+        : primaryKey.checkLength(codec.encodeRow(row, positions));
+  }
+
+  /** Locks the {@code key} of a new row, and throws 23505 if another row has it. */
+  void claimKey(ExecutionContext context, byte[] key, Object[] row) {
+    if (primaryKey != null
+        && context.getTransaction().getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE) != null) {
+      throw primaryKey.createViolation(context, row);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** The generated columns, NOT NULL and CHECK constraints that a set of written columns affects. */
+final class RowRules {
+  private record Generated(int position, Scalar value) {}
+
+  private record Check(String name, Scalar condition) {}
+
+  private final Table table;
+  private final Generated[] generatedColumns;
+  private final int[] notNullPositions;
+  private final Check[] checks;
+  private final BitSet changedColumns;
+  private final BitSet readColumns = new BitSet();
+
+  /** Creates the rules of a new row. */
+  RowRules(TableExpressions expressions) {
+    this(expressions, getAllColumns(expressions.getTable()), true);
+  }
+
+  /** Creates the rules of an update of {@code assignedColumns}. */
+  RowRules(TableExpressions expressions, BitSet assignedColumns) {
+    this(expressions, assignedColumns, false);
+  }
+
+  private RowRules(TableExpressions expressions, BitSet assignedColumns, boolean isNewRow) {
+    table = expressions.getTable();
+    changedColumns = (BitSet) assignedColumns.clone();
+    List<Generated> generated = new ArrayList<>();
+    for (int position = 0; position < table.columns().size(); position++) {
+      Column column = table.columns().get(position);
+      if (column.generation() == Column.Generation.STORED && column.expression() != null) {
+        Scalar value =
+            expressions.compileDerivedValue(
+                Parser.parseExpression(column.expression()), column, Clause.GENERATED);
+        if (assignedColumns.get(position) || Scalars.getSlots(value).intersects(assignedColumns)) {
+          generated.add(new Generated(position, value));
+          changedColumns.set(position);
+          value.collectSlots(readColumns);
+        }
+      }
+    }
+    generatedColumns = generated.toArray(Generated[]::new);
+    notNullPositions =
+        changedColumns.stream()
+            .filter(position -> table.columns().get(position).notNull())
+            .toArray();
+    List<Check> affected = new ArrayList<>();
+    for (Constraint.Check check : table.getConstraints(Constraint.Check.class)) {
+      if (isNewRow
+          || !check.validated()
+          || check.columns().stream().anyMatch(changedColumns::get)) {
+        Scalar condition = expressions.compileCheck(check.expression());
+        affected.add(new Check(check.name(), condition));
+        condition.collectSlots(readColumns);
+      }
+    }
+    affected.sort(Comparator.comparing(Check::name));
+    checks = affected.toArray(Check[]::new);
+  }
+
+  private static BitSet getAllColumns(Table table) {
+    BitSet columns = new BitSet();
+    columns.set(0, table.columns().size());
+    return columns;
+  }
+
+  /** Returns the assigned columns and the generated ones that follow from them. */
+  BitSet getChangedColumns() {
+    return changedColumns;
+  }
+
+  BitSet getReadColumns() {
+    return readColumns;
+  }
+
+  /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */
+  boolean completeAndTest(ExecutionContext context, Object[] row) {
+    for (Generated generated : generatedColumns) {
+      row[generated.position()] = generated.value().evaluate(row, context);
+    }
+    for (int position : notNullPositions) {
+      if (row[position] == null) {
+        return false;
+      }
+    }
+    for (Check check : checks) {
+      if (isViolated(check, context, row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the error for a complete {@code row} that failed {@link #completeAndTest}. */
+  SqlException createViolation(ExecutionContext context, Object[] row) {
+    String detail = Violations.describeRow(context, table, row);
+    for (int position : notNullPositions) {
+      if (row[position] == null) {
+        String name = table.columns().get(position).name();
+        String message =
+            "null value in column \""
+                + name
+                + "\" of relation \""
+                + table.name()
+                + "\" violates not-null constraint";
+        return Violations.create(context, SqlState.NOT_NULL_VIOLATION, table, message, detail)
+            .with(SqlException.Field.COLUMN, name);
+      }
+    }
+    // A volatile condition may hold this time; the last constraint is then named.
+    int index = 0;
+    while (index < checks.length - 1 && !isViolated(checks[index], context, row)) {
+      index++;
+    }
+    String name = checks[index].name();
+    String message =
+        "new row for relation \"" + table.name() + "\" violates check constraint \"" + name + "\"";
+    return Violations.create(context, SqlState.CHECK_VIOLATION, table, message, detail)
+        .with(SqlException.Field.CONSTRAINT, name);
+  }
+
+  private static boolean isViolated(Check check, ExecutionContext context, Object[] row) {
+    return check.condition().evaluate(row, context) instanceof Boolean holds && !holds;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns to a fixed set of columns of locked rows. It decodes only the columns, and touches only
+ * the indexes and constraints, that this set affects.
+ */
+final class RowUpdater {
+  private final RowCodec codec;
+  private final int columnCount;
+  private final int[] assignedPositions;
+  private final Scalar[] assignedValues;
+  private final RowRules rules;
+  private final int[] changedPositions;
+  private final long changedMask;
+  private final int[] readPositions;
+
+  /** Null unless a column of the primary key is assigned. */
+  private final @Nullable RowKeys keys;
+
+  private final IndexWriter[] indexes;
+  private final ForeignKeyEnforcer[] outgoingKeys;
+  private final ForeignKeyEnforcer[] incomingKeys;
+
+  /** {@code assignments} maps column positions to expressions over the caller's frame. */
+  RowUpdater(TableExpressions expressions, SortedMap<Integer, Scalar> assignments) {
+    Table table = expressions.getTable();
+    TableLayout layout = new TableLayout(table);
+    codec = layout.getRowCodec();
+    columnCount = table.columns().size();
+    assignedPositions = assignments.keySet().stream().mapToInt(Integer::intValue).toArray();
+    assignedValues = assignments.values().toArray(Scalar[]::new);
+    BitSet assigned = new BitSet();
+    assignments.keySet().forEach(assigned::set);
+    rules = new RowRules(expressions, assigned);
+    BitSet changed = rules.getChangedColumns();
+    changedPositions = changed.stream().toArray();
+    changedMask =
+        changed.stream().mapToLong(ColumnMasks::of).reduce(0, (left, right) -> left | right);
+
+    Index primaryKey = table.findPrimaryKey();
+    boolean mayMove =
+        primaryKey != null
+            && primaryKey.keys().stream().anyMatch(key -> changed.get(key.position()));
+    keys = mayMove ? new RowKeys(expressions, layout) : null;
+    BitSet read = (BitSet) rules.getReadColumns().clone();
+    List<IndexWriter> affectedIndexes = new ArrayList<>();
+    for (Index index : table.indexes()) {
+      IndexWriter writer = new IndexWriter(expressions, index);
+      if (mayMove || writer.getColumns().intersects(changed)) {
+        read.or(writer.getColumns());
+        if (!index.isPrimary()) {
+          affectedIndexes.add(writer);
+        }
+      }
+    }
+    indexes = affectedIndexes.toArray(IndexWriter[]::new);
+
+    Catalog catalog = expressions.getCatalog();
+    List<Constraint.ForeignKey> outgoing =
+        table.getConstraints(Constraint.ForeignKey.class).stream()
+            .filter(key -> key.columns().stream().anyMatch(changed::get))
+            .toList();
+    outgoing.forEach(key -> key.columns().forEach(read::set));
+    outgoingKeys =
+        outgoing.stream()
+            .map(key -> new ForeignKeyEnforcer(catalog, table, key))
+            .toArray(ForeignKeyEnforcer[]::new);
+    // The referenced columns are those of an affected index, so they are read already.
+    incomingKeys =
+        catalog.getReferrers(table.oid()).stream()
+            .filter(referrer ->
+                referrer.foreignKey().referencedColumns().stream().anyMatch(changed::get))
+            .map(referrer ->
+                new ForeignKeyEnforcer(catalog, referrer.table(), referrer.foreignKey()))
+            .toArray(ForeignKeyEnforcer[]::new);
+    readPositions = read.stream().toArray();
+  }
+
+  /** Is {@link #update}, and then writes the changed columns to {@code frame} for RETURNING. */
+  void updateInFrame(
+      ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
+    Object[] row = update(context, key, value, frame);
+    for (int position : changedPositions) {
+      frame[firstSlot + position] = row[position];
+    }
+  }
+
+  /**
+   * Updates the row that is stored as {@code value} under {@code key}. Returns the new row, of
+   * which at least the changed columns are set.
+   */
+  Object[] update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+    Object[] oldRow = new Object[columnCount];
+    Object[] newRow = oldRow;
+    if (readPositions.length > 0) {
+      codec.decodeColumns(value, readPositions, oldRow, 0);
+      newRow = oldRow.clone();
+    }
+    for (int index = 0; index < assignedPositions.length; index++) {
+      newRow[assignedPositions[index]] = assignedValues[index].evaluate(frame, context);
+    }
+    boolean isValid = rules.completeAndTest(context, newRow);
+    byte[] newValue = codec.replaceColumns(value, changedPositions, newRow);
+    if (!isValid) {
+      throw rules.createViolation(context, codec.decode(newValue));
+    }
+    byte[] newKey = writeRow(context, key, newRow, newValue);
+    if (indexes.length > 0) {
+      byte[] oldLocator = TableLayout.toLocator(key);
+      byte[] newLocator = TableLayout.toLocator(newKey);
+      for (IndexWriter index : indexes) {
+        index.update(context, oldRow, oldLocator, newRow, newLocator);
+      }
+    }
+    for (ForeignKeyEnforcer foreignKey : outgoingKeys) {
+      foreignKey.checkUpdatedReferencingRow(context, oldRow, newRow);
+    }
+    for (ForeignKeyEnforcer foreignKey : incomingKeys) {
+      foreignKey.checkReferencedRow(context, oldRow, newRow);
+    }
+    return newRow;
+  }
+
+  private byte[] writeRow(ExecutionContext context, byte[] oldKey, Object[] row, byte[] value) {
+    Transaction transaction = context.getTransaction();
+    if (keys != null) {
+      byte[] newKey = keys.createKey(context, row);
+      if (!Arrays.equals(newKey, oldKey)) {
+        transaction.delete(oldKey);
+        keys.claimKey(context, newKey, row);
+        transaction.put(newKey, value, ColumnMasks.ALL);
+        return newKey;
+      }
+    }
+    transaction.put(oldKey, value, changedMask);
+    return oldKey;
+  }
+}

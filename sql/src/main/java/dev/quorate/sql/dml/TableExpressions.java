@@ -1,0 +1,89 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.builtin.SequenceFunctions;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import java.util.List;
+import java.util.Objects;
+
+/** Compiles the stored expressions of one table. The frame of each is a row of that table. */
+public final class TableExpressions {
+  private final ExecutionContext context;
+  private final Table table;
+  private final Binder binder;
+  private final Scope rowScope;
+
+  public TableExpressions(ExecutionContext context, Table table) {
+    this.table = table;
+    this.context = context.forStoredExpressions();
+    NameResolver resolver = this.context.createResolver();
+    binder = new Binder(this.context, resolver, List.of(), new DmlPlanner(context, resolver));
+    rowScope = binder.createScope().withTable(binder.bindTable(table, table.name()));
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  public Catalog getCatalog() {
+    return context.getCatalog();
+  }
+
+  public Scalar compileCheck(String text) {
+    return binder.bindCondition(Parser.parseExpression(text), rowScope, Clause.CHECK);
+  }
+
+  public Scalar compileIndexKey(Expr expression) {
+    return binder.bindValue(expression, rowScope, Clause.INDEX);
+  }
+
+  public Scalar compileIndexPredicate(Expr condition) {
+    return binder.bindCondition(condition, rowScope, Clause.INDEX);
+  }
+
+  /** Compiles the generation expression or the USING clause that gives {@code column} its value. */
+  public Scalar compileDerivedValue(Expr expression, Column column, Clause clause) {
+    return binder.bindAssignment(expression, rowScope, clause, column);
+  }
+
+  /** Returns the value of {@code DEFAULT} for a column. It reads no slot of its frame. */
+  public Scalar compileDefault(int position) {
+    Column column = table.columns().get(position);
+    if (column.isIdentity()) {
+      return new IdentityValue(
+          column.type(),
+          Objects.requireNonNull(getCatalog().findOwnedSequence(table.oid(), position)));
+    }
+    if (column.expression() == null || column.generation() == Column.Generation.STORED) {
+      return new Constant(column.type(), null);
+    }
+    return binder.bindAssignment(
+        Parser.parseExpression(column.expression()), binder.createScope(), Clause.DEFAULT, column);
+  }
+
+  private record IdentityValue(DataType type, Sequence sequence) implements Scalar {
+    @Override
+    public Object evaluate(Object[] frame, EvaluationContext context) {
+      return SequenceFunctions.advance(ExecutionContext.from(context), sequence);
+    }
+
+    @Override
+    public Volatility getOwnVolatility() {
+      return Volatility.VOLATILE;
+    }
+  }
+}

@@ -1,0 +1,15 @@
+/**
+ * INSERT, UPDATE and DELETE, with the indexes and constraints that they maintain.
+ *
+ * <p>Constraints hold at every isolation level because they rest on locks, not on snapshots:
+ *
+ * <ul>
+ *   <li>A writer locks a unique key, present or not, and checks its newest version.
+ *   <li>A referencing row holds a key-share lock on the referenced key. Removing that key takes an
+ *       exclusive lock, after which a refreshed snapshot shows every referencing row.
+ *   <li>An index entry is written only under the lock of its row.
+ * </ul>
+ *
+ * <p>All classes are immutable parts of shared plans.
+ */
+package dev.quorate.sql.dml;

@@ -1,0 +1,8 @@
+package dev.quorate.sql.runtime;
+
+/** Receives rows. */
+@FunctionalInterface
+public interface RowConsumer {
+  /** Receives one row. The array is reused after the call, and its elements may be null. */
+  void addRow(Object[] values);
+}

@@ -1,0 +1,52 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.transaction.EmbeddedDatabase;
+import dev.quorate.transaction.Isolation;
+import java.nio.file.Path;
+import java.util.List;
+
+/** An engine over a single-node database. */
+public final class TestDatabase implements AutoCloseable {
+  private final EmbeddedDatabase storage;
+  private final Path directory;
+  private SqlEngine engine;
+
+  public TestDatabase(Path directory) {
+    this.directory = directory;
+    storage = EmbeddedDatabase.open(directory.resolve("data"));
+    engine = createEngine();
+  }
+
+  public TestSession connect() {
+    return connect(Catalog.BOOTSTRAP_ROLE_NAME);
+  }
+
+  public TestSession connect(String user) {
+    return new TestSession(this, user);
+  }
+
+  public EmbeddedDatabase getStorage() {
+    return storage;
+  }
+
+  public SqlEngine getEngine() {
+    return engine;
+  }
+
+  /** Ends the term and drops every cache, as a failover to another node does. */
+  public void failOver() {
+    storage.restartTerm();
+    engine = createEngine();
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+
+  private SqlEngine createEngine() {
+    return new SqlEngine(
+        directory.resolve("temporary"), () -> storage.begin(Isolation.READ_COMMITTED), List.of());
+  }
+}

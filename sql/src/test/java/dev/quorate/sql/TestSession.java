@@ -1,0 +1,227 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+
+/** A minimal session: autocommit, BEGIN, COMMIT, ROLLBACK and savepoints, in blocking mode. */
+public final class TestSession implements AutoCloseable {
+  /** What one statement produced. Rows hold text, or null. */
+  public static final class Result implements ResultSink {
+    public final List<List<String>> rows = new ArrayList<>();
+    public final List<Notice> notices = new ArrayList<>();
+    public final ByteArrayOutputStream copyOutput = new ByteArrayOutputStream();
+    public List<ResultColumn> columns = List.of();
+    public String tag = "";
+    private byte[] copyInput = {};
+    private TypeContext context;
+
+    @Override
+    public void startRows(List<ResultColumn> newColumns, TypeContext newContext) {
+      columns = newColumns;
+      context = newContext;
+    }
+
+    @Override
+    public void addRow(Object[] values) {
+      String[] texts = new String[values.length];
+      Arrays.setAll(
+          texts,
+          index ->
+              values[index] == null
+                  ? null
+                  : columns.get(index).type().formatText(values[index], context));
+      rows.add(Arrays.asList(texts));
+    }
+
+    @Override
+    public void addNotice(Notice notice) {
+      notices.add(notice);
+    }
+
+    @Override
+    public InputStream startCopyInput(boolean binary, int columnCount) {
+      return new ByteArrayInputStream(copyInput);
+    }
+
+    @Override
+    public void startCopyOutput(boolean binary, int columnCount) {}
+
+    @Override
+    public void addCopyData(byte[] data, int length) {
+      copyOutput.write(data, 0, length);
+    }
+  }
+
+  private final TestDatabase database;
+  private final SessionState state;
+  private final Map<String, Integer> savepoints = new HashMap<>();
+  private Transaction transaction;
+
+  TestSession(TestDatabase database, String user) {
+    this.database = database;
+    state = new SessionState("quorate", 1, SessionSettings.create(user, Map.of()));
+  }
+
+  public SessionState getState() {
+    return state;
+  }
+
+  /** Executes each statement of {@code script} by itself, and returns the result of the last. */
+  public Result execute(String script) {
+    return copyIn(script, new byte[0]);
+  }
+
+  /** Is {@link #execute}, with {@code data} as the input of COPY. */
+  public Result copyIn(String script, byte[] data) {
+    Result result = new Result();
+    for (SqlStatement statement : database.getEngine().parse(script)) {
+      result = execute(statement, SqlEngine.NO_PARAMETERS, data);
+    }
+    return result;
+  }
+
+  public Result execute(SqlStatement statement, Object... parameters) {
+    return execute(statement, parameters, new byte[0]);
+  }
+
+  /** Returns each row of the result as its values joined by "|", with NULL for a null. */
+  public List<String> query(String script) {
+    return execute(script).rows.stream()
+        .map(row ->
+            row.stream()
+                .map(value -> value == null ? "NULL" : value)
+                .collect(Collectors.joining("|")))
+        .toList();
+  }
+
+  /** Executes {@code script} and returns its SQLSTATE, which is 00000 if it succeeds. */
+  public String getSqlState(String script) {
+    try {
+      execute(script);
+      return "00000";
+    } catch (SqlException e) {
+      return e.getState().getCode();
+    } catch (TransactionException e) {
+      return e.getReason().getSqlState();
+    }
+  }
+
+  @Override
+  public void close() {
+    rollBack();
+    state.releaseResources();
+  }
+
+  private Result execute(SqlStatement statement, Object[] parameters, byte[] copyInput) {
+    if (statement.getSyntaxTree() instanceof TransactionStatement control) {
+      control(control);
+      return new Result();
+    }
+    if (statement.getKind() == StatementKind.SETTING) {
+      Result result = new Result();
+      result.tag = database.getEngine().executeSetting(statement, state, result).getTag();
+      return result;
+    }
+    if (transaction != null) {
+      return run(statement, parameters, copyInput);
+    }
+    begin(
+        statement.getKind() == StatementKind.READ
+            ? database.getStorage().beginReadOnly(Isolation.SERIALIZABLE)
+            : database.getStorage().begin(Isolation.SERIALIZABLE),
+        false,
+        false);
+    try {
+      Result result = run(statement, parameters, copyInput);
+      commit();
+      return result;
+    } finally {
+      rollBack();
+    }
+  }
+
+  private Result run(SqlStatement statement, Object[] parameters, byte[] copyInput) {
+    transaction.setLockTimeout(state.getSettings().getLockTimeoutMillis());
+    return transaction.runStatement(() -> {
+      Result result = new Result();
+      result.copyInput = copyInput;
+      CommandResult command =
+          database.getEngine().execute(statement, state, transaction, parameters, result);
+      result.tag = command.getTag();
+      return result;
+    });
+  }
+
+  private void control(TransactionStatement statement) {
+    switch (statement) {
+      case TransactionStatement.Begin begin -> {
+        boolean isReadCommitted =
+            begin.modes().isolation() == TransactionStatement.IsolationLevel.READ_COMMITTED;
+        begin(
+            database
+                .getStorage()
+                .begin(isReadCommitted ? Isolation.READ_COMMITTED : Isolation.SERIALIZABLE),
+            begin.modes().readOnly() != null && begin.modes().readOnly(),
+            true);
+      }
+      case TransactionStatement.Commit _ -> commit();
+      case TransactionStatement.Rollback _ -> rollBack();
+      case TransactionStatement.Savepoint savepoint ->
+          savepoints.put(savepoint.name(), transaction.createSavepoint());
+      case TransactionStatement.RollbackToSavepoint savepoint ->
+          transaction.rollbackToSavepoint(savepoints.get(savepoint.name()));
+      default -> throw new IllegalArgumentException("TestSession does not execute " + statement);
+    }
+  }
+
+  private void begin(Transaction newTransaction, boolean isReadOnly, boolean isBlock) {
+    transaction = newTransaction;
+    state.beginTransaction(DateTimes.readClock());
+    state.setTransactionModes("serializable", isReadOnly, isBlock);
+  }
+
+  private void commit() {
+    try {
+      if (database.getEngine().hasDeferredWork(state)) {
+        transaction.runStatement(() -> {
+          database.getEngine().finishTransaction(state, transaction);
+          return null;
+        });
+      }
+      transaction.commit().join();
+      state.setSessionSettings(state.getSessionSettings().dropLocalValues());
+    } catch (CompletionException e) {
+      throw (RuntimeException) e.getCause();
+    } finally {
+      rollBack();
+    }
+  }
+
+  private void rollBack() {
+    if (transaction != null) {
+      transaction.rollback().join();
+      transaction = null;
+    }
+  }
+}

@@ -1,7 +1,5 @@
 package dev.quorate.sql.catalog;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -9,12 +7,16 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.quorate.sql.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -39,8 +41,7 @@ final class CatalogCodec {
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
-          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-          .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+          .annotationIntrospector(new ComponentsOnly())
           .addModule(
               new SimpleModule()
                   .addSerializer(DataType.class, new TypeSerializer())
@@ -78,6 +79,19 @@ final class CatalogCodec {
           .readValue(encoded, HEADER_LENGTH, encoded.length - HEADER_LENGTH);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Keeps a record's derived getters out of its encoding. */
+  private static final class ComponentsOnly extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean hasIgnoreMarker(AnnotatedMember member) {
+      return member instanceof AnnotatedMethod method
+          && !(method.getDeclaringClass().isRecord()
+              && Arrays.stream(method.getDeclaringClass().getRecordComponents())
+                  .anyMatch(component -> component.getName().equals(method.getName())));
     }
   }
 

@@ -206,7 +206,8 @@ final class SequenceDdl {
 
   private static Sequence.@Nullable Owner resolveOwner(
       DdlContext context, List<SequenceOption> options, Sequence sequence) {
-    SequenceOption.OwnedBy ownedBy = findOption(options, SequenceOption.OwnedBy.class);
+    SequenceOption.OwnedBy ownedBy =
+        (SequenceOption.OwnedBy) findOption(options, SequenceOption.OwnedBy.class);
     if (ownedBy == null && findOption(options, SequenceOption.OwnedByNone.class) == null) {
       return sequence.owner();
     }
@@ -227,9 +228,9 @@ final class SequenceDdl {
     return new Sequence.Owner(table.oid(), table.resolveColumn(ownedBy.column()), false);
   }
 
-  private static <T extends SequenceOption> @Nullable T findOption(
-      List<SequenceOption> options, Class<T> kind) {
-    List<T> found = options.stream().filter(kind::isInstance).map(kind::cast).toList();
+  private static @Nullable SequenceOption findOption(
+      List<SequenceOption> options, Class<? extends SequenceOption> kind) {
+    List<SequenceOption> found = options.stream().filter(kind::isInstance).toList();
     if (found.size() > 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
     }

@@ -155,23 +155,25 @@ final class StoredExpressions {
   }
 
   private Object rewriteName(Object node) {
-    if (node instanceof TypeName typeName
-        && resolver.findType(typeName.name()) instanceof DataType type
-        && targetCatalog.find(EnumType.class, type.getOid()) instanceof EnumType target) {
-      referencedOids.add(target.oid());
-      return new TypeName(
-          qualify(targetCatalog, target.schemaOid(), target.name()),
-          typeName.modifiers(),
-          typeName.isArray());
-    }
-    if (node instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
+    if (node instanceof TypeName typeName) {
+      DataType type = resolver.findType(typeName.name());
+      EnumType target = type == null ? null : targetCatalog.find(EnumType.class, type.getOid());
+      if (target != null) {
+        referencedOids.add(target.oid());
+        return new TypeName(
+            qualify(targetCatalog, target.schemaOid(), target.name()),
+            typeName.modifiers(),
+            typeName.isArray());
+      }
+    } else if (node instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
         && literal.kind() == Expr.LiteralKind.STRING
         && type.name().name().equals("regclass")
-        && !type.isArray()
-        && resolver.findRelation(Identifiers.parseQualifiedName(literal.text()))
-            instanceof Relation relation) {
-      referencedOids.add(relation.oid());
-      return createRegclass(targetCatalog, targetCatalog.get(Relation.class, relation.oid()));
+        && !type.isArray()) {
+      Relation relation = resolver.findRelation(Identifiers.parseQualifiedName(literal.text()));
+      if (relation != null) {
+        referencedOids.add(relation.oid());
+        return createRegclass(targetCatalog, targetCatalog.get(Relation.class, relation.oid()));
+      }
     }
     return node;
   }

@@ -82,7 +82,7 @@ final class ForeignKeyEnforcer {
 
   /** Throws 23503 if one of {@code suspects} has children and no parent. */
   void checkSuspects(ExecutionContext context, List<Suspect> suspects) {
-    Map<Reference, Suspect> orphaned = new IdentityHashMap<>();
+    IdentityHashMap<Reference, Suspect> orphaned = new IdentityHashMap<>();
     List<Reference> references = new ArrayList<>();
     for (Suspect suspect : suspects) {
       Reference reference = mapping.fromValues(suspect.values());
@@ -115,7 +115,7 @@ final class ForeignKeyEnforcer {
   }
 
   private void applyActions(ExecutionContext context, List<Removal> removals) {
-    Map<Reference, Removal> byReference = new IdentityHashMap<>();
+    IdentityHashMap<Reference, Removal> byReference = new IdentityHashMap<>();
     removals.forEach(removal -> byReference.put(removal.reference(), removal));
     prepareChildScan(context.getTransaction());
     mapping.visitChildren(

@@ -158,7 +158,8 @@ final class FailoverCommand implements Callable<Integer> {
       case SWITCHOVER -> {
         Process command =
             Launcher.createProcessBuilder(
-                    List.of("switchover", "--port=" + cluster.getSqlPort(victimId)))
+                    List.of(
+                        "switchover", "--hosts=127.0.0.1:" + cluster.getSqlPort(victimId % 5 + 1)))
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT)
                 .start();

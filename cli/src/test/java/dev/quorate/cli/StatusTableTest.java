@@ -1,0 +1,33 @@
+package dev.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.StatusClient;
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusTableTest {
+  @Test
+  void trustsTheCoordinatorOfTheHighestTermAndListsSilentMembers() throws IOException {
+    NodeStatus deposed = parse("{'node_id':1, 'role':'coordinator', 'term':1, 'members':[]}");
+    NodeStatus current =
+        parse(
+            """
+            {'node_id':2, 'role':'coordinator', 'term':2, 'replica_margin':2,
+             'last_takeover':'redid 3, undid 4', 'field_of_a_later_release':0,
+             'members':[{'node_id':1, 'peer_address':'a:1', 'voter':true},
+                        {'node_id':2, 'peer_address':'b:1', 'voter':true},
+                        {'node_id':3, 'peer_address':'c:1', 'voter':true, 'lag_events':77}]}
+            """);
+
+    assertThat(StatusTable.format(List.of(deposed, current)))
+        .containsPattern("3 +c:1 +unreachable .* 77 ")
+        .contains("2 of 3 voters are current, and a commit needs 2", "redid 3, undid 4");
+  }
+
+  private static NodeStatus parse(String json) throws IOException {
+    return StatusClient.MAPPER.readValue(json.replace('\'', '"'), NodeStatus.class);
+  }
+}

@@ -1,0 +1,51 @@
+# The JDBC wrapper
+
+## Problem
+
+The server hides the coordinator's death from sessions on the other four nodes. It cannot help the
+fifth of clients whose own node dies. With stock pgjdbc they wait without limit on a paused node, and
+after a lost COMMIT they do not know the outcome. The aim: an application that retries on 40001 needs
+nothing else.
+
+## Noticing a silent node
+
+| Option | For | Against |
+|---|---|---|
+| TCP keepalive and `TCP_USER_TIMEOUT` | No code | A paused process's kernel still acknowledges, so a pause is never noticed |
+| A monitor thread with a probe connection to each node | Needs nothing from the server | A thread in the driver; the probe may pass while the application's connection is cut off |
+| A 1 s read timeout, with keepalives from the server during long statements | No thread; stock drivers get the same benefit | Needs the server's help |
+
+We chose the third, by reasoning; the others were not built. A pool has several connections on the
+silent node, and each would wait its own second in turn. So failures are recorded for the whole JVM,
+and an idle connection leaves a node that has just failed before it is used. HikariCP raises the
+network timeout to 5 s around its liveness check, so the wrapper caps that call.
+
+## Learning the transaction ID
+
+The wrapper runs `pg_current_xact_id_if_assigned()` before COMMIT. It cannot share COMMIT's round
+trip, because the ID would be lost with the reply. Measured against one PostgreSQL 15 server on
+loopback, ledger workload, 4 clients, closed loop, alternating 5 s runs on a shared machine:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Stock pgjdbc, writes a second | 3,216 | 3,121 | 3,418 |
+| Wrapper | 2,950 | 2,835 | 2,819 |
+
+That is 8-18% slower, close to the one round trip that it adds to about nine. The remedy, not built,
+is for the server to report the ID as a ParameterStatus with the first write's reply.
+
+An autocommit write has no moment at which the client could learn an ID. Reporting 08007 would be
+honest but useless, so the wrapper gives such a write an explicit transaction: three round trips for one.
+
+## What it does not do
+
+- **Resend statements.** A stream parameter is consumed, and a reused `Timestamp` in a batch has changed
+  since it was added, so a replay could write wrong data. The application's retry loop has the true inputs.
+- **Replay `SET`.** Its effect depends on rollbacks and savepoints. Reconnecting without it could run
+  statements under another `search_path` or role, so such a connection closes.
+- **Trust that only `commit()` commits.** The benchmark's own pipelined mode sends `...; COMMIT` as SQL
+  text. Reporting 40001 for that would invite a second commit. SQL text is therefore classified, and
+  anything unrecognized gets 08007.
+
+The wrapper is two dynamic proxies rather than delegating classes, because the JDBC interfaces have
+hundreds of methods and about a dozen need code.

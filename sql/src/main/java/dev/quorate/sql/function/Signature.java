@@ -28,7 +28,7 @@ public record Signature(
    * "concat(any...) text"}, {@code "+(int4, int4) int4"} or {@code "f(text[]) (key text, value
    * json)"}. Types have their pg_type names.
    */
-  static Signature parse(String declaration) {
+  public static Signature parse(String declaration) {
     int open = declaration.indexOf('(');
     int close = declaration.indexOf(')');
     String parameters = declaration.substring(open + 1, close);

@@ -1,0 +1,80 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.ArrayValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The text form of access privileges: {@code grantee=privileges/grantor}. */
+final class AclItems {
+  static final String TABLE_PRIVILEGES = "arwdDxt";
+  static final String SEQUENCE_PRIVILEGES = "rwU";
+  static final String SCHEMA_PRIVILEGES = "UC";
+
+  private static final String ROLE_PATTERN = "(\"(?:[^\"]|\"\")*+\"|\\w*)";
+  private static final Pattern ITEM = Pattern.compile(ROLE_PATTERN + "=(\\w*)/" + ROLE_PATTERN);
+
+  /** An item whose {@code grantee} is empty for {@code PUBLIC}. */
+  record Item(String grantee, String privilegeCodes, String grantor) {
+    @Override
+    public String toString() {
+      return quoteRole(grantee) + "=" + privilegeCodes + "/" + quoteRole(grantor);
+    }
+  }
+
+  private AclItems() {}
+
+  /**
+   * Returns the items of {@code acl}, or null, which stands for the default, if it grants nothing.
+   */
+  static @Nullable ArrayValue formatAcl(Catalog catalog, Acl acl, String ownerPrivileges) {
+    if (acl.grants().isEmpty()) {
+      return null;
+    }
+    String owner = catalog.get(Role.class, acl.ownerOid()).name();
+    List<String> items = new ArrayList<>();
+    items.add(new Item(owner, ownerPrivileges, owner).toString());
+    acl.grants()
+        .forEach((granteeOid, privileges) -> {
+          if (granteeOid != acl.ownerOid()) {
+            String grantee =
+                granteeOid == Acl.PUBLIC ? "" : catalog.get(Role.class, granteeOid).name();
+            String codes =
+                privileges.stream()
+                    .sorted()
+                    .map(privilege -> String.valueOf(privilege.getCode()))
+                    .collect(Collectors.joining());
+            items.add(new Item(grantee, codes, owner).toString());
+          }
+        });
+    return ArrayValue.of(items);
+  }
+
+  static Item parseItem(String text) {
+    Matcher matcher = ITEM.matcher(text);
+    if (!matcher.matches()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "invalid input syntax for type aclitem: \"" + text + "\"");
+    }
+    return new Item(unquoteRole(matcher.group(1)), matcher.group(2), unquoteRole(matcher.group(3)));
+  }
+
+  private static String quoteRole(String name) {
+    return name.matches("\\w*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static String unquoteRole(String text) {
+    return text.startsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SettingDefinition;
+import dev.quorate.sql.settings.SettingDefinitions;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Interval;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.TreeSet;
+
+/** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
+final class DatabaseRows {
+  private DatabaseRows() {}
+
+  static void writeNamespaces(Catalog catalog, RowWriter rows) {
+    for (Schema schema : catalog.list(Schema.class)) {
+      rows.addRow()
+          .set("oid", schema.oid())
+          .set("nspname", schema.name())
+          .set("nspowner", schema.acl().ownerOid())
+          .set("nspacl", AclItems.formatAcl(catalog, schema.acl(), AclItems.SCHEMA_PRIVILEGES));
+    }
+  }
+
+  static void writeRoles(Catalog catalog, RowWriter rows) {
+    for (Role role : catalog.list(Role.class)) {
+      rows.addRow()
+          .set("oid", role.oid())
+          .set("rolname", role.name())
+          .set("rolsuper", role.superuser())
+          .set("rolcreaterole", role.canCreateRole())
+          .set("rolcanlogin", role.canLogin())
+          .set("rolpassword", role.passwordVerifier());
+    }
+  }
+
+  static void writeMemberships(Catalog catalog, RowWriter rows) {
+    for (Role member : catalog.list(Role.class)) {
+      for (int roleOid : member.memberOf()) {
+        rows.addRow().set("roleid", roleOid).set("member", member.oid());
+      }
+    }
+  }
+
+  static void writeAccessMethods(RowWriter rows) {
+    rows.addRow()
+        .set("oid", SystemOids.HEAP_ACCESS_METHOD)
+        .set("amname", "heap")
+        .set("amtype", "t");
+    rows.addRow()
+        .set("oid", SystemOids.BTREE_ACCESS_METHOD)
+        .set("amname", "btree")
+        .set("amtype", "i");
+  }
+
+  static void writeCollations(RowWriter rows) {
+    rows.addRow()
+        .set("oid", SystemOids.DEFAULT_COLLATION)
+        .set("collname", "default")
+        .set("collprovider", "d");
+    rows.addRow()
+        .set("oid", SystemOids.C_COLLATION)
+        .set("collname", "C")
+        .set("collprovider", "c")
+        .set("collcollate", "C")
+        .set("collctype", "C");
+    rows.addRow()
+        .set("oid", SystemOids.POSIX_COLLATION)
+        .set("collname", "POSIX")
+        .set("collprovider", "c")
+        .set("collcollate", "POSIX")
+        .set("collctype", "POSIX");
+  }
+
+  static void writeLanguages(RowWriter rows) {
+    rows.addRow().set("oid", SystemOids.INTERNAL_LANGUAGE).set("lanname", "internal");
+  }
+
+  static void writeTablespaces(RowWriter rows) {
+    rows.addRow().set("oid", SystemOids.DEFAULT_TABLESPACE).set("spcname", "pg_default");
+  }
+
+  static void writeDatabase(ExecutionContext context, RowWriter rows) {
+    rows.addRow()
+        .set("oid", Catalog.DATABASE_OID)
+        .set("datname", context.getSession().getDatabaseName());
+  }
+
+  static void writeSettings(ExecutionContext context, RowWriter rows) {
+    SessionState session = context.getSession();
+    for (SettingDefinition definition : SettingDefinitions.listAll()) {
+      String value = session.findSetting(definition.name());
+      rows.addRow()
+          .set("name", definition.name())
+          .set("setting", value)
+          .set("vartype", definition.valueType())
+          .set("context", definition.normalizer() == null ? "internal" : "user")
+          .set("source", definition.defaultValue().equals(value) ? "default" : "session")
+          .set("boot_val", definition.defaultValue())
+          .set("reset_val", session.getSessionSettings().initial().find(definition.name()));
+    }
+  }
+
+  static void writeTimeZones(ExecutionContext context, RowWriter rows) {
+    Instant now = DateTimes.toInstant(context.getTransactionTimestamp());
+    DateTimeFormatter abbreviation = DateTimeFormatter.ofPattern("z", Locale.US);
+    for (String name : new TreeSet<>(ZoneId.getAvailableZoneIds())) {
+      ZonedDateTime local = now.atZone(ZoneId.of(name));
+      rows.addRow()
+          .set("name", name)
+          .set("abbrev", abbreviation.format(local))
+          .set("utc_offset", new Interval(0, 0, local.getOffset().getTotalSeconds() * 1_000_000L))
+          .set("is_dst", local.getZone().getRules().isDaylightSavings(now));
+    }
+  }
+}

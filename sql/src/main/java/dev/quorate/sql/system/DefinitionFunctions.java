@@ -1,0 +1,149 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.system.CatalogFunctions.Call;
+import dev.quorate.sql.type.DataType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** {@code format_type} and the {@code pg_get_*} functions. Each returns null for an unknown OID. */
+final class DefinitionFunctions {
+  /**
+   * The printers of kinds of object that do not exist here, so that every OID is unknown to them.
+   */
+  private static final List<String> ABSENT_OBJECT_PRINTERS =
+      List.of(
+          "pg_get_triggerdef(oid, bool = false) text",
+          "pg_get_ruledef(oid, bool = false) text",
+          "pg_get_partkeydef(oid) text",
+          "pg_get_partition_constraintdef(oid) text",
+          "pg_get_statisticsobjdef(oid) text",
+          "pg_get_statisticsobjdef_columns(oid) text",
+          "pg_get_functiondef(oid) text",
+          "pg_get_function_sqlbody(oid) text",
+          "pg_get_replica_identity_index(regclass) regclass");
+
+  private DefinitionFunctions() {}
+
+  static void defineFunctions(CatalogFunctions functions) {
+    functions.defineAcceptingNulls("format_type(oid, int4) text", DefinitionFunctions::formatType);
+    functions.define(
+        "pg_get_expr(pg_node_tree, oid, bool = false) text",
+        call -> createPrinter(call, 2).printExpression(call.getText(0)));
+    functions.define("pg_get_indexdef(oid) text", call -> printIndex(call, 0, false));
+    functions.define(
+        "pg_get_indexdef(oid, int4, bool) text",
+        call -> printIndex(call, call.getInt(1), call.getBoolean(2)));
+    functions.define(
+        "pg_get_constraintdef(oid, bool = false) text", DefinitionFunctions::printConstraint);
+    functions.define(
+        "pg_get_viewdef(oid, bool = false) text",
+        call -> printView(call, call.findObject(Relation.class)));
+    functions.define(
+        "pg_get_viewdef(text, bool = false) text", call -> printView(call, resolveRelation(call)));
+    functions.define(
+        "pg_get_serial_sequence(text, text) text", DefinitionFunctions::findSerialSequence);
+    functions.define(
+        "pg_get_userbyid(oid) name",
+        call ->
+            call.findObject(CatalogObject.class) instanceof Role role
+                ? role.name()
+                : "unknown (OID=" + call.arguments()[0] + ")");
+    functions.define(
+        "pg_get_function_result(oid) text",
+        call ->
+            findSignature(call).map(signature -> signature.resultType().toString()).orElse(null));
+    for (String name : List.of("pg_get_function_arguments", "pg_get_function_identity_arguments")) {
+      functions.define(
+          name + "(oid) text",
+          call ->
+              findSignature(call)
+                  .map(signature ->
+                      signature.getParameterTypes().stream()
+                          .map(DataType::toString)
+                          .collect(Collectors.joining(", ")))
+                  .orElse(null));
+    }
+    ABSENT_OBJECT_PRINTERS.forEach(declaration -> functions.define(declaration, _ -> null));
+  }
+
+  private static DefinitionPrinter createPrinter(Call call, int prettyIndex) {
+    return new DefinitionPrinter(call.context(), call.getBoolean(prettyIndex));
+  }
+
+  private static @Nullable String formatType(Call call) {
+    if (call.arguments()[0] == null) {
+      return null;
+    }
+    DataType type = call.getCatalog().findType(call.getInt(0));
+    if (type == null) {
+      return call.getInt(0) == 0 ? "-" : "???";
+    }
+    if (call.arguments()[1] == null) {
+      return SystemObjectNames.formatType(call.context(), type);
+    }
+    boolean isBuiltin = type.getOid() < Catalog.FIRST_USER_OID;
+    return isBuiltin && call.getInt(1) < 0
+        ? SystemObjectNames.formatQualifiedType(call.getCatalog(), type)
+        : SystemObjectNames.formatType(call.context(), type.withTypmod(call.getInt(1)));
+  }
+
+  private static @Nullable String printIndex(Call call, int columnNumber, boolean pretty) {
+    Index index = call.findObject(Index.class);
+    if (index == null) {
+      return null;
+    }
+    DefinitionPrinter printer = new DefinitionPrinter(call.context(), pretty);
+    return columnNumber == 0
+        ? printer.printIndex(index)
+        : printer.printIndexColumn(index, columnNumber);
+  }
+
+  private static @Nullable String printConstraint(Call call) {
+    for (Table table : call.getCatalog().list(Table.class)) {
+      for (Constraint constraint : table.constraints()) {
+        if (constraint.oid() == call.getInt(0)) {
+          return createPrinter(call, 1).printConstraint(table, constraint);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String printView(Call call, @Nullable Relation relation) {
+    return relation instanceof View view ? createPrinter(call, 1).printView(view) : null;
+  }
+
+  private static @Nullable String findSerialSequence(Call call) {
+    Relation relation = resolveRelation(call);
+    Sequence sequence =
+        call.getCatalog()
+            .findOwnedSequence(
+                relation.oid(), PrivilegeFunctions.resolveColumn(relation, call.getText(1)));
+    return sequence == null
+        ? null
+        : SystemObjectNames.formatQualifiedRelation(call.getCatalog(), sequence);
+  }
+
+  private static Relation resolveRelation(Call call) {
+    return call.context()
+        .createResolver()
+        .resolveRelation(Identifiers.parseQualifiedName(call.getText(0)));
+  }
+
+  private static Optional<Signature> findSignature(Call call) {
+    return Optional.ofNullable(Procedures.findSignature(call.context(), call.getInt(0)));
+  }
+}

@@ -1,0 +1,237 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Prints catalog objects as the SQL that would create them under the session's search path. */
+final class DefinitionPrinter {
+  private final ExecutionContext context;
+  private final Catalog catalog;
+
+  /** Whether to omit the parentheses and schema names that are not needed. */
+  private final boolean pretty;
+
+  DefinitionPrinter(ExecutionContext context, boolean pretty) {
+    this.context = context;
+    this.catalog = context.getCatalog();
+    this.pretty = pretty;
+  }
+
+  /** Prints a stored expression. The expressions of an index are stored as one row constructor. */
+  String printExpression(String stored) {
+    Expr expression = Parser.parseExpression(stored);
+    List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
+    return elements.stream()
+        .map(element -> Trees.rewrite(element, this::shortenNames))
+        .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)
+        .collect(Collectors.joining(", "));
+  }
+
+  String printIndex(Index index) {
+    Table table = catalog.get(Table.class, index.tableOid());
+    String keys =
+        index.keys().stream()
+            .map(key -> printKey(table, key) + printOrder(key))
+            .collect(Collectors.joining(", ", "(", ")"));
+    String predicate = index.predicate();
+    return (index.isUnique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
+        + Identifiers.quote(index.name())
+        + " ON "
+        + (pretty
+            ? SystemObjectNames.formatRelation(context, table)
+            : SystemObjectNames.formatQualifiedRelation(catalog, table))
+        + " USING btree "
+        + keys
+        + printIncluded(table, index)
+        + printNullTreatment(index)
+        + (predicate == null ? "" : " WHERE " + printExpression(predicate));
+  }
+
+  /** Prints the one-based {@code columnNumber} of {@code index}, or nothing if there is none. */
+  String printIndexColumn(Index index, int columnNumber) {
+    Table table = catalog.get(Table.class, index.tableOid());
+    List<String> columns =
+        Stream.concat(
+                index.keys().stream().map(key -> printKey(table, key)),
+                index.includedColumns().stream().map(position -> printColumn(table, position)))
+            .toList();
+    return columnNumber >= 1 && columnNumber <= columns.size() ? columns.get(columnNumber - 1) : "";
+  }
+
+  String printConstraint(Table table, Constraint constraint) {
+    return switch (constraint) {
+      case Constraint.Check check ->
+          "CHECK ("
+              + printExpression(check.expression())
+              + ")"
+              + (check.validated() ? "" : " NOT VALID");
+      case Constraint.Unique unique -> {
+        Index index = table.getIndex(unique.indexOid());
+        yield (unique.primary() ? "PRIMARY KEY" : "UNIQUE")
+            + printNullTreatment(index)
+            + " "
+            + printColumns(table, unique.columns())
+            + printIncluded(table, index);
+      }
+      case Constraint.ForeignKey key -> printForeignKey(table, key);
+    };
+  }
+
+  /** Prints the query of {@code view} with the current names of the relations that it reads. */
+  String printView(View view) {
+    Query query =
+        Trees.rewrite(
+            Parser.parseQuery(view.query()),
+            node ->
+                node instanceof FromItem.Relation item
+                    ? renameRelation(view, item)
+                    : shortenNames(node));
+    return " " + SqlPrinter.print(query) + ";";
+  }
+
+  private FromItem renameRelation(View view, FromItem.Relation item) {
+    QualifiedName written = item.name();
+    List<String> writtenName =
+        written.schema() == null
+            ? List.of(written.name())
+            : List.of(written.schema(), written.name());
+    for (View.Reference reference : view.references()) {
+      if (reference.writtenName().equals(writtenName)) {
+        Relation relation = catalog.get(Relation.class, reference.oid());
+        QualifiedName name =
+            Identifiers.parseQualifiedName(SystemObjectNames.formatRelation(context, relation));
+        List<String> columnAliases = item.alias() == null ? List.of() : item.alias().columnNames();
+        if (columnAliases.isEmpty()) {
+          columnAliases = listRenamedColumns(relation, reference);
+        }
+        boolean needsAlias =
+            item.alias() != null
+                || !relation.name().equals(written.name())
+                || !columnAliases.isEmpty();
+        return new FromItem.Relation(
+            name, needsAlias ? new FromItem.Alias(item.getReferenceName(), columnAliases) : null);
+      }
+    }
+    return item;
+  }
+
+  /**
+   * Returns the names by which the view's text knows the columns, or none if they are unchanged.
+   */
+  private static List<String> listRenamedColumns(Relation relation, View.Reference reference) {
+    List<String> names = new ArrayList<>();
+    boolean isRenamed = false;
+    for (int position = 0; position < reference.columnNames().size(); position++) {
+      Column column = relation.columns().get(position);
+      if (!column.dropped()) {
+        names.add(reference.columnNames().get(position));
+        isRenamed |= !names.getLast().equals(column.name());
+      }
+    }
+    return isRenamed ? names : List.of();
+  }
+
+  /** Rewrites the stored name of a sequence or an enum as the search path requires. */
+  private Object shortenNames(Object node) {
+    if (node instanceof Expr.Cast(Expr.Literal literal, TypeName type, Position position)
+        && type.name().name().equals("regclass")
+        && !type.isArray()
+        && literal.kind() != Expr.LiteralKind.NULL) {
+      String name =
+          Types.REGCLASS.formatText(Types.REGCLASS.parseText(literal.text(), context), context);
+      return new Expr.Cast(
+          new Expr.Literal(Expr.LiteralKind.STRING, name, position),
+          new TypeName(QualifiedName.of("regclass"), List.of(), false),
+          position);
+    }
+    if (node instanceof TypeName type) {
+      EnumType visible = context.createResolver().findEnum(QualifiedName.of(type.name().name()));
+      if (visible != null
+          && catalog.get(Schema.class, visible.schemaOid()).name().equals(type.name().schema())) {
+        return new TypeName(QualifiedName.of(visible.name()), type.modifiers(), type.isArray());
+      }
+    }
+    return node;
+  }
+
+  private String printForeignKey(Table table, Constraint.ForeignKey key) {
+    Table referenced = catalog.get(Table.class, key.referencedTableOid());
+    return "FOREIGN KEY "
+        + printColumns(table, key.columns())
+        + " REFERENCES "
+        + SystemObjectNames.formatRelation(context, referenced)
+        + printColumns(referenced, key.referencedColumns())
+        + (key.matchFull() ? " MATCH FULL" : "")
+        + printAction(" ON UPDATE ", key.onUpdate())
+        + printAction(" ON DELETE ", key.onDelete())
+        + switch (key.timing()) {
+          case NOT_DEFERRABLE -> "";
+          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        }
+        + (key.validated() ? "" : " NOT VALID");
+  }
+
+  private String printKey(Table table, Index.Key key) {
+    String expression = key.expression();
+    if (expression == null) {
+      return printColumn(table, key.position());
+    }
+    Expr parsed = Parser.parseExpression(expression);
+    boolean hasCallSyntax =
+        parsed instanceof Expr.FunctionCall || parsed instanceof Expr.Conditional;
+    return hasCallSyntax ? printExpression(expression) : "(" + printExpression(expression) + ")";
+  }
+
+  private static String printOrder(Index.Key key) {
+    String nulls = key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+    return (key.descending() ? " DESC" : "") + (key.nullsFirst() == key.descending() ? "" : nulls);
+  }
+
+  private static String printAction(String event, Constraint.Action action) {
+    return action == Constraint.Action.NO_ACTION ? "" : event + action.name().replace('_', ' ');
+  }
+
+  private static String printIncluded(Table table, Index index) {
+    return index.includedColumns().isEmpty()
+        ? ""
+        : " INCLUDE " + printColumns(table, index.includedColumns());
+  }
+
+  private static String printNullTreatment(Index index) {
+    return index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT ? " NULLS NOT DISTINCT" : "";
+  }
+
+  private static String printColumns(Table table, List<Integer> positions) {
+    return positions.stream()
+        .map(position -> printColumn(table, position))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private static String printColumn(Table table, int position) {
+    return Identifiers.quote(table.columns().get(position).name());
+  }
+}

@@ -1,0 +1,117 @@
+package dev.quorate.sql.system;
+
+import static dev.quorate.sql.system.SystemOids.PG_CLASS;
+import static dev.quorate.sql.system.SystemOids.PG_CONSTRAINT;
+import static dev.quorate.sql.system.SystemOids.PG_NAMESPACE;
+import static dev.quorate.sql.system.SystemOids.PG_REWRITE;
+import static dev.quorate.sql.system.SystemOids.PG_TYPE;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The rows of {@code pg_depend}, by which clients find owned sequences and order a dump. */
+final class DependencyRows {
+  private static final char NORMAL = 'n';
+  private static final char AUTOMATIC = 'a';
+  private static final char INTERNAL = 'i';
+
+  private final RowWriter rows;
+
+  private DependencyRows(RowWriter rows) {
+    this.rows = rows;
+  }
+
+  static void writeDependencies(Catalog catalog, RowWriter rows) {
+    DependencyRows writer = new DependencyRows(rows);
+    for (EnumType type : catalog.list(EnumType.class)) {
+      writer.addDependency(PG_TYPE, type.oid(), NORMAL, PG_NAMESPACE, type.schemaOid());
+      writer.addDependency(PG_TYPE, type.arrayOid(), INTERNAL, PG_TYPE, type.oid());
+    }
+    for (Relation relation : catalog.list(Relation.class)) {
+      writer.writeRelation(relation);
+    }
+  }
+
+  private void writeRelation(Relation relation) {
+    addDependency(PG_CLASS, relation.oid(), NORMAL, PG_NAMESPACE, relation.schemaOid());
+    for (int position = 0; position < relation.columns().size(); position++) {
+      Column column = relation.columns().get(position);
+      if (!column.dropped() && column.type().getOid() >= Catalog.FIRST_USER_OID) {
+        addDependency(PG_CLASS, relation.oid(), NORMAL, PG_TYPE, column.type().getOid())
+            .set("objsubid", position + 1L);
+      }
+    }
+    if (relation instanceof Table table) {
+      writeIndexesAndConstraints(table);
+    } else if (relation instanceof View view) {
+      addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
+      view.references()
+          .forEach(reference ->
+              addColumnDependencies(
+                  PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns()));
+    } else if (relation instanceof Sequence sequence && sequence.owner() != null) {
+      Sequence.Owner owner = sequence.owner();
+      addColumnDependencies(
+          PG_CLASS,
+          sequence.oid(),
+          owner.identity() ? INTERNAL : AUTOMATIC,
+          owner.tableOid(),
+          List.of(owner.position()));
+    }
+  }
+
+  private void writeIndexesAndConstraints(Table table) {
+    Set<Integer> constraintIndexOids = new HashSet<>();
+    for (Constraint constraint : table.constraints()) {
+      addColumnDependencies(
+          PG_CONSTRAINT, constraint.oid(), AUTOMATIC, table.oid(), constraint.columns());
+      if (constraint instanceof Constraint.Unique unique) {
+        constraintIndexOids.add(unique.indexOid());
+        addDependency(PG_CLASS, unique.indexOid(), INTERNAL, PG_CONSTRAINT, unique.oid());
+      } else if (constraint instanceof Constraint.ForeignKey key) {
+        addColumnDependencies(
+            PG_CONSTRAINT, key.oid(), NORMAL, key.referencedTableOid(), key.referencedColumns());
+        addDependency(PG_CONSTRAINT, key.oid(), NORMAL, PG_CLASS, key.referencedIndexOid());
+      }
+    }
+    for (Index index : table.indexes()) {
+      if (!constraintIndexOids.contains(index.oid())) {
+        addColumnDependencies(
+            PG_CLASS,
+            index.oid(),
+            AUTOMATIC,
+            table.oid(),
+            index.keys().stream().map(Index.Key::position).distinct().toList());
+      }
+    }
+  }
+
+  /** Depends on each of {@code positions}, or on the whole relation if there are none. */
+  private void addColumnDependencies(
+      int classOid, int objectOid, char kind, int relationOid, List<Integer> positions) {
+    for (int position : positions.isEmpty() ? List.of(-1) : positions) {
+      addDependency(classOid, objectOid, kind, PG_CLASS, relationOid)
+          .set("refobjsubid", position + 1L);
+    }
+  }
+
+  private RowWriter addDependency(
+      int classOid, int objectOid, char kind, int referencedClassOid, int referencedOid) {
+    return rows.addRow()
+        .set("classid", classOid)
+        .set("objid", objectOid)
+        .setCode("deptype", kind)
+        .set("refclassid", referencedClassOid)
+        .set("refobjid", referencedOid);
+  }
+}

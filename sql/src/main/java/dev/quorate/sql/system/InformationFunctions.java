@@ -1,0 +1,140 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.parser.Keywords;
+import dev.quorate.sql.system.CatalogFunctions.Call;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RecordValue;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.SequenceState;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Visibility tests and the other small functions that clients' catalog queries call. */
+final class InformationFunctions {
+  private static final long UTF8_ENCODING = 6;
+  private static final List<String> SIZE_UNITS = List.of("kB", "MB", "GB", "TB", "PB");
+
+  private InformationFunctions() {}
+
+  static void defineFunctions(CatalogFunctions functions) {
+    functions.define(
+        "pg_table_is_visible(oid) bool",
+        call ->
+            call.findObject(CatalogObject.class) instanceof Relation relation
+                ? call.context().createResolver().isVisible(relation)
+                : null);
+    functions.define(
+        "pg_type_is_visible(oid) bool",
+        call -> {
+          DataType type = call.getCatalog().findType(call.getInt(0));
+          return type == null ? null : SystemObjectNames.isVisible(call.context(), type);
+        });
+    for (String kind : List.of("function", "collation", "operator", "opclass")) {
+      // Every such object is in pg_catalog, which is always searched.
+      functions.define("pg_" + kind + "_is_visible(oid) bool", _ -> true);
+    }
+    functions.define(
+        "pg_encoding_to_char(int4) name", call -> call.getInt(0) == UTF8_ENCODING ? "UTF8" : "");
+    functions.define(
+        "pg_char_to_encoding(name) int4",
+        call -> call.getText(0).replace("-", "").equalsIgnoreCase("utf8") ? UTF8_ENCODING : -1L);
+    functions.define("getdatabaseencoding() name", _ -> "UTF8");
+    functions.define(
+        "pg_relation_is_publishable(regclass) bool",
+        call -> call.findObject(Relation.class) == null ? null : false);
+    functions.define("pg_tablespace_location(oid) text", _ -> "");
+    functions.define("pg_my_temp_schema() oid", _ -> 0L);
+    functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
+    functions.define("pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
+    functions.define("pg_size_pretty(int8) text", call -> formatSize((Long) call.arguments()[0]));
+    for (String name :
+        List.of("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size")) {
+      // All relations share the files of one row store, so the size of each is unknown.
+      functions.define(name + "(regclass) int8", _ -> null);
+    }
+    functions
+        .getBuilder()
+        .define("pg_partition_ancestors(regclass) regclass")
+        .asSetReturning((_, _) -> Collections.emptyIterator());
+    functions.defineTable(
+        "pg_get_keywords() (word text, catcode char, barelabel bool)", _ -> listKeywords());
+    functions.defineTable(
+        "pg_options_to_table(text[]) (option_name text, option_value text)",
+        InformationFunctions::splitOptions);
+    functions
+        .getBuilder()
+        .define("_pg_expandarray(anyarray) (x anyelement, n int4)")
+        .asPolymorphic(
+            FunctionDefinition.Kind.SET_RETURNING,
+            types -> createArrayExpander(types.getFirst().getElementType()));
+  }
+
+  private static @Nullable Long findLastValue(Call call) {
+    Sequence sequence = call.findObject(Sequence.class);
+    if (sequence == null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "relation with OID " + call.getInt(0) + " is not a sequence");
+    }
+    if (!call.getCatalog()
+        .hasPrivilege(call.context().getCurrentRole(), sequence.acl(), Privilege.USAGE)) {
+      call.context().createResolver().requirePrivilege(sequence, Privilege.SELECT);
+    }
+    SequenceState state = call.context().getTransaction().getSequenceState(sequence.storageId());
+    return state != null && state.called() ? state.value() : null;
+  }
+
+  /** Uses the first unit in which the rounded size is below 10240. */
+  private static String formatSize(long byteCount) {
+    if (byteCount > -10240 && byteCount < 10240) {
+      return byteCount + " bytes";
+    }
+    long halfUnits = byteCount / 512;
+    int unit = 0;
+    while (unit < SIZE_UNITS.size() - 1 && Math.abs(halfUnits) >= 20479) {
+      halfUnits /= 1024;
+      unit++;
+    }
+    return (halfUnits + Long.signum(halfUnits)) / 2 + " " + SIZE_UNITS.get(unit);
+  }
+
+  private static List<Object[]> listKeywords() {
+    return Keywords.listKeywords().stream()
+        .map(word -> {
+          String category = Keywords.getCategory(word).name().substring(0, 1);
+          return new Object[] {word, category, Keywords.isBareLabel(word)};
+        })
+        .toList();
+  }
+
+  private static List<Object[]> splitOptions(Call call) {
+    return Arrays.stream(((ArrayValue) call.arguments()[0]).elements())
+        .filter(Objects::nonNull)
+        .map(option -> Arrays.copyOf(((String) option).split("=", 2), 2, Object[].class))
+        .toList();
+  }
+
+  private static Implementation.SetReturning createArrayExpander(DataType elementType) {
+    DataType rowType =
+        DataType.createRecord(
+            List.of(new DataType.Field("x", elementType), new DataType.Field("n", Types.INT4)));
+    return (_, arguments) -> {
+      Object[] elements = ((ArrayValue) arguments[0]).elements();
+      return IntStream.range(0, elements.length)
+          .mapToObj(index -> new RecordValue(rowType, new Object[] {elements[index], index + 1L}))
+          .iterator();
+    };
+  }
+}

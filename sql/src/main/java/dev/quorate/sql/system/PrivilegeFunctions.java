@@ -1,0 +1,260 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.system.CatalogFunctions.Call;
+import dev.quorate.sql.type.ArrayValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** {@code has_*_privilege}, {@code pg_has_role} and the functions on {@code aclitem}. */
+final class PrivilegeFunctions {
+  private static final String GRANT_OPTION = " WITH GRANT OPTION";
+
+  /** The default privileges of an owner, by the object type codes of {@code acldefault}. */
+  private static final Map<String, String> OWNER_PRIVILEGES =
+      Map.ofEntries(
+          Map.entry("r", AclItems.TABLE_PRIVILEGES),
+          Map.entry("s", AclItems.SEQUENCE_PRIVILEGES),
+          Map.entry("n", AclItems.SCHEMA_PRIVILEGES),
+          Map.entry("d", "CTc"),
+          Map.entry("f", "X"),
+          Map.entry("l", "U"),
+          Map.entry("T", "U"),
+          Map.entry("t", "C"),
+          Map.entry("L", "rw"),
+          Map.entry("F", "U"),
+          Map.entry("S", "U"));
+
+  private static final Map<String, String> PUBLIC_PRIVILEGES =
+      Map.of("d", "Tc", "f", "X", "l", "U", "T", "U");
+
+  /**
+   * Answers whether {@code role} holds one of {@code privileges}; null if the object's OID is
+   * unknown.
+   */
+  @FunctionalInterface
+  private interface Inquiry {
+    @Nullable Boolean test(
+        ExecutionContext context, Role role, List<Object> object, List<String> privileges);
+  }
+
+  private PrivilegeFunctions() {}
+
+  static void defineFunctions(CatalogFunctions functions) {
+    List<String> nameOrOid = List.of("text", "oid");
+    defineInquiry(
+        functions,
+        "has_table_privilege",
+        nameOrOid,
+        (context, role, object, privileges) ->
+            testRelation(context, role, object, privileges, AclItems.TABLE_PRIVILEGES));
+    defineInquiry(
+        functions,
+        "has_sequence_privilege",
+        nameOrOid,
+        (context, role, object, privileges) ->
+            testRelation(context, role, object, privileges, AclItems.SEQUENCE_PRIVILEGES));
+    Inquiry columnInquiry =
+        (context, role, object, privileges) ->
+            testRelation(context, role, object, privileges, "arwx");
+    defineInquiry(functions, "has_any_column_privilege", nameOrOid, columnInquiry);
+    defineInquiry(
+        functions,
+        "has_column_privilege",
+        List.of("text, text", "text, int2", "oid, text", "oid, int2"),
+        columnInquiry);
+    defineInquiry(functions, "has_schema_privilege", nameOrOid, PrivilegeFunctions::testSchema);
+    defineInquiry(functions, "has_database_privilege", nameOrOid, PrivilegeFunctions::testDatabase);
+    defineInquiry(
+        functions,
+        "pg_has_role",
+        List.of("name", "oid"),
+        (context, role, object, _) ->
+            context
+                .getCatalog()
+                .isMember(
+                    role,
+                    object.getFirst() instanceof Long oid
+                        ? oid.intValue()
+                        : resolveRole(context.getCatalog(), (String) object.getFirst()).oid()));
+    functions.define("acldefault(char, oid) aclitem[]", PrivilegeFunctions::createDefaultAcl);
+    functions.defineTable(
+        "aclexplode(aclitem[]) (grantor oid, grantee oid, privilege_type text, is_grantable bool)",
+        PrivilegeFunctions::explodeAcl);
+  }
+
+  static Role resolveRole(Catalog catalog, String name) {
+    Role role = catalog.findRole(name);
+    if (role == null) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    }
+    return role;
+  }
+
+  static int resolveColumn(Relation relation, String name) {
+    int position = relation.findColumn(name);
+    if (position < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"" + name + "\" of relation \"" + relation.name() + "\" does not exist");
+    }
+    return position;
+  }
+
+  /** Defines the overloads for the current role, and for a role that is given by name or by OID. */
+  private static void defineInquiry(
+      CatalogFunctions functions, String name, List<String> objectParameters, Inquiry inquiry) {
+    for (String roleParameter : List.of("", "name, ", "oid, ")) {
+      for (String objectParameter : objectParameters) {
+        functions.define(
+            name + "(" + roleParameter + objectParameter + ", text) bool",
+            call -> {
+              List<Object> arguments = Arrays.asList(call.arguments());
+              Role role =
+                  roleParameter.isEmpty() ? call.context().getCurrentRole() : getRoleArgument(call);
+              List<String> privileges =
+                  Arrays.stream(((String) arguments.getLast()).split(","))
+                      .map(word -> word.strip().toUpperCase(Locale.ROOT))
+                      .toList();
+              return inquiry.test(
+                  call.context(),
+                  role,
+                  arguments.subList(roleParameter.isEmpty() ? 0 : 1, arguments.size() - 1),
+                  privileges);
+            });
+      }
+    }
+  }
+
+  /**
+   * Returns the role of the first argument. {@code public} and an unknown OID hold what everyone
+   * does.
+   */
+  private static Role getRoleArgument(Call call) {
+    Role role =
+        call.arguments()[0] instanceof String name
+            ? name.equals("public") ? null : resolveRole(call.getCatalog(), name)
+            : call.findObject(Role.class);
+    return role != null
+        ? role
+        : new Role(Acl.PUBLIC, "public", false, false, false, null, List.of());
+  }
+
+  private static @Nullable Boolean testRelation(
+      ExecutionContext context,
+      Role role,
+      List<Object> object,
+      List<String> privileges,
+      String validCodes) {
+    Relation relation =
+        object.getFirst() instanceof Long oid
+            ? context.getCatalog().find(Relation.class, oid.intValue())
+            : context
+                .createResolver()
+                .resolveRelation(Identifiers.parseQualifiedName((String) object.getFirst()));
+    if (relation == null) {
+      return null;
+    }
+    if (object.size() > 1 && object.getLast() instanceof String column) {
+      resolveColumn(relation, column);
+    }
+    return testAcl(
+        context.getCatalog(),
+        role,
+        RelationRows.getAcl(context.getCatalog(), relation),
+        privileges,
+        validCodes);
+  }
+
+  private static @Nullable Boolean testSchema(
+      ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
+    Schema schema =
+        object.getFirst() instanceof Long oid
+            ? context.getCatalog().find(Schema.class, oid.intValue())
+            : context.createResolver().resolveSchema((String) object.getFirst());
+    return schema == null
+        ? null
+        : testAcl(context.getCatalog(), role, schema.acl(), privileges, AclItems.SCHEMA_PRIVILEGES);
+  }
+
+  private static Boolean testDatabase(
+      ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
+    if (!object.getFirst().equals(context.getSession().getDatabaseName())
+        && !object.getFirst().equals((long) Catalog.DATABASE_OID)) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + object.getFirst() + "\" does not exist");
+    }
+    return role.superuser() || privileges.contains("CONNECT");
+  }
+
+  private static boolean testAcl(
+      Catalog catalog, Role role, Acl acl, List<String> privileges, String validCodes) {
+    boolean isHeld = false;
+    for (String text : privileges) {
+      String name = text.replace(GRANT_OPTION, "");
+      Privilege privilege =
+          Arrays.stream(Privilege.values())
+              .filter(candidate ->
+                  candidate.name().equals(name) && validCodes.indexOf(candidate.getCode()) >= 0)
+              .findFirst()
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.INVALID_PARAMETER_VALUE,
+                      "unrecognized privilege type: \"" + text + "\""));
+      isHeld |=
+          text.endsWith(GRANT_OPTION)
+              ? catalog.isMember(role, acl.ownerOid())
+              : catalog.hasPrivilege(role, acl, privilege);
+    }
+    return isHeld;
+  }
+
+  private static ArrayValue createDefaultAcl(Call call) {
+    String owner =
+        call.getCatalog().find(CatalogObject.class, call.getInt(1)) instanceof Role role
+            ? role.name()
+            : Integer.toUnsignedString(call.getInt(1));
+    List<String> items = new ArrayList<>();
+    String publicCodes = PUBLIC_PRIVILEGES.get(call.getText(0));
+    if (publicCodes != null) {
+      items.add(new AclItems.Item("", publicCodes, owner).toString());
+    }
+    String ownerCodes = OWNER_PRIVILEGES.get(call.getText(0));
+    if (ownerCodes != null) {
+      items.add(new AclItems.Item(owner, ownerCodes, owner).toString());
+    }
+    return ArrayValue.of(items);
+  }
+
+  private static List<Object[]> explodeAcl(Call call) {
+    List<Object[]> rows = new ArrayList<>();
+    for (Object text : ((ArrayValue) call.arguments()[0]).elements()) {
+      AclItems.Item item = AclItems.parseItem(String.valueOf(text));
+      long grantorOid = resolveRole(call.getCatalog(), item.grantor()).oid();
+      long granteeOid =
+          item.grantee().isEmpty()
+              ? Acl.PUBLIC
+              : resolveRole(call.getCatalog(), item.grantee()).oid();
+      for (Privilege privilege : Privilege.values()) {
+        if (item.privilegeCodes().indexOf(privilege.getCode()) >= 0) {
+          rows.add(new Object[] {grantorOid, granteeOid, privilege.name(), false});
+        }
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of the registry as {@code pg_proc} rows and {@code regproc} names. */
+final class Procedures {
+  /** Drivers recognize an array type by these two input functions, which SQL cannot call. */
+  static final int ARRAY_IN = 750;
+
+  static final int ARRAY_RECV = 2400;
+
+  private static final Map<Integer, String> INPUT_FUNCTIONS =
+      new TreeMap<>(Map.of(ARRAY_IN, "array_in", ARRAY_RECV, "array_recv"));
+
+  /** A function's OID is this plus its index in the registry. */
+  private static final int FIRST_OID = 7000;
+
+  private Procedures() {}
+
+  static void writeProcedures(ExecutionContext context, RowWriter rows) {
+    INPUT_FUNCTIONS.forEach((oid, name) ->
+        rows.addRow()
+            .set("oid", oid.longValue())
+            .set("proname", name)
+            .set("prosrc", name)
+            .set("prokind", "f")
+            .set("provolatile", "s")
+            .set("prorettype", Types.ANYARRAY.getOid()));
+    int oid = FIRST_OID;
+    for (FunctionDefinition definition : listDefinitions(context)) {
+      Signature signature = definition.signature();
+      if (!signature.isOperator()) {
+        rows.addRow()
+            .set("oid", oid)
+            .set("proname", signature.name())
+            .set("prosrc", signature.name())
+            .set("proisstrict", definition.isStrict())
+            .set("proretset", definition.kind() == FunctionDefinition.Kind.SET_RETURNING)
+            .setCode("provolatile", Character.toLowerCase(definition.volatility().name().charAt(0)))
+            .set("pronargs", signature.parameters().size())
+            .set("prorettype", signature.resultType().getOid())
+            .setIntegers(
+                "proargtypes", signature.getParameterTypes().stream().mapToInt(DataType::getOid), 0)
+            .set(
+                "prokind",
+                switch (definition.kind()) {
+                  case AGGREGATE -> "a";
+                  case WINDOW -> "w";
+                  case SCALAR, SET_RETURNING -> "f";
+                });
+      }
+      oid++;
+    }
+  }
+
+  static @Nullable Signature findSignature(ExecutionContext context, int oid) {
+    List<FunctionDefinition> definitions = listDefinitions(context);
+    return oid >= FIRST_OID && oid - FIRST_OID < definitions.size()
+        ? definitions.get(oid - FIRST_OID).signature()
+        : null;
+  }
+
+  static @Nullable String findName(ExecutionContext context, int oid) {
+    Signature signature = findSignature(context, oid);
+    return signature != null ? signature.name() : INPUT_FUNCTIONS.get(oid);
+  }
+
+  /** Returns the OID of the only function called {@code name}. */
+  static int resolveName(ExecutionContext context, QualifiedName name) {
+    IntStream registered = IntStream.range(FIRST_OID, FIRST_OID + listDefinitions(context).size());
+    int[] oids =
+        IntStream.concat(INPUT_FUNCTIONS.keySet().stream().mapToInt(Integer::intValue), registered)
+            .filter(oid -> name.name().equals(findName(context, oid)))
+            .toArray();
+    if (oids.length == 0 || (name.schema() != null && !name.schema().equals("pg_catalog"))) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function \"" + name + "\" does not exist");
+    }
+    if (oids.length > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + name + "\"");
+    }
+    return oids[0];
+  }
+
+  private static List<FunctionDefinition> listDefinitions(ExecutionContext context) {
+    return context.getEnvironment().functions().listDefinitions();
+  }
+}

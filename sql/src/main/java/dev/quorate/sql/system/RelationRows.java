@@ -1,0 +1,180 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows that describe relations and their columns. */
+final class RelationRows {
+  private RelationRows() {}
+
+  static void writeClasses(Catalog catalog, RowWriter rows) {
+    for (Relation relation : listRelations(catalog)) {
+      Acl acl = getAcl(catalog, relation);
+      rows.addRow()
+          .set("oid", relation.oid())
+          .set("relname", relation.name())
+          .set("relnamespace", relation.schemaOid())
+          .set("relowner", acl.ownerOid())
+          .set("relnatts", listColumns(catalog, relation).size())
+          .set("reltuples", -1.0);
+      switch (relation) {
+        case Index index ->
+            rows.set("relkind", "i")
+                .set("relam", SystemOids.BTREE_ACCESS_METHOD)
+                .set("relfilenode", index.storageId());
+        case Sequence _ ->
+            rows.set("relkind", "S")
+                .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.SEQUENCE_PRIVILEGES));
+        case View _ ->
+            rows.set("relkind", "v")
+                .set("relhasrules", true)
+                .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));
+        default ->
+            rows.set("relkind", "r")
+                .set("relam", SystemOids.HEAP_ACCESS_METHOD)
+                .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));
+      }
+      if (relation instanceof Table table) {
+        // PostgreSQL enforces foreign keys by triggers, so clients look for them only if
+        // relhastriggers.
+        boolean hasForeignKeys =
+            !table.getConstraints(Constraint.ForeignKey.class).isEmpty()
+                || !catalog.getReferrers(table.oid()).isEmpty();
+        rows.set("relfilenode", table.storageId())
+            .set("reltuples", (double) (float) table.estimatedRowCount())
+            .set("relreplident", "d")
+            .set("relhasindex", !table.indexes().isEmpty())
+            .set("relhastriggers", hasForeignKeys)
+            .set("relchecks", table.getConstraints(Constraint.Check.class).size());
+      }
+    }
+  }
+
+  static void writeAttributes(Catalog catalog, RowWriter rows) {
+    for (Relation relation : listRelations(catalog)) {
+      int number = 0;
+      for (Column column : listColumns(catalog, relation)) {
+        DataType type = column.type();
+        rows.addRow()
+            .set("attrelid", relation.oid())
+            .set("attnum", ++number)
+            .set("attisdropped", column.dropped())
+            .set(
+                "attname",
+                column.dropped() ? "........pg.dropped." + number + "........" : column.name())
+            .set("atttypid", column.dropped() ? 0 : type.getOid())
+            .set("atttypmod", type.getTypmod())
+            .set("attlen", type.getLength())
+            .set("attndims", type.isArray() ? 1 : 0)
+            .set("attbyval", TypeRows.isPassedByValue(type))
+            .set("attalign", TypeRows.getAlignment(type))
+            .set("attstorage", TypeRows.getStorage(type))
+            .set("attcollation", TypeRows.getCollationOid(type))
+            .set("attnotnull", column.notNull() || relation instanceof Sequence)
+            .set("atthasdef", column.expression() != null)
+            .set("attgenerated", column.generation() == Column.Generation.STORED ? "s" : "")
+            .set(
+                "attidentity",
+                switch (column.generation()) {
+                  case IDENTITY_ALWAYS -> "a";
+                  case IDENTITY_BY_DEFAULT -> "d";
+                  case NONE, STORED -> "";
+                });
+      }
+    }
+  }
+
+  /** Defaults have no OIDs of their own, so they are numbered within this catalog version. */
+  static void writeDefaults(Catalog catalog, RowWriter rows) {
+    int nextOid = Catalog.FIRST_USER_OID;
+    for (Table table : catalog.list(Table.class)) {
+      int number = 0;
+      for (Column column : table.columns()) {
+        number++;
+        String expression = column.expression();
+        if (expression != null) {
+          boolean isUntyped =
+              Parser.parseExpression(expression) instanceof Expr.Literal literal
+                  && literal.kind() == Expr.LiteralKind.STRING;
+          rows.addRow()
+              .set("oid", nextOid++)
+              .set("adrelid", table.oid())
+              .set("adnum", number)
+              .set(
+                  "adbin",
+                  isUntyped
+                      ? expression
+                          + "::"
+                          + SystemObjectNames.formatQualifiedType(catalog, column.type())
+                      : expression);
+        }
+      }
+    }
+  }
+
+  static void writeSequences(Catalog catalog, RowWriter rows) {
+    for (Sequence sequence : catalog.list(Sequence.class)) {
+      rows.addRow()
+          .set("seqrelid", sequence.oid())
+          .set("seqtypid", sequence.type().getOid())
+          .set("seqstart", sequence.range().start())
+          .set("seqincrement", sequence.range().increment())
+          .set("seqmin", sequence.range().minimum())
+          .set("seqmax", sequence.range().maximum())
+          .set("seqcache", sequence.cacheSize())
+          .set("seqcycle", sequence.range().cycle());
+    }
+  }
+
+  /** A view's rule has the OID of the view. */
+  static void writeViewRules(Catalog catalog, RowWriter rows) {
+    for (View view : catalog.list(View.class)) {
+      rows.addRow()
+          .set("oid", view.oid())
+          .set("ev_class", view.oid())
+          .set("ev_action", view.query());
+    }
+  }
+
+  /** Returns the ACL of {@code relation}, or of its table if it is an index. */
+  static Acl getAcl(Catalog catalog, Relation relation) {
+    return relation instanceof Index index
+        ? catalog.get(Table.class, index.tableOid()).acl()
+        : relation.acl();
+  }
+
+  private static List<Relation> listRelations(Catalog catalog) {
+    List<Relation> relations = new ArrayList<>(catalog.listSystemRelations());
+    for (Relation relation : catalog.list(Relation.class)) {
+      relations.add(relation);
+      if (relation instanceof Table table) {
+        relations.addAll(table.indexes());
+      }
+    }
+    return relations;
+  }
+
+  private static List<Column> listColumns(Catalog catalog, Relation relation) {
+    if (!(relation instanceof Index index)) {
+      return relation.columns();
+    }
+    List<Column> columns = new ArrayList<>(index.columns());
+    for (int position : index.includedColumns()) {
+      Column included = catalog.get(Table.class, index.tableOid()).columns().get(position);
+      columns.add(Column.of(included.name(), included.type()));
+    }
+    return columns;
+  }
+}

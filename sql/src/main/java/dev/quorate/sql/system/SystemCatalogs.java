@@ -1,0 +1,80 @@
+package dev.quorate.sql.system;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.VirtualTable;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The relations and functions of {@code pg_catalog} and {@code information_schema}. */
+public final class SystemCatalogs implements Extension {
+  /** The tables whose rows depend on the catalog alone, and are kept for each catalog version. */
+  private static final Map<String, BiConsumer<Catalog, RowWriter>> CATALOG_TABLES =
+      Map.ofEntries(
+          Map.entry("pg_namespace", DatabaseRows::writeNamespaces),
+          Map.entry("pg_authid", DatabaseRows::writeRoles),
+          Map.entry("pg_auth_members", DatabaseRows::writeMemberships),
+          Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),
+          Map.entry("pg_collation", (_, rows) -> DatabaseRows.writeCollations(rows)),
+          Map.entry("pg_language", (_, rows) -> DatabaseRows.writeLanguages(rows)),
+          Map.entry("pg_tablespace", (_, rows) -> DatabaseRows.writeTablespaces(rows)),
+          Map.entry("pg_class", RelationRows::writeClasses),
+          Map.entry("pg_attribute", RelationRows::writeAttributes),
+          Map.entry("pg_attrdef", RelationRows::writeDefaults),
+          Map.entry("pg_sequence", RelationRows::writeSequences),
+          Map.entry("pg_rewrite", RelationRows::writeViewRules),
+          Map.entry("pg_index", ConstraintRows::writeIndexes),
+          Map.entry("pg_constraint", ConstraintRows::writeConstraints),
+          Map.entry("pg_depend", DependencyRows::writeDependencies),
+          Map.entry("pg_description", Descriptions::writeDescriptions),
+          Map.entry("pg_type", TypeRows::writeTypes),
+          Map.entry("pg_enum", TypeRows::writeEnumLabels));
+
+  /** The tables whose rows depend on the session or on the node. */
+  private static final Map<String, BiConsumer<ExecutionContext, RowWriter>> CONTEXT_TABLES =
+      Map.of(
+          "pg_database", DatabaseRows::writeDatabase,
+          "pg_settings", DatabaseRows::writeSettings,
+          "pg_timezone_names", DatabaseRows::writeTimeZones,
+          "pg_proc", Procedures::writeProcedures);
+
+  private static final List<Relation> RELATIONS =
+      SystemSchemaLoader.loadRelations(SystemCatalogs::createRowSource);
+
+  @Override
+  public void defineFunctions(FunctionRegistry.Builder builder) {
+    CatalogFunctions functions = new CatalogFunctions(builder);
+    InformationFunctions.defineFunctions(functions);
+    DefinitionFunctions.defineFunctions(functions);
+    PrivilegeFunctions.defineFunctions(functions);
+    Descriptions.defineFunctions(functions);
+    SystemObjectNames.defineFunctions(functions);
+  }
+
+  @Override
+  public List<Relation> getRelations() {
+    return RELATIONS;
+  }
+
+  private static VirtualTable.RowSource createRowSource(String tableName, RowWriter.Layout layout) {
+    BiConsumer<Catalog, RowWriter> catalogTable = CATALOG_TABLES.get(tableName);
+    if (catalogTable != null) {
+      LoadingCache<Catalog, List<Object[]>> rowsByCatalog =
+          Caffeine.newBuilder()
+              .weakKeys()
+              .maximumSize(4)
+              .executor(Runnable::run)
+              .build(catalog -> RowWriter.collectRows(layout, catalog, catalogTable));
+      return context -> rowsByCatalog.get(context.getCatalog());
+    }
+    BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);
+    return context ->
+        contextTable == null ? List.of() : RowWriter.collectRows(layout, context, contextTable);
+  }
+}

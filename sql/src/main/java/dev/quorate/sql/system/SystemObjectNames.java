@@ -1,0 +1,153 @@
+package dev.quorate.sql.system;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ObjectNames;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The text input and output of {@code regclass} and the other OID alias types. */
+public final class SystemObjectNames implements ObjectNames {
+  private static final Set<SqlState> NOT_FOUND_STATES =
+      Set.of(
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.UNDEFINED_FUNCTION,
+          SqlState.AMBIGUOUS_FUNCTION,
+          SqlState.INVALID_SCHEMA_NAME);
+
+  @Override
+  public long resolveName(ExecutionContext context, DataType aliasType, String name) {
+    return switch (aliasType.getName()) {
+      case "regclass" ->
+          context.createResolver().resolveRelation(Identifiers.parseQualifiedName(name)).oid();
+      case "regtype" ->
+          context
+              .createResolver()
+              .resolveType(
+                  Trees.rewrite(Parser.parseTypeName(name), SystemObjectNames::dropPosition))
+              .getOid();
+      case "regnamespace" ->
+          context.createResolver().resolveSchema(parseUnqualifiedName(name)).oid();
+      case "regrole" ->
+          PrivilegeFunctions.resolveRole(context.getCatalog(), parseUnqualifiedName(name)).oid();
+      case "regproc" -> Procedures.resolveName(context, Identifiers.parseQualifiedName(name));
+      default -> throw SqlException.unsupported(aliasType.getName() + " input by name");
+    };
+  }
+
+  @Override
+  public @Nullable String findName(ExecutionContext context, DataType aliasType, long oid) {
+    CatalogObject object = context.getCatalog().find(CatalogObject.class, (int) oid);
+    return switch (aliasType.getName()) {
+      case "regclass" ->
+          object instanceof Relation relation ? formatRelation(context, relation) : null;
+      case "regtype" -> {
+        DataType type = context.getCatalog().findType((int) oid);
+        yield type == null ? null : formatType(context, type);
+      }
+      case "regnamespace" ->
+          object instanceof Schema schema ? Identifiers.quote(schema.name()) : null;
+      case "regrole" -> object instanceof Role role ? Identifiers.quote(role.name()) : null;
+      case "regproc", "regprocedure" -> Procedures.findName(context, (int) oid);
+      default -> null;
+    };
+  }
+
+  static void defineFunctions(CatalogFunctions functions) {
+    for (DataType type :
+        List.of(Types.REGCLASS, Types.REGTYPE, Types.REGNAMESPACE, Types.REGROLE, Types.REGPROC)) {
+      functions.define(
+          "to_" + type.getName() + "(text) " + type.getName(),
+          call -> {
+            try {
+              return call.context().resolveObjectName(type, call.getText(0));
+            } catch (SqlException e) {
+              if (NOT_FOUND_STATES.contains(e.getState())) {
+                return null;
+              }
+              throw e;
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns the quoted name of {@code relation}, with its schema if the search path does not find
+   * it.
+   */
+  static String formatRelation(ExecutionContext context, Relation relation) {
+    return context.createResolver().isVisible(relation)
+        ? Identifiers.quote(relation.name())
+        : formatQualifiedRelation(context.getCatalog(), relation);
+  }
+
+  static String formatQualifiedRelation(Catalog catalog, Relation relation) {
+    return formatQualified(catalog, relation.schemaOid(), relation.name());
+  }
+
+  /** Returns the SQL name of {@code type}, with its schema if the search path does not find it. */
+  static String formatType(ExecutionContext context, DataType type) {
+    EnumType enumType = findEnum(context.getCatalog(), type);
+    if (enumType == null) {
+      return type.toString();
+    }
+    return isVisible(context, type)
+        ? Identifiers.quote(enumType.name()) + (type.isArray() ? "[]" : "")
+        : formatQualifiedType(context.getCatalog(), type);
+  }
+
+  /** Returns a name that denotes {@code type} without its modifier under any search path. */
+  static String formatQualifiedType(Catalog catalog, DataType type) {
+    EnumType enumType = findEnum(catalog, type);
+    String suffix = type.isArray() ? "[]" : "";
+    if (enumType != null) {
+      return formatQualified(catalog, enumType.schemaOid(), enumType.name()) + suffix;
+    }
+    // The SQL name, character, would imply a length of 1.
+    return (type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
+        ? "bpchar" + suffix
+        : type.getDisplayName();
+  }
+
+  static boolean isVisible(ExecutionContext context, DataType type) {
+    EnumType enumType = findEnum(context.getCatalog(), type);
+    return enumType == null
+        || enumType.equals(context.createResolver().findEnum(QualifiedName.of(enumType.name())));
+  }
+
+  private static @Nullable EnumType findEnum(Catalog catalog, DataType type) {
+    return catalog.find(EnumType.class, (type.isArray() ? type.getElementType() : type).getOid());
+  }
+
+  private static String formatQualified(Catalog catalog, int schemaOid, String name) {
+    return Identifiers.quote(QualifiedName.of(catalog.get(Schema.class, schemaOid).name(), name));
+  }
+
+  /** A position in the name is not a position in the client's statement. */
+  private static Object dropPosition(Object node) {
+    return node instanceof QualifiedName name ? QualifiedName.of(name.schema(), name.name()) : node;
+  }
+
+  private static String parseUnqualifiedName(String text) {
+    QualifiedName name = Identifiers.parseQualifiedName(text);
+    if (name.schema() != null) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+    }
+    return name.name();
+  }
+}

@@ -1,0 +1,47 @@
+-- The views of pg_catalog. Each output column is a cast or a column of a relation in FROM.
+
+CREATE VIEW pg_roles AS
+SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
+  rolconnlimit, '********'::text AS rolpassword, rolvaliduntil, rolbypassrls,
+  NULL::text[] AS rolconfig, oid
+FROM pg_authid;
+
+CREATE VIEW pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+  rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
+  rolvaliduntil AS valuntil, rolconfig AS useconfig
+FROM pg_roles
+WHERE rolcanlogin;
+
+CREATE VIEW pg_tables AS
+SELECT n.nspname AS schemaname, c.relname AS tablename,
+  pg_get_userbyid(c.relowner)::name AS tableowner, NULL::name AS tablespace,
+  c.relhasindex AS hasindexes, c.relhasrules AS hasrules, c.relhastriggers AS hastriggers,
+  c.relrowsecurity AS rowsecurity
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r';
+
+CREATE VIEW pg_views AS
+SELECT n.nspname AS schemaname, c.relname AS viewname,
+  pg_get_userbyid(c.relowner)::name AS viewowner, pg_get_viewdef(c.oid)::text AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'v';
+
+CREATE VIEW pg_indexes AS
+SELECT n.nspname AS schemaname, t.relname AS tablename, i.relname AS indexname,
+  NULL::name AS tablespace, pg_get_indexdef(i.oid)::text AS indexdef
+FROM pg_index x
+  JOIN pg_class t ON t.oid = x.indrelid
+  JOIN pg_class i ON i.oid = x.indexrelid
+  JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW pg_sequences AS
+SELECT n.nspname AS schemaname, c.relname AS sequencename,
+  pg_get_userbyid(c.relowner)::name AS sequenceowner, s.seqtypid::regtype AS data_type,
+  s.seqstart AS start_value, s.seqmin AS min_value, s.seqmax AS max_value,
+  s.seqincrement AS increment_by, s.seqcycle AS cycle, s.seqcache AS cache_size,
+  CASE WHEN has_sequence_privilege(c.oid, 'SELECT, USAGE')
+    THEN pg_sequence_last_value(c.oid::regclass) END::int8 AS last_value
+FROM pg_sequence s
+  JOIN pg_class c ON c.oid = s.seqrelid
+  JOIN pg_namespace n ON n.oid = c.relnamespace;

@@ -1,0 +1,212 @@
+-- The catalog relations that are always empty. Clients join them, so they have the columns and
+-- OIDs of PostgreSQL 15.
+
+CREATE TABLE pg_aggregate (
+  aggfnoid regproc, aggkind "char", aggnumdirectargs int2, aggtransfn regproc, aggfinalfn regproc,
+  aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, aggmtransfn regproc,
+  aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, aggmfinalextra bool,
+  aggfinalmodify "char", aggmfinalmodify "char", aggsortop oid, aggtranstype oid,
+  aggtransspace int4, aggmtranstype oid, aggmtransspace int4, agginitval text, aggminitval text
+) WITH (oid = 2600);
+
+CREATE TABLE pg_amop (
+  oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2,
+  amoppurpose "char", amopopr oid, amopmethod oid, amopsortfamily oid
+) WITH (oid = 2602);
+
+CREATE TABLE pg_amproc (
+  oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, amproc regproc
+) WITH (oid = 2603);
+
+CREATE TABLE pg_available_extensions (
+  name name, default_version text, installed_version text, comment text
+) WITH (oid = 12081);
+
+CREATE TABLE pg_cast (
+  oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char"
+) WITH (oid = 2605);
+
+CREATE TABLE pg_conversion (
+  oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, contoencoding int4,
+  conproc regproc, condefault bool
+) WITH (oid = 2607);
+
+CREATE TABLE pg_db_role_setting (
+  setdatabase oid, setrole oid, setconfig text[]
+) WITH (oid = 2964);
+
+CREATE TABLE pg_default_acl (
+  oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]
+) WITH (oid = 826);
+
+CREATE TABLE pg_event_trigger (
+  oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]
+) WITH (oid = 3466);
+
+CREATE TABLE pg_extension (
+  oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text,
+  extconfig oid[], extcondition text[]
+) WITH (oid = 3079);
+
+CREATE TABLE pg_foreign_data_wrapper (
+  oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl aclitem[],
+  fdwoptions text[]
+) WITH (oid = 2328);
+
+CREATE TABLE pg_foreign_server (
+  oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl aclitem[],
+  srvoptions text[]
+) WITH (oid = 1417);
+
+CREATE TABLE pg_foreign_table (
+  ftrelid oid, ftserver oid, ftoptions text[]
+) WITH (oid = 3118);
+
+CREATE TABLE pg_inherits (
+  inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
+) WITH (oid = 2611);
+
+CREATE TABLE pg_init_privs (
+  objoid oid, classoid oid, objsubid int4, privtype "char", initprivs aclitem[]
+) WITH (oid = 3394);
+
+CREATE TABLE pg_largeobject (
+  loid oid, pageno int4, data bytea
+) WITH (oid = 2613);
+
+CREATE TABLE pg_largeobject_metadata (
+  oid oid, lomowner oid, lomacl aclitem[]
+) WITH (oid = 2995);
+
+CREATE TABLE pg_matviews (
+  schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool,
+  ispopulated bool, definition text
+) WITH (oid = 12038);
+
+CREATE TABLE pg_opclass (
+  oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
+  opcintype oid, opcdefault bool, opckeytype oid
+) WITH (oid = 2616);
+
+CREATE TABLE pg_operator (
+  oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprcanmerge bool,
+  oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid,
+  oprcode regproc, oprrest regproc, oprjoin regproc
+) WITH (oid = 2617);
+
+CREATE TABLE pg_opfamily (
+  oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid
+) WITH (oid = 2753);
+
+CREATE TABLE pg_parameter_acl (
+  oid oid, parname text, paracl aclitem[]
+) WITH (oid = 6243);
+
+CREATE TABLE pg_partitioned_table (
+  partrelid oid, partstrat "char", partnatts int2, partdefid oid, partattrs int2vector,
+  partclass oidvector, partcollation oidvector, partexprs pg_node_tree
+) WITH (oid = 3350);
+
+CREATE TABLE pg_policies (
+  schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text,
+  qual text, with_check text
+) WITH (oid = 12018);
+
+CREATE TABLE pg_policy (
+  oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
+  polqual pg_node_tree, polwithcheck pg_node_tree
+) WITH (oid = 3256);
+
+CREATE TABLE pg_prepared_xacts (
+  transaction xid, gid text, prepared timestamptz, owner name, database name
+) WITH (oid = 12090);
+
+CREATE TABLE pg_publication (
+  oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool,
+  pubdelete bool, pubtruncate bool, pubviaroot bool
+) WITH (oid = 6104);
+
+CREATE TABLE pg_publication_namespace (
+  oid oid, pnpubid oid, pnnspid oid
+) WITH (oid = 6237);
+
+CREATE TABLE pg_publication_rel (
+  oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector
+) WITH (oid = 6106);
+
+CREATE TABLE pg_publication_tables (
+  pubname name, schemaname name, tablename name, attnames name[], rowfilter text
+) WITH (oid = 12068);
+
+CREATE TABLE pg_range (
+  rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid,
+  rngcanonical regproc, rngsubdiff regproc
+) WITH (oid = 3541);
+
+CREATE TABLE pg_seclabel (
+  objoid oid, classoid oid, objsubid int4, provider text, label text
+) WITH (oid = 3596);
+
+CREATE TABLE pg_seclabels (
+  objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text,
+  provider text, label text
+) WITH (oid = 12099);
+
+CREATE TABLE pg_shdepend (
+  dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, deptype "char"
+) WITH (oid = 1214);
+
+CREATE TABLE pg_shdescription (
+  objoid oid, classoid oid, description text
+) WITH (oid = 2396);
+
+CREATE TABLE pg_shseclabel (
+  objoid oid, classoid oid, provider text, label text
+) WITH (oid = 3592);
+
+CREATE TABLE pg_statistic_ext (
+  oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4,
+  stxkeys int2vector, stxkind "char"[], stxexprs pg_node_tree
+) WITH (oid = 3381);
+
+CREATE TABLE pg_subscription (
+  oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool,
+  subbinary bool, substream bool, subtwophasestate "char", subdisableonerr bool, subconninfo text,
+  subslotname name, subsynccommit text, subpublications text[]
+) WITH (oid = 6100);
+
+CREATE TABLE pg_transform (
+  oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc
+) WITH (oid = 3576);
+
+CREATE TABLE pg_trigger (
+  oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled "char",
+  tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool,
+  tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea, tgqual pg_node_tree,
+  tgoldtable name, tgnewtable name
+) WITH (oid = 2620);
+
+CREATE TABLE pg_ts_config (
+  oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid
+) WITH (oid = 3602);
+
+CREATE TABLE pg_ts_config_map (
+  mapcfg oid, maptokentype int4, mapseqno int4, mapdict oid
+) WITH (oid = 3603);
+
+CREATE TABLE pg_ts_dict (
+  oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text
+) WITH (oid = 3600);
+
+CREATE TABLE pg_ts_parser (
+  oid oid, prsname name, prsnamespace oid, prsstart regproc, prstoken regproc, prsend regproc,
+  prsheadline regproc, prslextype regproc
+) WITH (oid = 3601);
+
+CREATE TABLE pg_ts_template (
+  oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc
+) WITH (oid = 3764);
+
+CREATE TABLE pg_user_mappings (
+  umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions text[]
+) WITH (oid = 12327);

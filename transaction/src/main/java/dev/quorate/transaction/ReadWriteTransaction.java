@@ -316,6 +316,9 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public boolean isWrittenByStatement(byte[] key) {
+    if (writes.size() == statementStart) {
+      return false;
+    }
     RowEntry entry = coordinator.rows.find(new Key(key));
     Version newest = entry == null ? null : entry.newest;
     return newest != null && writes.isOwn(newest) && newest.index >= statementStart;

@@ -77,8 +77,9 @@ public sealed interface MessageBody {
    *
    * @param proven whether the node is known to remember all its promises
    * @param initialized whether the node has seen a configuration commit
+   * @param blank whether the log is empty, and may have been lost
    */
-  record Ballot(LogPosition logEnd, boolean proven, boolean initialized) {}
+  record Ballot(LogPosition logEnd, boolean proven, boolean initialized, boolean blank) {}
 
   /** How well a node could take over, in ascending order. The ordinal is in the peer format. */
   enum Readiness {

@@ -81,7 +81,7 @@ final class WireReader {
   }
 
   Ballot getBallot() {
-    return new Ballot(getPosition(), getBoolean(), getBoolean());
+    return new Ballot(getPosition(), getBoolean(), getBoolean(), getBoolean());
   }
 
   IncarnationVector getIncarnations() {
@@ -93,7 +93,7 @@ final class WireReader {
   }
 
   Metadata getMetadata() {
-    return new Metadata(getLong(), getTerm(), getNodeId(), getIncarnations());
+    return new Metadata(getLong(), getTerm(), getNodeId(), getIncarnations(), getBoolean());
   }
 
   TransactionEntry getTransaction() {

@@ -79,7 +79,8 @@ final class WireWriter {
   WireWriter putBallot(Ballot ballot) {
     return putPosition(ballot.logEnd())
         .putBoolean(ballot.proven())
-        .putBoolean(ballot.initialized());
+        .putBoolean(ballot.initialized())
+        .putBoolean(ballot.blank());
   }
 
   WireWriter putIncarnations(IncarnationVector vector) {
@@ -92,7 +93,8 @@ final class WireWriter {
     return putLong(metadata.clusterId())
         .putLong(metadata.term())
         .putInt(metadata.votedFor())
-        .putIncarnations(metadata.incarnations());
+        .putIncarnations(metadata.incarnations())
+        .putBoolean(metadata.founder());
   }
 
   WireWriter putTransaction(TransactionEntry entry) {

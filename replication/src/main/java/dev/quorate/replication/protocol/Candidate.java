@@ -164,6 +164,9 @@ final class Candidate implements Role {
   void startElection() {
     node.state.advanceTerm(node.state.getTerm() + 1);
     node.state.setVote(node.nodeId);
+    if (node.log.getLastLsn() == 0) {
+      node.state.markFounder();
+    }
     election = new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion());
     responses.clear();
     preVoters = new Electorate(node);

@@ -107,7 +107,7 @@ final class Coordinator implements Role {
     }
     String stall = watchdog.findStall(ready);
     if (stall != null) {
-      node.ineligibleUntilMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+      node.degradedUntilMillis = node.nowMillis + 2 * node.settings.stallTimeoutMillis();
       resign(stall, Member.NO_NODE);
       return;
     }

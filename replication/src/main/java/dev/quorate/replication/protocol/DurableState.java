@@ -84,8 +84,17 @@ final class DurableState {
     }
   }
 
+  boolean isFounder() {
+    return metadata.founder();
+  }
+
+  /** Records a vote for a candidate with an empty log, which only a bootstrap has. */
+  void markFounder() {
+    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), getIncarnations(), true));
+  }
+
   void setClusterId(long clusterId) {
-    update(new Metadata(clusterId, getTerm(), getVotedFor(), getIncarnations()));
+    update(new Metadata(clusterId, getTerm(), getVotedFor(), getIncarnations(), isFounder()));
   }
 
   /** Returns true if {@code term} is new, which clears the vote. */
@@ -93,16 +102,16 @@ final class DurableState {
     if (term <= getTerm()) {
       return false;
     }
-    update(new Metadata(getClusterId(), term, Member.NO_NODE, getIncarnations()));
+    update(new Metadata(getClusterId(), term, Member.NO_NODE, getIncarnations(), isFounder()));
     return true;
   }
 
   void setVote(int candidateId) {
-    update(new Metadata(getClusterId(), getTerm(), candidateId, getIncarnations()));
+    update(new Metadata(getClusterId(), getTerm(), candidateId, getIncarnations(), isFounder()));
   }
 
   void setIncarnations(IncarnationVector incarnations) {
-    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations));
+    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations, isFounder()));
   }
 
   /** Must precede the acknowledgment of a higher end, and the cut to a lower one. */

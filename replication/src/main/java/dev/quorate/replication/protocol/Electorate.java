@@ -49,7 +49,7 @@ final class Electorate {
     if (configuration.countVoters(this::isInformedSupporter) < configuration.getVoterCount()) {
       return false;
     }
-    return countBallots(ballot -> ballot.logEnd().lsn() > 0) >= getMajority()
+    return countBallots(ballot -> !ballot.blank()) >= getMajority()
         || countBallots(Ballot::initialized) == 0
         || node.isDiskTrusted();
   }

@@ -56,7 +56,15 @@ final class FollowerStream {
     return node.nowMillis - lastProgressMillis < node.settings.electionTimeoutMillis();
   }
 
-  boolean isReceivingSnapshot() {
+  boolean needsSnapshot() {
+    return cursor.isTrimmed() || isReceivingSnapshot();
+  }
+
+  long getMatchedLsn() {
+    return matchedLsn;
+  }
+
+  private boolean isReceivingSnapshot() {
     return node.retention.isTransferringTo(followerId);
   }
 
@@ -144,7 +152,7 @@ final class FollowerStream {
   }
 
   private boolean isStreaming() {
-    return isResponsive() && !cursor.isTrimmed() && !isReceivingSnapshot();
+    return isResponsive() && !needsSnapshot();
   }
 
   private void sendEvents(List<LogEvent> events) {
@@ -158,7 +166,7 @@ final class FollowerStream {
 
   FollowerStatus getStatus() {
     Source source;
-    if (cursor.isTrimmed() || isReceivingSnapshot()) {
+    if (needsSnapshot()) {
       source = Source.SNAPSHOT;
     } else {
       source = cursor.isInMemory() ? Source.MEMORY : Source.DISK;

@@ -35,8 +35,8 @@ final class NodeContext {
   /** Present exactly while the node is unproven. */
   @Nullable Recovery recovery;
 
-  /** A coordinator that resigned does not stand again before this time. */
-  long ineligibleUntilMillis;
+  /** A coordinator that resigned over a stall defers to the other nodes until this time. */
+  long degradedUntilMillis;
 
   /** The last term whose coordinator resigned, so that its late messages are ignored. */
   long resignedTerm;
@@ -130,21 +130,21 @@ final class NodeContext {
   }
 
   Ballot getBallot() {
-    return new Ballot(log.getEnd(), state.isProven(), state.isInitialized());
+    boolean blank = log.getLastLsn() == 0 && (state.isInitialized() || !state.isFounder());
+    return new Ballot(log.getEnd(), state.isProven(), state.isInitialized(), blank);
   }
 
   Readiness getReadiness() {
     boolean mayStand =
         getConfiguration().isVoter(nodeId)
             && (log.getLastLsn() > 0 || startup.mode() == Startup.Mode.BOOTSTRAP)
-            && nowMillis >= ineligibleUntilMillis
             && !isDiskStalled()
             && !applyFeed.isInstalling()
             && !log.isBehindKnownCommits();
     if (!mayStand) {
       return Readiness.INELIGIBLE;
     }
-    return state.isProven() && !applyFeed.isLagging(nowMillis)
+    return state.isProven() && !applyFeed.isLagging(nowMillis) && nowMillis >= degradedUntilMillis
         ? Readiness.READY
         : Readiness.DEGRADED;
   }

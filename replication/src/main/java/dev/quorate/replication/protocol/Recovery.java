@@ -1,6 +1,7 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
@@ -41,7 +42,12 @@ final class Recovery {
   void tick() {
     if (!registered && node.nowMillis >= nextRequestMillis) {
       nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
-      node.sendToVoters(getConfiguration(), new RecoveryRequest());
+      Configuration configuration = getConfiguration();
+      node.sendToVoters(configuration, new RecoveryRequest());
+      int coordinatorId = node.getRole().getCoordinatorId();
+      if (coordinatorId != Member.NO_NODE && !configuration.isVoter(coordinatorId)) {
+        node.send(coordinatorId, new RecoveryRequest());
+      }
     }
   }
 

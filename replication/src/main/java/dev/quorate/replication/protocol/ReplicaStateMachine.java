@@ -142,9 +142,14 @@ public final class ReplicaStateMachine implements Replica {
       node.startIncarnation("a peer knows a later incarnation of this node");
       return;
     }
+    int coordinatorId = node.getRole().getCoordinatorId();
+    boolean coordinatorRestarted =
+        merged.getIncarnation(coordinatorId) > node.getIncarnation(coordinatorId);
     node.state.setIncarnations(merged);
     if (node.getRole() instanceof Coordinator coordinator) {
       coordinator.followers.refresh();
+    } else if (coordinatorRestarted && node.getRole() instanceof Follower follower) {
+      follower.stand("coordinator " + coordinatorId + " restarted", coordinatorId);
     }
   }
 

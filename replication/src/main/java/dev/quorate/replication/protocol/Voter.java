@@ -25,6 +25,9 @@ final class Voter {
   }
 
   void onPreVoteRequest(int candidateId, PreVoteRequest request) {
+    if (node.getRole() instanceof Follower follower && follower.getCoordinatorId() == candidateId) {
+      follower.stand("coordinator " + candidateId + " resigned or restarted", candidateId);
+    }
     if (node.getRole().isEngaged()) {
       node.send(candidateId, new PreVoteReply(false, node.getBallot(), Readiness.INELIGIBLE));
       return;
@@ -46,6 +49,9 @@ final class Voter {
     }
     if (votedFor == Member.NO_NODE) {
       node.state.setVote(candidateId);
+      if (request.logEnd().lsn() == 0) {
+        node.state.markFounder();
+      }
       node.transitionTo(Follower.ofCandidate(node, candidateId));
     }
     List<TransactionEntry> undecided =

@@ -48,7 +48,8 @@ public final class OfflineDisk {
     directory.claimForNode(nodeId);
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
       file.writeRecord(
-          new Metadata(configuration.clusterId(), term, Member.NO_NODE, IncarnationVector.EMPTY)
+          new Metadata(
+                  configuration.clusterId(), term, Member.NO_NODE, IncarnationVector.EMPTY, false)
               .encode());
     }
     try (Database database = openDatabase(directory)) {

@@ -1,0 +1,29 @@
+package dev.quorate.replication.simulation;
+
+/** A fault of one node. */
+enum Fault {
+  KILL,
+  /** A kill between two effects of one step. */
+  CRASH_MID_STEP,
+  POWER_LOSS,
+  PAUSE,
+  DISK_STALL,
+  SLOW_DISK,
+  APPLIER_STALL,
+  ISOLATION,
+  INBOUND_CUT,
+  OUTBOUND_CUT,
+  /** Each link of the node is cut, or not, in each direction at random. */
+  PARTIAL_CUT,
+  /** Heartbeats and votes pass, but no log events. */
+  BULK_CUT,
+  CONNECTION_RESET,
+  WIPED_DISK,
+  OLD_DISK,
+  DAMAGED_LOG;
+
+  /** Returns true if the node may lose what it has promised. */
+  boolean losesState() {
+    return this == WIPED_DISK || this == OLD_DISK || this == DAMAGED_LOG;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.quorate.replication.simulation;
+
+import dev.quorate.replication.HighWaterMark;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.Startup;
+import java.util.function.Consumer;
+
+/** A machine: a disk, memory-backed storage and at most one process, with the faults of each. */
+public final class SimulatedNode {
+  private final SimulatedCluster cluster;
+  private final int id;
+
+  SimulatedDisk disk;
+  HighWaterMark highWaterMark;
+  boolean diskStalled;
+  boolean applierStalled;
+  int maxDiskLatencyMillis = 2;
+  int minDiskLatencyMillis;
+  long wallClockOffsetMillis;
+
+  private SimulatedProcess process;
+
+  SimulatedNode(SimulatedCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    disk = new SimulatedDisk(cluster.application.getEmptyImage());
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns the running process, or null. */
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public ReplicaStatus getStatus() {
+    return process.getReplica().getStatus();
+  }
+
+  public boolean isProven() {
+    return highWaterMark != null && isRunning();
+  }
+
+  public void start() {
+    start(Startup.Mode.NORMAL);
+  }
+
+  public void start(Startup.Mode mode) {
+    if (process == null) {
+      cluster.trace(id, "starts in mode " + mode);
+      process = new SimulatedProcess(cluster, this);
+      process.start(mode);
+    }
+  }
+
+  /** Ends the process as SIGKILL does: the page cache and the high-water mark survive. */
+  public void kill() {
+    if (stopProcess("is killed")) {
+      for (SimulatedNode peer : cluster.getNodes()) {
+        cluster.network.closeConnections(id, peer);
+      }
+    }
+  }
+
+  /** Loses the process, the high-water mark and unsynced writes, and closes no connection. */
+  public void cutPower() {
+    stopProcess("loses power");
+    highWaterMark = null;
+    disk.loseUnsyncedWrites(cluster.random);
+  }
+
+  /** Kills the process and replaces the disk with a copy of an earlier image. */
+  public void restoreDisk(SimulatedDisk image) {
+    kill();
+    cluster.trace(id, "gets a disk image that ends at LSN " + image.syncedLsn);
+    disk = image.copy();
+  }
+
+  public void wipeDisk() {
+    restoreDisk(new SimulatedDisk(cluster.application.getEmptyImage()));
+  }
+
+  private boolean stopProcess(String description) {
+    if (process == null) {
+      return false;
+    }
+    cluster.trace(id, description);
+    process.stop();
+    process = null;
+    return true;
+  }
+
+  public void setPaused(boolean paused) {
+    if (process != null) {
+      cluster.trace(id, paused ? "pauses" : "resumes");
+      process.setPaused(paused);
+    }
+  }
+
+  public void setDiskStalled(boolean stalled) {
+    cluster.trace(id, "diskStalled=" + stalled);
+    diskStalled = stalled;
+  }
+
+  public void setApplierStalled(boolean stalled) {
+    cluster.trace(id, "applierStalled=" + stalled);
+    applierStalled = stalled;
+  }
+
+  public void setDiskLatency(int minMillis, int maxMillis) {
+    minDiskLatencyMillis = minMillis;
+    maxDiskLatencyMillis = maxMillis;
+  }
+
+  public void setWallClockOffset(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
+  }
+
+  void receive(PeerMessage message) {
+    submit(replica -> replica.onMessage(message));
+  }
+
+  /** Passes an input to the replica, later if the process is paused and never if there is none. */
+  public void submit(Consumer<Replica> input) {
+    if (process != null) {
+      process.submit(input);
+    }
+  }
+}

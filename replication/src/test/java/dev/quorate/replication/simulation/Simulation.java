@@ -1,0 +1,179 @@
+package dev.quorate.replication.simulation;
+
+import static dev.quorate.replication.simulation.SafetyChecker.check;
+
+import dev.quorate.replication.Member;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.simulation.SimulatedNetwork.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/**
+ * One seeded run. Even seeds keep at most two of five nodes faulty, and bound the write outage
+ * throughout. Odd seeds allow any faults that spare a majority's state. Both end by repairing
+ * everything, after which all members must converge.
+ */
+public final class Simulation {
+  public static final long MAX_OUTAGE_MILLIS = 3_000;
+
+  private static final long FAULT_PHASE_MILLIS = 12_000;
+  private static final long CONVERGENCE_TIMEOUT_MILLIS = 15_000;
+
+  /** The parameters that a seed selects. */
+  record Profile(
+      boolean checksOutage,
+      int nodeCount,
+      int maxFaultGapMillis,
+      int maxFaultMillis,
+      boolean keepsBootstrapFlag,
+      boolean hasOperator,
+      int maxWorkloadIntervalMillis,
+      Conditions network,
+      ReplicaSettings settings) {
+
+    static Profile draw(long seed) {
+      SplittableRandom random = new SplittableRandom(~seed);
+      boolean checksOutage = seed % 2 == 0;
+      Conditions network =
+          checksOutage
+              ? new Conditions(pick(random, 1, 3, 10), pick(random, 0, 1) * 0.01, 0.01, 0.01, 50)
+              : new Conditions(
+                  pick(random, 1, 3, 30),
+                  pick(random, 0, 1, 10) * 0.01,
+                  pick(random, 0, 10) * 0.01,
+                  pick(random, 0, 2, 15) * 0.01,
+                  pick(random, 50, 500, 4_000));
+      return new Profile(
+          checksOutage,
+          checksOutage ? 5 : pick(random, 5, 5, 5, 5, 5, 3, 3, 4, 2, 1),
+          pick(random, 400, 1_000, 2_500),
+          checksOutage ? pick(random, 1_000, 3_000, 6_000) : pick(random, 300, 1_000, 3_000),
+          !checksOutage || random.nextBoolean(),
+          random.nextInt(3) == 0,
+          pick(random, 30, 60, 120),
+          network,
+          drawSettings(random));
+    }
+
+    /** Sizes are scaled down with the workload, so that every limit is reached. */
+    private static ReplicaSettings drawSettings(SplittableRandom random) {
+      ReplicaSettings defaults = ReplicaSettings.DEFAULTS;
+      int batchBytes = pick(random, 200, 1_000, 4_000);
+      return new ReplicaSettings(
+          defaults.electionTimeoutMillis(),
+          defaults.stallTimeoutMillis(),
+          batchBytes,
+          batchBytes * 16L,
+          pick(random, 0, 2_000, 20_000),
+          pick(random, 30_000, 100_000),
+          pick(random, 0, 5_000, 50_000),
+          pick(random, 50_000, 1_000_000),
+          pick(random, 100, 1_000));
+    }
+
+    private static int pick(SplittableRandom random, int... choices) {
+      return choices[random.nextInt(choices.length)];
+    }
+  }
+
+  /**
+   * What a run exercised.
+   *
+   * @param longestOutageMillis 0 unless the run bounds the outage
+   * @param fingerprint equal for two runs only if they took the same steps
+   */
+  public record Result(Map<String, Long> counters, long longestOutageMillis, long fingerprint) {}
+
+  private final long seed;
+  private final Profile profile;
+  private final SimulatedCluster cluster;
+
+  public Simulation(long seed, Application application) {
+    this.seed = seed;
+    profile = Profile.draw(seed);
+    cluster = new SimulatedCluster(seed, profile.nodeCount(), profile.settings(), application);
+  }
+
+  /** Runs the seed; a violation is an assertion error that names it. */
+  public Result run() {
+    try {
+      return runPhases();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed + " at " + cluster.getNowMillis() + " ms: " + e, e);
+    }
+  }
+
+  /** Stops all processes, which releases their row stores. */
+  public void close() {
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+  }
+
+  public String describe() {
+    return profile + "\n" + cluster.describe();
+  }
+
+  private Result runPhases() {
+    cluster.network.setConditions(profile.network());
+    cluster.bootstrap();
+    Workload workload = Workload.start(cluster, profile.maxWorkloadIntervalMillis());
+    if (profile.checksOutage() || cluster.random.nextInt(4) > 0) {
+      boolean started =
+          cluster.runUntil(
+              CONVERGENCE_TIMEOUT_MILLIS,
+              () -> cluster.getNodes().stream().allMatch(SimulatedNode::isProven));
+      check(started, "the bootstrap did not finish");
+    }
+    cluster.resetOutage();
+    FaultInjector faults = new FaultInjector(cluster, profile);
+    Operator operator = new Operator(cluster);
+    faults.start();
+    if (profile.hasOperator()) {
+      operator.start();
+    }
+    boolean outageExceeded =
+        cluster.runUntil(
+            FAULT_PHASE_MILLIS,
+            () -> profile.checksOutage() && cluster.getLongestOutageMillis() >= MAX_OUTAGE_MILLIS);
+    check(!outageExceeded, "no write was acknowledged for %d ms", MAX_OUTAGE_MILLIS);
+    long outageMillis = profile.checksOutage() ? cluster.getLongestOutageMillis() : 0;
+    operator.stop();
+    faults.stop();
+    cluster.network.setConditions(Conditions.RELIABLE);
+    checkConvergence(workload);
+    Map<String, Long> counters = cluster.getCounters();
+    counters.put("elections", (long) cluster.checker.getElectionCount());
+    counters.put("committed events", cluster.checker.getCommitLsn());
+    long fingerprint =
+        cluster.scheduler.getTaskCount() * 31 + cluster.checker.getHistory().hashCode();
+    return new Result(counters, outageMillis, fingerprint);
+  }
+
+  private void checkConvergence(Workload workload) {
+    long targetLsn = cluster.checker.getCommitLsn() + 50;
+    waitForMembers("catch up under load", process -> process.getAppliedLsn() >= targetLsn);
+    workload.stop();
+    waitForMembers(
+        "converge",
+        process ->
+            process.getAppliedLsn() == cluster.checker.getCommitLsn()
+                && !process.hasPendingReads());
+  }
+
+  private void waitForMembers(String goal, Predicate<SimulatedProcess> condition) {
+    long deadlineMillis = cluster.getNowMillis() + CONVERGENCE_TIMEOUT_MILLIS;
+    while (!getMembers().stream()
+        .allMatch(node -> node.isProven() && condition.test(node.getProcess()))) {
+      check(cluster.getNowMillis() < deadlineMillis, "the members did not %s", goal);
+      cluster.runFor(50);
+    }
+  }
+
+  private List<SimulatedNode> getMembers() {
+    return cluster.checker.getCommittedConfiguration().members().stream()
+        .map(Member::nodeId)
+        .map(cluster::getNode)
+        .toList();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.quorate.replication.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The fixed, quick subset of the seeds that scripts/simulate runs. */
+class SimulationTest {
+  private static final int SEED_COUNT = 1_000;
+
+  @Test
+  void seedsKeepSafetyAndLivenessAndReachEveryMechanism() {
+    Map<String, Long> totals = new TreeMap<>();
+    LongStream.range(0, SEED_COUNT)
+        .parallel()
+        .mapToObj(SimulationTest::runSeed)
+        .toList()
+        .forEach(
+            result -> result.counters().forEach((name, n) -> totals.merge(name, n, Long::sum)));
+    assertThat(totals)
+        .containsKeys(
+            "truncations",
+            "log reads",
+            "damaged reads",
+            "snapshots",
+            "handovers",
+            "membership changes");
+  }
+
+  @Test
+  void seedReproducesRun() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(runSeed(seed)).isEqualTo(runSeed(seed)).isNotEqualTo(runSeed(seed + 1));
+    }
+  }
+
+  private static Simulation.Result runSeed(long seed) {
+    return new Simulation(seed, new ModelApplication()).run();
+  }
+}

@@ -158,7 +158,7 @@ public final class Binder {
     Scope scope = outer.withTable(table);
     LogicalNode rows = new LogicalNode.TableScan(table);
     if (!from.isEmpty()) {
-      FromBinder.Result others = new FromBinder(outer).bindItems(from);
+      FromBinder.Result others = new FromBinder(outer, null).bindItems(from);
       scope = scope.withSources(others.sources());
       rows = LogicalNode.createCrossJoin(rows, others.node());
     }

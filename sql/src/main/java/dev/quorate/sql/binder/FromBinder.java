@@ -3,6 +3,8 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
@@ -14,6 +16,7 @@ import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.RowLayout;
 import dev.quorate.sql.executor.SetCall;
 import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
@@ -27,9 +30,10 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
@@ -46,15 +50,15 @@ final class FromBinder {
     }
   }
 
-  /** The scalar set-returning functions that name their result column. */
-  private static final Pattern JSON_ELEMENT_FUNCTION =
-      Pattern.compile("jsonb?_array_elements(_text)?");
-
   private final Scope scope;
   private final StatementState statement;
 
-  /** {@code scope} is that of the query, with no source yet. */
-  FromBinder(Scope scope) {
+  private final @Nullable Query query;
+  private @Nullable Set<String> wholeRowNames;
+
+  /** {@code scope} is that of {@code query}, with no source yet; a modification has no query. */
+  FromBinder(Scope scope, @Nullable Query query) {
+    this.query = query;
     this.scope = scope;
     this.statement = scope.statement;
   }
@@ -163,8 +167,11 @@ final class FromBinder {
     List<Slot> slots = new ArrayList<>();
     List<BoundColumn> columns = new ArrayList<>();
     for (Expr expr : item.calls()) {
-      SetCall call = functions.bindFromCall(expr);
-      String name = getScalarColumnName(expr, item.calls().size() == 1 ? item.alias() : null);
+      FunctionBinder.FromCall bound = functions.bindFromCall(expr);
+      SetCall call = bound.call();
+      FromItem.Alias alias = item.calls().size() == 1 ? item.alias() : null;
+      String defaultName = alias == null ? ColumnNames.deriveName(expr) : alias.name();
+      String name = bound.resultName().isEmpty() ? defaultName : bound.resultName();
       Slot slot = statement.slots.allocate(call.getResultType(), name);
       calls.add(call);
       slots.add(slot);
@@ -185,16 +192,8 @@ final class FromBinder {
         QueryBinder.materializeColumns(new BoundQuery(node, columns, Lockable.NONE), scope);
     String name = ColumnNames.deriveName(item.calls().getFirst());
     Source source =
-        new Source(name, null, rows.columns(), Lockable.NONE, false, columns.size() == 1);
+        new Source(name, null, rows.columns(), Lockable.NONE, false, columns.size() == 1, null);
     return new Result(rows.node(), source.withAlias(item.alias()));
-  }
-
-  private static String getScalarColumnName(Expr call, FromItem.@Nullable Alias alias) {
-    String name = ColumnNames.deriveName(call);
-    if (JSON_ELEMENT_FUNCTION.matcher(name).matches()) {
-      return "value";
-    }
-    return alias == null ? name : alias.name();
   }
 
   private Result bindJoin(FromItem.Join join, Scope lateralScope) {
@@ -209,6 +208,8 @@ final class FromBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
     }
+    left = isLeftNullable ? markPresence(left) : left;
+    right = isRightNullable ? markPresence(right) : right;
     Scope joinScope =
         scope.withSources(left.sources()).withSources(right.sources()).withClause(Clause.JOIN);
     List<BoundColumn> columns = new ArrayList<>();
@@ -232,6 +233,38 @@ final class FromBinder {
     sources.removeIf(source -> source.name() == null && source.lockable().equals(Lockable.NONE));
     sources.add(Source.of(null, columns, Lockable.NONE));
     return new Result(node, sources);
+  }
+
+  /**
+   * A whole-row reference to the nullable side of a join must tell a missing row from a row of
+   * nulls. The slot for that is added only if the query may have one, since it constrains the join
+   * order.
+   */
+  private Result markPresence(Result side) {
+    if (side.sources().stream().noneMatch(source -> mayBeWholeRow(source.name()))) {
+      return side;
+    }
+    Slot presence = statement.slots.allocate(Types.BOOL, "is_present");
+    return new Result(
+        LogicalNode.createProject(side.node(), List.of(presence), List.of(Constant.TRUE)),
+        side.sources().stream().map(source -> source.withPresence(presence)).toList());
+  }
+
+  private boolean mayBeWholeRow(@Nullable String name) {
+    if (query == null) {
+      return true;
+    }
+    if (wholeRowNames == null) {
+      wholeRowNames = new HashSet<>();
+      for (Expr expr : Trees.findAll(query, Expr.class)) {
+        if (expr instanceof Expr.ColumnRef reference && reference.names().size() == 1) {
+          wholeRowNames.add(reference.getColumnName());
+        } else if (expr instanceof Expr.Star star) {
+          wholeRowNames.addAll(star.qualifier());
+        }
+      }
+    }
+    return wholeRowNames.contains(name);
   }
 
   /** Fills {@code columns} with those of the join, and returns the conditions of USING. */

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds calls of scalar, aggregate, window and set-returning functions. */
 final class FunctionBinder {
+  /** A call in FROM, and the name that its function gives to the result; it is often empty. */
+  record FromCall(SetCall call, String resultName) {}
+
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");
 
@@ -94,7 +97,7 @@ final class FunctionBinder {
   }
 
   /** Binds an element of FROM, which may also be a scalar expression. */
-  SetCall bindFromCall(Expr expr) {
+  FromCall bindFromCall(Expr expr) {
     if (expr instanceof Expr.FunctionCall call
         && call.over() == null
         && statement.functions.hasFunction(
@@ -102,9 +105,12 @@ final class FunctionBinder {
       rejectAggregateClauses(call);
       List<Scalar> arguments = bindArguments(call);
       ResolvedFunction function = resolveFunction(call, arguments);
-      return new SetCall(Routine.of(function), coercions.coerceArguments(arguments, function));
+      return new FromCall(
+          new SetCall(Routine.of(function), coercions.coerceArguments(arguments, function)),
+          function.resultName());
     }
-    return new SetCall(null, List.of(coercions.resolveUnknown(expressions.bind(expr))));
+    return new FromCall(
+        new SetCall(null, List.of(coercions.resolveUnknown(expressions.bind(expr)))), "");
   }
 
   /** An ordered-set aggregate takes the sorted value as its last argument. */

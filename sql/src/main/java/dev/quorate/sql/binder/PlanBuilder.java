@@ -104,6 +104,9 @@ final class PlanBuilder {
   private void requireFunctionalDependency(Slot slot, Collection<Slot> keys) {
     String name = slot.name();
     for (Source source : scope.sources) {
+      if (slot.equals(source.presence()) && isPrimaryKeyGrouped(source, keys)) {
+        return;
+      }
       for (BoundColumn column : source.columns()) {
         if (source.name() != null && column.value().equals(slot)) {
           if (isPrimaryKeyGrouped(source, keys)) {

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Scalar;
@@ -157,9 +158,15 @@ public final class Scope {
   Scalar bindWholeRow(Source source) {
     source.columns().forEach(this::recordUse);
     List<Scalar> values = BoundColumn.getValues(source.columns());
-    return source.isScalar()
-        ? values.getFirst()
-        : Constructs.createRow(source.columns().stream().map(BoundColumn::name).toList(), values);
+    if (source.isScalar()) {
+      return values.getFirst();
+    }
+    Scalar row =
+        Constructs.createRow(source.columns().stream().map(BoundColumn::name).toList(), values);
+    return source.presence() == null
+        ? row
+        : new Case(
+            row.type(), null, List.of(source.presence(), row), new Constant(row.type(), null));
   }
 
   void recordUse(BoundColumn column) {

@@ -47,7 +47,7 @@ final class SelectBinder {
 
   static BoundQuery bindSelect(Query query, Query.Select select, Scope outer) {
     Scope emptyScope = outer.createChild();
-    FromBinder.Result from = new FromBinder(emptyScope).bindItems(select.from());
+    FromBinder.Result from = new FromBinder(emptyScope, query).bindItems(select.from());
     return new SelectBinder(query, emptyScope.withSources(from.sources()), from.node())
         .bindClauses(select);
   }

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param relation the catalog relation, if the item is one
  * @param isQualifiedOnly whether an enclosing join supplies the unqualified column names
  * @param isScalar whether the item is a function whose whole-row value is its only column
+ * @param presence if not null, a slot that is null when an outer join found no row of the item
  */
 record Source(
     @Nullable String name,
@@ -23,9 +25,10 @@ record Source(
     List<BoundColumn> columns,
     Lockable lockable,
     boolean isQualifiedOnly,
-    boolean isScalar) {
+    boolean isScalar,
+    @Nullable Slot presence) {
   static Source of(@Nullable String name, List<BoundColumn> columns, Lockable lockable) {
-    return new Source(name, null, columns, lockable, false, false);
+    return new Source(name, null, columns, lockable, false, false, null);
   }
 
   /** Returns the source of {@code relation}, which has one value for each position. */
@@ -38,7 +41,7 @@ record Source(
         columns.add(new BoundColumn(column.name(), values.get(position), relation.oid(), position));
       }
     }
-    return new Source(name, relation, columns, lockable, false, false);
+    return new Source(name, relation, columns, lockable, false, false, null);
   }
 
   static Source ofTable(BoundTable table) {
@@ -52,11 +55,25 @@ record Source(
     }
     List<BoundColumn> renamed =
         BoundColumn.rename(columns, alias.columnNames(), "table \"" + alias.name() + "\"");
-    return new Source(alias.name(), relation, renamed, lockable, isQualifiedOnly, isScalar);
+    return new Source(
+        alias.name(), relation, renamed, lockable, isQualifiedOnly, isScalar, presence);
   }
 
   Source asJoinMember(boolean isNullable) {
     return new Source(
-        name, relation, columns, isNullable ? lockable.asNullable() : lockable, true, isScalar);
+        name,
+        relation,
+        columns,
+        isNullable ? lockable.asNullable() : lockable,
+        true,
+        isScalar,
+        presence);
+  }
+
+  /** Keeps the slot of an inner outer join, which an enclosing one also sets to null. */
+  Source withPresence(Slot slot) {
+    return presence != null
+        ? this
+        : new Source(name, relation, columns, lockable, isQualifiedOnly, isScalar, slot);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import java.util.BitSet;
@@ -55,6 +56,7 @@ public record FullJoin(Operator outer, int[] outerSlots, HashLookup inner, Scala
 
   @Override
   public Description describe() {
-    return Description.of("Hash Full Join", outer, inner).withDetail("Join Filter", condition);
+    return Description.of("Hash Full Join", outer, inner)
+        .withDetail("Join Filter", Junction.getConjuncts(condition));
   }
 }

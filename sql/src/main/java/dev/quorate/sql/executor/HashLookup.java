@@ -78,10 +78,6 @@ public final class HashLookup implements Operator {
     return false;
   }
 
-  int getKeyCount() {
-    return probeKeys.length;
-  }
-
   RowLayout getLayout() {
     return layout;
   }

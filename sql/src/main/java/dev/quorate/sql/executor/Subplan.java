@@ -27,20 +27,22 @@ public record Subplan(
     EXISTS,
     ARRAY,
     /** The three-valued OR of a condition. */
-    ANY
+    ANY,
+    /** ANY over a {@link HashLookup} whose keys are the equalities of the condition. */
+    HASHED_ANY
   }
 
   @Override
   public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
-    if (kind == Kind.ANY && input instanceof HashLookup lookup && lookup.getKeyCount() > 0) {
-      return lookup.testMembership(value, frame, (QueryContext) context);
+    if (kind == Kind.HASHED_ANY) {
+      return ((HashLookup) input).testMembership(value, frame, (QueryContext) context);
     }
     try (Cursor rows = input.open(frame, (QueryContext) context)) {
       return switch (kind) {
         case SCALAR -> readOnlyValue(rows, frame, context);
         case EXISTS -> rows.next();
         case ARRAY -> readArray(rows, frame, context);
-        case ANY -> testAny(rows, frame, context);
+        case ANY, HASHED_ANY -> testAny(rows, frame, context);
       };
     }
   }

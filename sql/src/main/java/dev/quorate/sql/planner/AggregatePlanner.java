@@ -11,6 +11,7 @@ import dev.quorate.sql.executor.RowOrder;
 import dev.quorate.sql.executor.ValuesScan;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
@@ -37,6 +38,13 @@ final class AggregatePlanner {
         request,
         conjunct -> Planner.readsOnlyKeys(conjunct, node, node.keys()),
         rest -> {
+          if (node.calls().isEmpty() && !node.keys().isEmpty() && areKeysFixed(node, rest)) {
+            // The only group is known at its first row: this is the probe of a semi-join.
+            return planner.planNode(
+                LogicalNode.createFirstRow(
+                    new LogicalNode.Filter(node.input(), Junction.and(rest.conjuncts()))),
+                rest.withConjuncts(List.of()).withoutOrder());
+          }
           Plan grouping = planGrouping(node, rest);
           Plan extremes = tryPlanExtremes(node, rest);
           return extremes != null && extremes.totalCost() < grouping.totalCost()
@@ -58,7 +66,8 @@ final class AggregatePlanner {
                     ? request.rowGoal() * Costs.MAX_DUPLICATES
                     : Request.ALL_ROWS);
     boolean needsSort =
-        !order.isEmpty() && node.calls().stream().anyMatch(AggregateCall::needsSort);
+        !order.isEmpty()
+            && node.calls().stream().anyMatch(call -> call.needsSort() || hasGrowingState(call));
     Plan input =
         needsSort
             ? planner.planSort(node.input(), order, inputRequest, Slot.NO_INDEX)
@@ -90,6 +99,11 @@ final class AggregatePlanner {
         cost,
         isSorted && request.isSatisfiedBy(order),
         isSingleRow);
+  }
+
+  /** Such aggregates are computed one group at a time, since a hash table cannot spill states. */
+  private static boolean hasGrowingState(AggregateCall call) {
+    return call.routine().name().endsWith("_agg");
   }
 
   /** Returns whether a conjunct equates each key with a value from outside the node. */

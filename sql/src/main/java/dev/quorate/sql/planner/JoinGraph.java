@@ -120,7 +120,7 @@ final class JoinGraph {
     List<Compare> equalities =
         LookupPlanner.findEqualities(
             Simplifier.simplify(Junction.and(tests)), node.getProducedSlots());
-    if (equalities == null
+    if (equalities.isEmpty()
         || node.getFreeSlots().intersects(slots)
         || !Scalars.getSlots(subquery).intersects(slots)) {
       return false;

@@ -36,9 +36,13 @@ public sealed interface LogicalNode {
     return slots.isEmpty() ? input : new Project(input, slots, values);
   }
 
+  static LogicalNode createFirstRow(LogicalNode input) {
+    return new Limit(input, new Constant(Types.INT8, 1L), null, List.of());
+  }
+
   static LogicalNode createDistinct(LogicalNode input, List<Slot> keys) {
     return keys.isEmpty()
-        ? new Limit(input, new Constant(Types.INT8, 1L), null, List.of())
+        ? createFirstRow(input)
         : new Aggregate(input, keys, List.of(), List.of(), List.of());
   }
 

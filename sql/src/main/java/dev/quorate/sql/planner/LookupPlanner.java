@@ -86,10 +86,9 @@ final class LookupPlanner {
         new Plan(lookup.operator(), rowCount, startupCost, totalCost, false, isSingleRow));
   }
 
-  /** Plans an uncorrelated subquery of ANY, hashed if {@code test} consists of equalities. */
-  Operator planMembership(LogicalNode node, Scalar test, Request request) {
-    List<Compare> equalities = findEqualities(test, node.getProducedSlots());
-    return planLookup(node, equalities == null ? List.of() : equalities, request).operator();
+  /** Plans a transient index on {@code node}; with no equality, it only materializes the rows. */
+  HashLookup planIndex(LogicalNode node, List<Compare> equalities, Request request) {
+    return planLookup(node, equalities, request).operator();
   }
 
   Plan planFullJoin(LogicalNode.Join join, Request request) {
@@ -167,17 +166,17 @@ final class LookupPlanner {
     return LogicalNode.createProject(node, computedSlots, values);
   }
 
-  /** Returns the conjuncts of {@code test} oriented, or null if one is not such an equality. */
-  static @Nullable List<Compare> findEqualities(Scalar test, BitSet ownSlots) {
+  /** Returns the conjuncts of {@code test} oriented, or none if one is not such an equality. */
+  static List<Compare> findEqualities(Scalar test, BitSet ownSlots) {
     List<Compare> equalities = new ArrayList<>();
     for (Scalar conjunct : Junction.getConjuncts(test)) {
       Compare equality = orientEquality(conjunct, ownSlots);
       if (equality == null) {
-        return null;
+        return List.of();
       }
       equalities.add(equality);
     }
-    return equalities.isEmpty() ? null : equalities;
+    return equalities;
   }
 
   /**

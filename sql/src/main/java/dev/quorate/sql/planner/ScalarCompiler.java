@@ -5,6 +5,7 @@ import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
@@ -93,17 +94,8 @@ final class ScalarCompiler {
   private Scalar compileSubquery(Subquery subquery) {
     Scalar compiled = compiledSubqueries.get(subquery);
     if (compiled == null) {
-      Scalar value = Simplifier.simplify(subquery.getValue());
       BitSet freeSlots = Scalars.getSlots(subquery);
-      Operator input = planInput(subquery, value, freeSlots);
-      Subplan subplan =
-          new Subplan(
-              subquery.getKind(),
-              subquery.type(),
-              input,
-              compileSimplified(value),
-              freeSlots,
-              subplans.size() + 1);
+      Subplan subplan = planSubquery(subquery, freeSlots);
       subplans.add(subplan);
       boolean isCached =
           freeSlots.isEmpty()
@@ -114,18 +106,25 @@ final class ScalarCompiler {
     return compiled;
   }
 
-  private Operator planInput(Subquery subquery, Scalar value, BitSet freeSlots) {
+  private Subplan planSubquery(Subquery subquery, BitSet freeSlots) {
     LogicalNode node = subquery.getNode();
-    Request request = Request.of(Scalars.getSlots(value));
-    if (subquery.getKind() == Subplan.Kind.EXISTS) {
-      request = request.withOrder(List.of(), 1);
-    }
+    Subplan.Kind kind = subquery.getKind();
+    Scalar value = Simplifier.simplify(subquery.getValue());
+    Request request =
+        Request.of(Scalars.getSlots(value))
+            .withOrder(List.of(), kind == Subplan.Kind.EXISTS ? 1 : Request.ALL_ROWS);
+    Operator input;
     if (freeSlots.isEmpty()) {
-      return planner.planNode(node, request).operator();
+      input = planner.planNode(node, request).operator();
+    } else if (kind == Subplan.Kind.ANY && node.getFreeSlots().isEmpty()) {
+      List<Compare> equalities = LookupPlanner.findEqualities(value, node.getProducedSlots());
+      input = new LookupPlanner(planner).planIndex(node, equalities, request);
+      kind = equalities.isEmpty() ? kind : Subplan.Kind.HASHED_ANY;
+    } else {
+      input =
+          planner.planNode(node, request.withLoops(CORRELATED_LOOP_COUNT, freeSlots)).operator();
     }
-    if (subquery.getKind() == Subplan.Kind.ANY && node.getFreeSlots().isEmpty()) {
-      return new LookupPlanner(planner).planMembership(node, value, request);
-    }
-    return planner.planNode(node, request.withLoops(CORRELATED_LOOP_COUNT, freeSlots)).operator();
+    Scalar compiledValue = compileSimplified(value);
+    return new Subplan(kind, subquery.type(), input, compiledValue, freeSlots, subplans.size() + 1);
   }
 }

@@ -43,7 +43,7 @@ class LocalReplicaTest {
     int formerCoordinatorId = cluster.listNodeIds().getFirst();
     cluster.stopNode(formerCoordinatorId);
     writeRows(101, 1, 100).commit().join();
-    assertThatThrownBy(() -> open.commit().join()).hasMessageContaining("term");
+    assertThatThrownBy(() -> open.commit().join()).hasMessageContaining("aborted");
     cluster.startNode(formerCoordinatorId);
 
     for (int nodeId : cluster.listNodeIds()) {

@@ -177,7 +177,7 @@ public final class PeerLinks {
     channel
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20));
-    channel.config().setMaxMessagesPerRead(4);
+    channel.config().setMaxMessagesPerRead(1);
     channel
         .pipeline()
         .addLast(

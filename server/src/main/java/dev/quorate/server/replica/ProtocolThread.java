@@ -38,6 +38,7 @@ final class ProtocolThread implements AutoCloseable {
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean cycleRequested = new AtomicBoolean();
   private final Runnable finishCycleTask = this::finishCycle;
+  private final Runnable scheduleCycleTask = this::scheduleCycle;
 
   private @Nullable Replica replica;
   private Consumer<Replica> cycleFinisher = _ -> {};
@@ -92,7 +93,21 @@ final class ProtocolThread implements AutoCloseable {
   /** Makes a cycle end after this call. Any thread may call it. */
   void requestCycle() {
     if (!cycleRequested.get() && cycleRequested.compareAndSet(false, true)) {
-      execute(finishCycleTask);
+      if (eventLoop.inEventLoop()) {
+        scheduleCycle();
+      } else {
+        execute(scheduleCycleTask);
+      }
+    }
+  }
+
+  /**
+   * The event loop polls its sockets before it takes scheduled tasks, but not between plain ones.
+   * Cycles as plain tasks would follow each other under load, and no acknowledgment would be read.
+   */
+  private void scheduleCycle() {
+    if (!stopped) {
+      var _ = eventLoop.schedule(finishCycleTask, 0, NANOSECONDS);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Replica;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
@@ -26,7 +27,7 @@ final class ReplicatedTermLog implements TermLog {
   private static final int QUEUE_CHUNK_SIZE = 4096;
 
   /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */
-  private static final int MAX_GROUP_BYTES = 8 << 20;
+  private static final int MAX_GROUP_BYTES = 1 << 20;
 
   private record Append(
       long transactionId,
@@ -110,7 +111,7 @@ final class ReplicatedTermLog implements TermLog {
         close();
         return;
       }
-      groupBytes += append.payload().length;
+      groupBytes += LogEvent.HEADER_BYTES + append.payload().length;
     }
     if (groupBytes >= MAX_GROUP_BYTES) {
       protocolThread.requestCycle();

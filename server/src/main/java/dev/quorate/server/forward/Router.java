@@ -41,6 +41,8 @@ public final class Router {
   private @Nullable ForwardingClient client;
   private boolean isConnecting;
   private long waitRound;
+  private boolean isAvailable;
+  private long unavailableSinceNanos = System.nanoTime();
 
   public Router(NodeContext node, ExecutionServices services, EventLoop eventLoop) {
     this.node = node;
@@ -80,6 +82,11 @@ public final class Router {
     return waiter;
   }
 
+  /** Returns for how long this event loop has had no working coordinator, or 0 if it has one. */
+  public long getOutageNanos() {
+    return isAvailable ? 0 : System.nanoTime() - unavailableSinceNanos;
+  }
+
   /** Follows the node's current view of the coordinator. */
   public void refreshView() {
     view = node.getCoordinatorView();
@@ -93,6 +100,7 @@ public final class Router {
       dropRoute();
       target = view;
     }
+    updateAvailability();
     Coordinator coordinator = view.localCoordinator();
     if (view.quorumLost()) {
       failWaiters();
@@ -168,6 +176,7 @@ public final class Router {
     if (closed == client) {
       client = null;
       route = null;
+      updateAvailability();
       scheduleReconnect();
     }
   }
@@ -189,7 +198,15 @@ public final class Router {
 
   private void publishRoute(Route newRoute) {
     route = newRoute;
+    updateAvailability();
     takeWaiters().forEach(waiter -> waiter.complete(newRoute));
+  }
+
+  private void updateAvailability() {
+    if (isAvailable) {
+      unavailableSinceNanos = System.nanoTime();
+    }
+    isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
   }
 
   private void failWaiters() {

@@ -16,6 +16,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated connection. It owns the session's parts, and runs its steps in order. */
@@ -26,6 +27,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private static final int MAX_STEPS_PER_TASK = 256;
 
   private static final int MAX_RECORDED_QUERY_LENGTH = 1_024;
+  private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   final SessionServices services;
   final EventLoop eventLoop;
@@ -37,6 +39,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final Portals portals = new Portals();
   final PreparedStatements statements = new PreparedStatements();
 
+  private final Router router;
   private final Channel channel;
   private final SessionTimer timer;
   private final MessageHandler messages;
@@ -58,6 +61,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       int secretKey,
       boolean isSuperuser) {
     this.services = services;
+    this.router = router;
     this.channel = channel;
     this.state = state;
     this.secretKey = secretKey;
@@ -189,9 +193,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     interrupt("canceling statement due to statement timeout");
   }
 
+  /** A node that is cut off falls silent, so that socket timeouts move its clients elsewhere. */
   @Override
   public void sendKeepAlive() {
-    output.sendKeepAlive();
+    if (router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS) {
+      output.sendKeepAlive();
+    }
   }
 
   private void runStepsIfIdle() {

@@ -70,8 +70,10 @@ final class WireClient implements AutoCloseable {
   }
 
   void flush() throws IOException {
-    pending.writeTo(socket.getOutputStream());
-    pending.reset();
+    if (pending.size() > 0) {
+      pending.writeTo(socket.getOutputStream());
+      pending.reset();
+    }
   }
 
   /** Ends the input, so that the server closes the connection after what it has read. */

@@ -1,0 +1,237 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.assertSqlState;
+import static dev.quorate.server.session.TestCluster.execute;
+import static dev.quorate.server.session.TestCluster.queryColumn;
+import static dev.quorate.server.session.TestCluster.queryValue;
+import static dev.quorate.server.session.TestCluster.startInBackground;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A follower's session through each point at which its coordinator or channel can be lost. */
+@Timeout(60)
+class FailoverTest {
+  private static final String INCREMENT = "UPDATE counter SET n = n + 1 WHERE id = 1";
+
+  private TestCluster cluster;
+  private Connection connection;
+  private Connection observer;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory);
+    connection = cluster.connect(FOLLOWER);
+    observer = cluster.connect(COORDINATOR);
+    execute(
+        connection,
+        "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)");
+  }
+
+  @AfterEach
+  void stopCluster() throws SQLException {
+    connection.close();
+    observer.close();
+    cluster.close();
+  }
+
+  private void assertCounter(int expectedValue) throws SQLException {
+    assertThat(queryValue(observer, "SELECT n FROM counter"))
+        .isEqualTo(String.valueOf(expectedValue));
+  }
+
+  private static void assertWaiting(Future<?> statement) {
+    assertThatThrownBy(() -> statement.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  /** Starts {@code sql}, and returns when its commit record is appended but not durable. */
+  private Future<?> startStalledCommit(String sql) throws Exception {
+    cluster.database.setStalled(true);
+    Future<?> statement =
+        startInBackground(() ->
+            sql.contains("RETURNING") ? queryValue(connection, sql) : execute(connection, sql));
+    assertWaiting(statement);
+    waitUntil(() -> cluster.database.getCoordinator().getOpenTransactionCount() == 0);
+    return statement;
+  }
+
+  @Test
+  void sessionKeepsItsSettingsAndPreparedStatements() throws Exception {
+    execute(connection, "SET application_name = 'survivor'");
+    execute(connection, "PREPARE increment AS " + INCREMENT);
+    try (PreparedStatement statement = connection.prepareStatement(INCREMENT)) {
+      for (int round = 0; round < 8; round++) {
+        assertThat(statement.executeUpdate()).isEqualTo(1);
+        cluster.failOverTo(round % 2 == 0 ? FOLLOWER : COORDINATOR);
+      }
+    }
+    execute(connection, "EXECUTE increment");
+    assertThat(queryValue(connection, INCREMENT + " RETURNING current_setting('application_name')"))
+        .isEqualTo("survivor");
+    assertCounter(10);
+  }
+
+  @Test
+  void openTransactionFailsAndNoSavepointRevivesIt() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT + "; SAVEPOINT a");
+    cluster.failOverTo(COORDINATOR);
+
+    assertSqlState("40001", () -> execute(connection, INCREMENT));
+    assertSqlState("40001", () -> execute(connection, "ROLLBACK TO a"));
+    execute(connection, "COMMIT");
+    assertCounter(0);
+  }
+
+  @Test
+  void newWorkWaitsForTheSuccessor() throws Exception {
+    execute(connection, "BEGIN");
+    cluster.database.restartTerm();
+    cluster.announceElection(false);
+    Future<Integer> update = startInBackground(() -> execute(connection, INCREMENT));
+    assertWaiting(update);
+
+    cluster.announceCoordinator(COORDINATOR);
+    assertThat(update.get()).isEqualTo(1);
+    execute(connection, "COMMIT");
+    assertCounter(1);
+  }
+
+  @Test
+  void commitInDoubtThatWasLostGetsSerializationFailure() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT);
+    Future<?> commit = startStalledCommit("COMMIT");
+    cluster.failOverTo(COORDINATOR);
+
+    assertSqlState("40001", commit::get);
+    assertCounter(0);
+  }
+
+  @Test
+  void commitInDoubtThatSurvivedSucceeds() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT);
+    Future<?> commit = startStalledCommit("COMMIT");
+    cluster.announceElection(false);
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    cluster.database.setStalled(false);
+    assertWaiting(commit);
+    cluster.failOverTo(FOLLOWER);
+
+    commit.get();
+    assertCounter(1);
+  }
+
+  @Test
+  void autocommitThatWasLostRunsAgain() throws Exception {
+    Future<?> update = startStalledCommit(INCREMENT + " RETURNING n");
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(update.get()).isEqualTo("1");
+    assertCounter(1);
+  }
+
+  @Test
+  void autocommitThatSurvivedItsChannelReturnsItsRowsAndDoesNotRunAgain() throws Exception {
+    Future<?> update = startStalledCommit(INCREMENT + " RETURNING n");
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    assertWaiting(update);
+    cluster.database.setStalled(false);
+
+    assertThat(update.get()).isEqualTo("1");
+    assertCounter(1);
+  }
+
+  @Test
+  void autocommitWithoutRowsThatSurvivedItsChannelReturnsItsCount() throws Exception {
+    Future<?> update = startStalledCommit(INCREMENT);
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    assertWaiting(update);
+    cluster.database.setStalled(false);
+
+    assertThat(update.get()).isEqualTo(1);
+    assertCounter(1);
+  }
+
+  @Test
+  void lostQuorumReportsAnUnknownOutcomeWithItsIdAndRefusesNewWork() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT);
+    String transactionId = queryValue(connection, "SELECT pg_current_xact_id()");
+    Future<?> commit = startStalledCommit("COMMIT");
+    cluster.announceElection(true);
+
+    assertSqlState("08007", commit::get);
+    assertThatThrownBy(commit::get).hasMessageContaining(transactionId);
+    assertSqlState("57P03", () -> execute(connection, INCREMENT));
+  }
+
+  @Test
+  void replyThatDependsOnAnUndurableCommitIsHeldAndNeverShown() throws Exception {
+    Future<?> update = startStalledCommit("UPDATE counter SET n = 5 WHERE id = 1 AND n = 0");
+    execute(observer, "BEGIN");
+    Future<String> read =
+        startInBackground(
+            () -> queryValue(observer, "SELECT n FROM counter WHERE id = 1 FOR UPDATE"));
+    assertWaiting(read);
+    cluster.announceElection(true);
+    assertSqlState("08007", update::get);
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(read.get()).isEqualTo("0");
+  }
+
+  @Test
+  void silentNodeLosesItsLocks() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT);
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    cluster.getNode(FOLLOWER).pauseUntil(resumption);
+    try {
+      assertThat(execute(observer, INCREMENT)).isEqualTo(1);
+    } finally {
+      resumption.complete(null);
+    }
+    assertThatThrownBy(() -> execute(connection, INCREMENT))
+        .extracting("SQLState")
+        .isEqualTo("40001");
+    assertCounter(1);
+  }
+
+  @Test
+  void switchoverFailsNoTransaction() throws Exception {
+    execute(connection, "BEGIN; " + INCREMENT);
+    CompletableFuture<?> drained = cluster.database.getCoordinator().drain();
+    Future<Integer> latecomer = startInBackground(() -> execute(observer, INCREMENT));
+    assertWaiting(latecomer);
+    execute(connection, "COMMIT");
+    drained.get();
+    cluster.failOverTo(FOLLOWER);
+
+    assertThat(latecomer.get()).isEqualTo(1);
+    assertCounter(2);
+  }
+
+  @Test
+  void sessionThatLostAnAdvisoryLockIsEnded() throws Exception {
+    queryColumn(connection, "SELECT pg_advisory_lock(1)");
+    cluster.failOverTo(COORDINATOR);
+
+    assertThatThrownBy(() -> waitUntil(() -> queryValue(connection, "SELECT 1").isEmpty()))
+        .extracting("SQLState")
+        .isEqualTo("57P01");
+  }
+}

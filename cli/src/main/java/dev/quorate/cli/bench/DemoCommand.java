@@ -59,7 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     NodeStatus successor = cluster.getStatus(cluster.waitForCoordinator()).orElseThrow();
-    System.out.printf("%nNode %d took over: %s%n", successor.nodeId(), successor.lastTakeover());
+    System.out.printf("%nTakeover: %s%n", successor.lastTakeover());
     cluster.start(victimId);
     cluster.waitUntilCaughtUp();
     System.out.printf("Node %d restarted and caught up. Verifying against its copy.%n%n", victimId);

@@ -1,0 +1,73 @@
+package dev.quorate.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * A TCP proxy to one node that can cut a connection at its next COMMIT, which it finds as plain
+ * text, so clients must disable TLS and use each connection for one commit.
+ */
+final class CommitCuttingProxy implements AutoCloseable {
+  enum Cut {
+    /** The node never receives COMMIT. */
+    REQUEST,
+    /** The node commits, and the client never receives the reply. */
+    REPLY
+  }
+
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final AtomicReference<Cut> nextCut = new AtomicReference<>();
+
+  CommitCuttingProxy(int nodePort) throws IOException {
+    Thread.startVirtualThread(() -> {
+      try {
+        while (true) {
+          Socket client = listener.accept();
+          Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort);
+          Thread.startVirtualThread(() -> copy(client, node, Cut.REQUEST));
+          Thread.startVirtualThread(() -> copy(node, client, Cut.REPLY));
+        }
+      } catch (IOException expected) {
+        // The test has closed the listener.
+      }
+    });
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  void cutNextCommit(Cut cut) {
+    nextCut.set(cut);
+  }
+
+  boolean hasCut() {
+    return nextCut.get() == null;
+  }
+
+  private void copy(Socket source, Socket destination, Cut direction) {
+    byte[] buffer = new byte[8192];
+    try (source;
+        destination) {
+      int length;
+      while ((length = source.getInputStream().read(buffer)) > 0) {
+        String text = new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+        if (text.contains("COMMIT\0") && nextCut.compareAndSet(direction, null)) {
+          return;
+        }
+        destination.getOutputStream().write(buffer, 0, length);
+      }
+    } catch (IOException expected) {
+      // The other direction has closed both sockets.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

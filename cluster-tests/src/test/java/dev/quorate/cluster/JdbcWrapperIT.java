@@ -1,0 +1,267 @@
+package dev.quorate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommitCuttingProxy.Cut;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.BaseConnection;
+
+class JdbcWrapperIT {
+  private static final String INSERT = "INSERT INTO item VALUES (1)";
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = LocalCluster.builder(directory).start();
+    executeDirectly("CREATE TABLE item (value integer)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void clearTable() throws Exception {
+    cluster.waitUntilCaughtUp();
+    executeDirectly("DELETE FROM item");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitSucceedsWhenOnlyItsReplyIsLost(boolean autoCommit) throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      proxy.cutNextCommit(Cut.REPLY);
+      insert(connection, autoCommit);
+
+      assertThat(proxy.hasCut()).isTrue();
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitIsRetryableWhenItNeverArrived(boolean autoCommit) throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      proxy.cutNextCommit(Cut.REQUEST);
+      assertSqlState("40001", () -> insert(connection, autoCommit));
+      insert(connection, autoCommit);
+
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void commitInSqlTextIsNeverReportedAsRetryable() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      connection.setAutoCommit(false);
+      proxy.cutNextCommit(Cut.REPLY);
+
+      assertSqlState("08007", () -> connection.createStatement().execute(INSERT + "; COMMIT"));
+    }
+  }
+
+  @Test
+  void restOfALostTransactionCannotCommit() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setAutoCommit(false);
+      Statement statement = connection.createStatement();
+      statement.execute(INSERT);
+      breakSocket(connection);
+
+      assertSqlState("40001", () -> statement.execute(INSERT));
+      assertSqlState("40001", () -> statement.execute(INSERT));
+      assertSqlState("40001", connection::commit);
+      assertThat(countItems(connection)).isZero();
+    }
+  }
+
+  @Test
+  void settingsAndPreparedStatementsSurviveAReconnection() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      PreparedStatement insert = connection.prepareStatement("INSERT INTO item VALUES (?)");
+      insert.setInt(1, 7);
+      breakSocket(connection);
+
+      assertThat(insert.executeUpdate()).isEqualTo(1);
+      assertThat(connection.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+    }
+  }
+
+  @Test
+  void batchIsNotSilentlyShortened() throws Exception {
+    try (Connection connection = connect()) {
+      Statement statement = connection.createStatement();
+      statement.addBatch(INSERT);
+      breakSocket(connection);
+
+      assertSqlState("40001", () -> statement.addBatch(INSERT));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET statement_timeout = 5000", "BEGIN"})
+  void connectionWithStateFromSqlTextClosesInsteadOfReconnecting(String sql) throws Exception {
+    try (Connection connection = connect()) {
+      connection.createStatement().execute(sql);
+      breakSocket(connection);
+
+      assertSqlState("08003", () -> connection.createStatement().execute(INSERT));
+    }
+  }
+
+  @Test
+  void longLockWaitIsNotTakenForASilentNode() throws Exception {
+    executeDirectly(INSERT);
+    try (Connection holder = cluster.connect(1);
+        Connection waiter = connect();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("UPDATE item SET value = 2");
+      Future<Integer> update =
+          executor.submit(
+              () -> waiter.createStatement().executeUpdate("UPDATE item SET value = 3"));
+      Thread.sleep(2_500);
+      holder.commit();
+
+      assertThat(update.get()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void poolCommitsExactlyOnceThroughAFailover(boolean pause) throws Exception {
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(getUrl(String.join(",", cluster.getSqlAddresses())));
+    config.setMaximumPoolSize(10);
+    AtomicBoolean running = new AtomicBoolean(true);
+    AtomicLong commitCount = new AtomicLong();
+    int victimId = cluster.waitForCoordinator();
+    try (HikariDataSource pool = new HikariDataSource(config);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<Duration>> clients = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        clients.add(executor.submit(() -> insertWhile(running, pool, commitCount)));
+      }
+      try {
+        Thread.sleep(1_500);
+        if (pause) {
+          cluster.pause(victimId);
+        } else {
+          cluster.kill(victimId);
+        }
+        Thread.sleep(2_000);
+      } finally {
+        running.set(false);
+      }
+      for (Future<Duration> client : clients) {
+        assertThat(client.get()).as("longest wait").isLessThan(Duration.ofSeconds(3));
+      }
+      try (Connection connection = pool.getConnection()) {
+        assertThat(countItems(connection)).isPositive().isEqualTo(commitCount.get());
+      }
+    } finally {
+      cluster.restart(victimId);
+    }
+  }
+
+  /** Runs the documented retry loop, and returns the longest time that one transaction took. */
+  private static Duration insertWhile(
+      AtomicBoolean running, HikariDataSource pool, AtomicLong commitCount) throws Exception {
+    long longestNanos = 0;
+    while (running.get()) {
+      long startNanos = System.nanoTime();
+      while (true) {
+        try (Connection connection = pool.getConnection()) {
+          insert(connection, false);
+          break;
+        } catch (SQLException e) {
+          if (!"40001".equals(e.getSQLState())) {
+            throw e;
+          }
+        }
+      }
+      commitCount.incrementAndGet();
+      longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
+    }
+    return Duration.ofNanos(longestNanos);
+  }
+
+  private static void insert(Connection connection, boolean autoCommit) throws SQLException {
+    connection.setAutoCommit(autoCommit);
+    try (Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate(INSERT)).isEqualTo(1);
+    }
+    if (!autoCommit) {
+      connection.commit();
+    }
+  }
+
+  private static long countItems(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT count(*) FROM item")) {
+      rows.next();
+      return rows.getLong(1);
+    }
+  }
+
+  private static void breakSocket(Connection connection) throws SQLException {
+    connection.unwrap(BaseConnection.class).abort(Runnable::run);
+  }
+
+  private static void assertSqlState(String expected, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as("%s", e).isEqualTo(expected));
+  }
+
+  private static void executeDirectly(String sql) throws SQLException {
+    try (Connection connection = cluster.connect(1)) {
+      connection.createStatement().execute(sql);
+    }
+  }
+
+  private static String getUrl(String addresses) {
+    return "jdbc:quorate://" + addresses + "/quorate?user=quorate&sslmode=disable";
+  }
+
+  private static Connection connect() throws SQLException {
+    return DriverManager.getConnection(getUrl(String.join(",", cluster.getSqlAddresses())));
+  }
+
+  private static Connection connect(CommitCuttingProxy proxy) throws SQLException {
+    return DriverManager.getConnection(getUrl("127.0.0.1:" + proxy.getPort()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.quorate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.Launcher;
+import dev.quorate.cli.local.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ledger through stock psql and pgbench, and through {@code quorate bench}. */
+class LedgerIT {
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void loadLedger(@TempDir Path directory) throws Exception {
+    // The default memory on an 8 GB machine must hold the load's 1,004,000-row transaction.
+    cluster = LocalCluster.builder(directory).memory("1200m").start();
+    runLedgerScript("load", cluster.getConnectionString(findFollower()), "10000");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void pgbenchRunsOnTheCoordinator() throws Exception {
+    String coordinator = cluster.getConnectionString(cluster.waitForCoordinator());
+    assertThat(runLedgerScript("run", coordinator, "2", "8")).contains("write_tps=");
+  }
+
+  @Test
+  void pgbenchRunsOnAFollower() throws Exception {
+    String follower = cluster.getConnectionString(findFollower());
+    assertThat(runLedgerScript("run", follower, "2", "8")).contains("write_tps=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--protocol=pipelined --retain-shipments=16",
+        "--protocol=simple --single-hot-row --rate=200 --read-rate=100 --wrapper"
+      })
+  void benchVerifiesItsTransactions(String options) throws Exception {
+    String output =
+        runBench("run --seconds=2 --warmup=0 --clients=10 --skip-invariants " + options)
+            .assertSuccess();
+    assertThat(output).contains("Every acknowledged transaction is stored", " failed=0 ");
+  }
+
+  @Test
+  void checkReportsExactlyTheBrokenInvariant() throws Exception {
+    try (Connection connection = cluster.connect(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute("INSERT INTO batch_run (first_shipment_id) VALUES (0)");
+      CommandResult result = runBench("check");
+      statement.execute("DELETE FROM batch_run WHERE first_shipment_id = 0");
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.output()).contains("batches_are_whole is off by -5000", "1 violations");
+    }
+  }
+
+  @Test
+  void statusDiscoversEveryNodeFromOne() throws Exception {
+    String output =
+        CommandResult.runQuorate("status", "--http=127.0.0.1:" + cluster.getHttpPort(1))
+            .assertSuccess();
+    assertThat(output.lines().filter(line -> line.matches("\\d .* follower .*"))).hasSize(4);
+    assertThat(output).contains("coordinator", "of 5 voters");
+  }
+
+  private static int findFollower() throws Exception {
+    return cluster.waitForCoordinator() % 5 + 1;
+  }
+
+  private static CommandResult runBench(String arguments) throws Exception {
+    String hosts = String.join(",", cluster.getSqlAddresses());
+    return CommandResult.runQuorate(("bench " + arguments + " --hosts=" + hosts).split(" "));
+  }
+
+  private static String runLedgerScript(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst(Launcher.getHomeDirectory().resolve("benchmarks/ledger/ledger.sh").toString());
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("THREADS", "2");
+    return CommandResult.run(builder).assertSuccess();
+  }
+}

@@ -120,7 +120,10 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   private void awaitLogCapacity() {
-    CompletableFuture<?> backpressure = coordinator.log.getBackpressure();
+    CompletableFuture<?> backpressure =
+        memory.getUsedBytes() > BULK_BYTES
+            ? coordinator.log.getBulkBackpressure()
+            : coordinator.log.getBackpressure();
     if (backpressure != null) {
       control.awaitShared(backpressure);
       coordinator.checkOpen();

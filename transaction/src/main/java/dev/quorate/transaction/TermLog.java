@@ -29,4 +29,9 @@ public interface TermLog {
    * and otherwise a future that completes when it is again.
    */
   @Nullable CompletableFuture<?> getBackpressure();
+
+  /** Is {@link #getBackpressure} for large transactions, which also yield to a catch-up. */
+  default @Nullable CompletableFuture<?> getBulkBackpressure() {
+    return getBackpressure();
+  }
 }

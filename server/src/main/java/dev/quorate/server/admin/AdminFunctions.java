@@ -52,22 +52,21 @@ final class AdminFunctions implements Extension {
         "quorate_status() text",
         _ -> Json.format(awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status")));
     define(builder, "quorate_switchover() int4", _ -> switchOver(Member.NO_NODE));
-    define(
-        builder, "quorate_switchover(int4) int4", arguments -> switchOver((Integer) arguments[0]));
+    define(builder, "quorate_switchover(int4) int4", arguments -> switchOver(getNodeId(arguments)));
     define(
         builder,
         "quorate_add_learner(int4, text) bool",
         arguments ->
             changeMembership(
-                new AdminRequest.AddLearner((Integer) arguments[0], (String) arguments[1])));
+                new AdminRequest.AddLearner(getNodeId(arguments), (String) arguments[1])));
     define(
         builder,
         "quorate_promote_learner(int4) bool",
-        arguments -> changeMembership(new AdminRequest.Promote((Integer) arguments[0])));
+        arguments -> changeMembership(new AdminRequest.Promote(getNodeId(arguments))));
     define(
         builder,
         "quorate_remove_member(int4) bool",
-        arguments -> changeMembership(new AdminRequest.Remove((Integer) arguments[0])));
+        arguments -> changeMembership(new AdminRequest.Remove(getNodeId(arguments))));
     define(
         builder,
         "quorate_start_verification() int8",
@@ -107,7 +106,11 @@ final class AdminFunctions implements Extension {
             this::listLocks));
   }
 
-  private Integer switchOver(int successorId) {
+  private static int getNodeId(Object[] arguments) {
+    return Math.toIntExact((Long) arguments[0]);
+  }
+
+  private long switchOver(int successorId) {
     return router.sendToCoordinator(new AdminRequest.SwitchOver(successorId), Integer.class);
   }
 

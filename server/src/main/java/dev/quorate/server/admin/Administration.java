@@ -2,7 +2,6 @@ package dev.quorate.server.admin;
 
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
-import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.peer.PeerDirectory;
@@ -71,9 +70,7 @@ public final class Administration implements AutoCloseable {
 
   private boolean addLearner(int learnerId, String address) {
     try {
-      // Checked here, because the state machine halts on an invalid input.
       PeerDirectory.parseAddress(address);
-      var _ = new Member(learnerId, address, false);
     } catch (IllegalArgumentException e) {
       throw new AdminException(String.valueOf(e.getMessage()));
     }

@@ -122,7 +122,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     logWriter.submitOperations();
     links.flushMessages();
     if (termLog != null) {
-      termLog.updateBackpressure(replica.getBackpressure());
+      termLog.updateBackpressure(replica.getBackpressure(), nowNanos);
     }
     if (nowNanos - nextViewRefreshNanos >= 0) {
       nextViewRefreshNanos = nowNanos + VIEW_REFRESH_NANOS;

@@ -29,6 +29,27 @@ final class ReplicatedTermLog implements TermLog {
   /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */
   private static final int MAX_GROUP_BYTES = 1 << 20;
 
+  // While a catch-up is urgent, large transactions run for a fifth of each period. They are not
+  // stopped, since they hold locks and a catch-up by snapshot can take hours.
+  private static final long BULK_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long BULK_OPEN_NANOS = BULK_PERIOD_NANOS / 5;
+
+  /** Holds back work. The protocol thread opens and closes it. */
+  private static final class Gate {
+    /** Null while the gate is open. */
+    volatile @Nullable CompletableFuture<Void> opening;
+
+    void setClosed(boolean closed) {
+      CompletableFuture<Void> current = opening;
+      if (closed && current == null) {
+        opening = new CompletableFuture<>();
+      } else if (!closed && current != null) {
+        opening = null;
+        current.complete(null);
+      }
+    }
+  }
+
   private record Append(
       long transactionId,
       EventStatus status,
@@ -42,8 +63,10 @@ final class ReplicatedTermLog implements TermLog {
   private final ReadRounds confirmations;
   private final Queue<Append> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
+  private final Gate allWorkGate = new Gate();
+  private final Gate bulkWorkGate = new Gate();
   private volatile long holdUntilNanos = System.nanoTime();
-  private volatile @Nullable CompletableFuture<Void> backpressure;
+
   private volatile @Nullable TransactionException endReason;
 
   ReplicatedTermLog(long term, ProtocolThread protocolThread) {
@@ -86,7 +109,12 @@ final class ReplicatedTermLog implements TermLog {
 
   @Override
   public @Nullable CompletableFuture<?> getBackpressure() {
-    return backpressure;
+    return allWorkGate.opening;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBulkBackpressure() {
+    return bulkWorkGate.opening;
   }
 
   // The remaining methods run on the protocol thread.
@@ -120,14 +148,12 @@ final class ReplicatedTermLog implements TermLog {
     }
   }
 
-  void updateBackpressure(Backpressure level) {
-    CompletableFuture<Void> current = backpressure;
-    if (level == Backpressure.ALL_WORK && current == null) {
-      backpressure = new CompletableFuture<>();
-    } else if (level != Backpressure.ALL_WORK && current != null) {
-      backpressure = null;
-      current.complete(null);
-    }
+  void updateBackpressure(Backpressure level, long nowNanos) {
+    boolean bulkDelayed =
+        level == Backpressure.BATCH_WORK
+            && Math.floorMod(nowNanos, BULK_PERIOD_NANOS) >= BULK_OPEN_NANOS;
+    allWorkGate.setClosed(level == Backpressure.ALL_WORK);
+    bulkWorkGate.setClosed(level == Backpressure.ALL_WORK || bulkDelayed);
   }
 
   /** Acknowledges the events up to {@code commitLsn}, and returns how many were awaited. */
@@ -163,6 +189,6 @@ final class ReplicatedTermLog implements TermLog {
       }
     }
     confirmations.close(reason);
-    updateBackpressure(Backpressure.NONE);
+    updateBackpressure(Backpressure.NONE, 0);
   }
 }

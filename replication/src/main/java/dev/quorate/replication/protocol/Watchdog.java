@@ -17,8 +17,8 @@ final class Watchdog {
   private final StallTimer applyTimer = new StallTimer();
   private long receivedLsn;
 
- /** Keeps the commit timer running between the end of a backlog and the next write. */
- private long backlogGraceEndMillis;
+  /** Keeps the commit timer running between the end of a backlog and the next write. */
+  private long backlogGraceEndMillis;
 
   Watchdog(NodeContext node, FollowerGroup followers) {
     this.node = node;

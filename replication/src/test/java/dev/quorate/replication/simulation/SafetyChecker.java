@@ -163,7 +163,7 @@ public final class SafetyChecker {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
- static void check(boolean condition, String format, Object... arguments) {
+  static void check(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new AssertionError(String.format(format, arguments));
     }

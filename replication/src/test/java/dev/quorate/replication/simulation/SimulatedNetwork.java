@@ -84,6 +84,12 @@ public final class SimulatedNetwork {
     return interceptors.getLast().intercepted();
   }
 
+  /** Ends the interception that returned {@code intercepted}. */
+  @SuppressWarnings("ReferenceEquality") // Two interceptions may have collected equal lists.
+  public void stopIntercepting(List<Intercepted> intercepted) {
+    interceptors.removeIf(interceptor -> interceptor.intercepted() == intercepted);
+  }
+
   /** Delivers intercepted messages now, whatever blocks their links. */
   public void deliver(List<Intercepted> messages) {
     for (Intercepted intercepted : List.copyOf(messages)) {

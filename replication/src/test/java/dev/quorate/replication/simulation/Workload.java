@@ -68,7 +68,8 @@ public final class Workload {
         continue;
       }
       if (process.getReadyTerm() != 0 && !process.isPaused()) {
-        TermSession session = sessionsByTerm.computeIfAbsent(process.getReadyTerm(), TermSession::new);
+        TermSession session =
+            sessionsByTerm.computeIfAbsent(process.getReadyTerm(), TermSession::new);
         process.submit(replica -> appendEvents(replica, session));
       }
       // Each node is picked rarely, but a node that believes it coordinates is always a candidate.

@@ -1,0 +1,82 @@
+package dev.quorate.replication.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.ReplicaStatus.Role;
+import dev.quorate.replication.simulation.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StallTest {
+  private final Scenario scenario = Scenario.start();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoSecondDiskStallCausesNoElectionAndNoOutage(int nodeId) {
+    startLoad();
+    scenario.getNode(nodeId).setDiskStalled(true);
+    scenario.runFor(2_000);
+    scenario.getNode(nodeId).setDiskStalled(false);
+    scenario.runFor(1_000);
+    assertThat(scenario.getElectionCount()).isEqualTo(1);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(60);
+  }
+
+  @Test
+  void followersDoNotCountTheirOwnPauseAsSilence() {
+    startLoad();
+    scenario.getNode(2).setPaused(true);
+    scenario.getNode(3).setPaused(true);
+    scenario.runFor(2_000);
+    scenario.network.partition(2, 3);
+    scenario.getNode(2).setPaused(false);
+    scenario.runFor(100);
+    assertThat(scenario.getRole(2)).isEqualTo(Role.FOLLOWER);
+    assertThat(scenario.getElectionCount()).isEqualTo(1);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(60);
+  }
+
+  @Test
+  void coordinatorWithHungDiskResigns() {
+    startLoad();
+    scenario.getNode(1).setDiskStalled(true);
+    assertReplacedWithoutOutageOver(100);
+  }
+
+  @Test
+  void coordinatorWithHungRowStoreResigns() {
+    startLoad();
+    scenario.getNode(1).setApplierStalled(true);
+    assertReplacedWithoutOutageOver(100);
+  }
+
+  @Test
+  void coordinatorThatCannotShipEventsResigns() {
+    startLoad();
+    scenario.network.addCut((from, _, bulk) -> from == 1 && bulk);
+    assertReplacedWithoutOutageOver(1_300);
+  }
+
+  @Test
+  void nodeWithStalledDiskDoesNotStand() {
+    startLoad();
+    scenario.getNode(2).setDiskStalled(true);
+    scenario.runFor(400);
+    scenario.getNode(1).kill();
+    scenario.waitForCoordinator(3, 4, 5);
+    assertThat(scenario.getProcess(2).getNotices()).noneMatch(n -> n.startsWith("standing"));
+  }
+
+  private void startLoad() {
+    Workload.start(scenario.cluster, 3);
+    scenario.cluster.resetOutage();
+  }
+
+  private void assertReplacedWithoutOutageOver(long maxOutageMillis) {
+    scenario.waitForCoordinator(2, 3, 4, 5);
+    scenario.runFor(3_000);
+    assertThat(scenario.getElectionCount()).isEqualTo(2);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(maxOutageMillis);
+  }
+}

@@ -53,7 +53,7 @@ final class AlterParser {
       if (tokens.isAt("set") || tokens.isAt("reset") || tokens.isAt("in", "database")) {
         throw tokens.createUnsupportedError("a setting for a role");
       }
-      return new DdlStatement.AlterRole(name.name(), RoleParser.parseOptions(tokens));
+      return new DdlStatement.AlterRole(name.name(), RoleParser.parseOptions(tokens, false));
     }
     List<AlterAction> actions;
     if (tokens.accept("rename")) {

@@ -17,7 +17,17 @@ final class ConstraintParser {
 
   private record Attributes(Deferral deferral, boolean notValid) {}
 
-  private ConstraintParser() {}
+  private final TokenStream tokens;
+  private final @Nullable String name;
+
+  /** The column that the constraint is written on, or null for a table constraint. */
+  private final @Nullable String column;
+
+  private ConstraintParser(TokenStream tokens, @Nullable String name, @Nullable String column) {
+    this.tokens = tokens;
+    this.name = name;
+    this.column = column;
+  }
 
   static boolean isAtTableConstraint(TokenStream tokens) {
     return FIRST_KEYWORDS.contains(tokens.peek().getSyntax())
@@ -27,34 +37,35 @@ final class ConstraintParser {
 
   static TableConstraint parseTableConstraint(TokenStream tokens) {
     String name = tokens.accept("constraint") ? tokens.parseName() : null;
+    ConstraintParser parser = new ConstraintParser(tokens, name, null);
     tokens.refuse("exclude", "an exclusion constraint");
     if (tokens.accept("foreign")) {
       tokens.expect("key");
-      return parseReferences(tokens, name, tokens.parseNameList());
+      return parser.parseReferences(tokens.parseNameList());
     }
-    return tokens.isAt("check") ? parseCheck(tokens, name) : parseKey(tokens, name, null);
+    return tokens.isAt("check") ? parser.parseCheck() : parser.parseKey();
   }
 
   static TableConstraint parseColumnConstraint(
       TokenStream tokens, @Nullable String name, String column) {
+    ConstraintParser parser = new ConstraintParser(tokens, name, column);
     if (tokens.isAt("references")) {
-      return parseReferences(tokens, name, List.of(column));
+      return parser.parseReferences(List.of(column));
     }
-    return tokens.isAt("check") ? parseCheck(tokens, name) : parseKey(tokens, name, column);
+    return tokens.isAt("check") ? parser.parseCheck() : parser.parseKey();
   }
 
-  private static TableConstraint parseCheck(TokenStream tokens, @Nullable String name) {
+  private TableConstraint parseCheck() {
     tokens.expect("check");
     Expr condition = ExpressionParser.parseParenthesized(tokens);
-    Attributes attributes = parseAttributes(tokens);
+    Attributes attributes = parseAttributes();
     if (attributes.deferral() != Deferral.NOT_DEFERRABLE) {
       throw tokens.createUnsupportedError("a deferrable CHECK constraint");
     }
     return new TableConstraint.Check(name, condition, attributes.notValid());
   }
 
-  private static TableConstraint parseKey(
-      TokenStream tokens, @Nullable String name, @Nullable String column) {
+  private TableConstraint parseKey() {
     boolean primary = tokens.expectEither("primary", "unique");
     if (primary) {
       tokens.expect("key");
@@ -76,7 +87,7 @@ final class ConstraintParser {
       tokens.require(tokens.isAt("tablespace"));
       CreateParser.parseTablespace(tokens);
     }
-    Attributes attributes = parseAttributes(tokens);
+    Attributes attributes = parseAttributes();
     if (attributes.notValid()) {
       throw tokens.createUnsupportedError("NOT VALID for a unique or primary key");
     }
@@ -84,8 +95,7 @@ final class ConstraintParser {
         name, primary, columns, included, nullsNotDistinct, existingIndex, attributes.deferral());
   }
 
-  private static TableConstraint parseReferences(
-      TokenStream tokens, @Nullable String name, List<String> columns) {
+  private TableConstraint parseReferences(List<String> columns) {
     tokens.expect("references");
     QualifiedName table = tokens.parseQualifiedName();
     List<String> referencedColumns = tokens.parseOptionalNameList();
@@ -94,12 +104,12 @@ final class ConstraintParser {
       tokens.refuse("partial", "MATCH PARTIAL");
       matchFull = tokens.expectEither("full", "simple");
     }
-    ReferentialAction onDelete = parseAction(tokens, "delete");
-    ReferentialAction onUpdate = parseAction(tokens, "update");
+    ReferentialAction onDelete = parseAction("delete");
+    ReferentialAction onUpdate = parseAction("update");
     if (onDelete == null) {
-      onDelete = parseAction(tokens, "delete");
+      onDelete = parseAction("delete");
     }
-    Attributes attributes = parseAttributes(tokens);
+    Attributes attributes = parseAttributes();
     return new TableConstraint.ForeignKey(
         name,
         columns,
@@ -112,7 +122,7 @@ final class ConstraintParser {
         attributes.notValid());
   }
 
-  private static @Nullable ReferentialAction parseAction(TokenStream tokens, String event) {
+  private @Nullable ReferentialAction parseAction(String event) {
     if (!tokens.accept("on", event)) {
       return null;
     }
@@ -121,7 +131,7 @@ final class ConstraintParser {
     return action;
   }
 
-  private static Attributes parseAttributes(TokenStream tokens) {
+  private Attributes parseAttributes() {
     boolean deferrable = false;
     boolean notDeferrable = false;
     boolean initiallyDeferred = false;
@@ -133,7 +143,7 @@ final class ConstraintParser {
         notDeferrable = true;
       } else if (tokens.accept("initially")) {
         initiallyDeferred = tokens.expectEither("deferred", "immediate");
-      } else if (tokens.accept("not", "valid")) {
+      } else if (column == null && tokens.accept("not", "valid")) {
         notValid = true;
       } else if (!tokens.accept("no", "inherit")) {
         break;

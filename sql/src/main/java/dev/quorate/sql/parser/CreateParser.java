@@ -76,8 +76,11 @@ final class CreateParser {
 
   /** Parses a column, a function call or a parenthesized expression, with its ordering. */
   static SortKey parseIndexKey(TokenStream tokens) {
-    tokens.require(tokens.isAt("(") || tokens.peek().isLabel());
-    Expr key = PrimaryParser.parsePrimary(tokens);
+    tokens.require(tokens.isAt("(") || tokens.peek().isName() || tokens.peek(1).is("("));
+    Expr key =
+        tokens.isAt("(")
+            ? ExpressionParser.parseParenthesized(tokens)
+            : PrimaryParser.parsePrimary(tokens);
     if (tokens.accept("collate")) {
       key = new Expr.Collate(key, tokens.parseQualifiedName(), key.position());
     }

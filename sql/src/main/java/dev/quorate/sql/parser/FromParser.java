@@ -110,7 +110,8 @@ final class FromParser {
       return special;
     }
     Position position = tokens.getPosition();
-    if (tokens.peek().isFunctionName() && !tokens.peek(1).is(".")) {
+    if (!tokens.peek(1).is(".")) {
+      tokens.require(tokens.peek().isFunctionName());
       return FunctionParser.parseCall(
           tokens, new QualifiedName(null, tokens.parseLabel(), position));
     }

@@ -183,6 +183,7 @@ final class FunctionParser {
   }
 
   private static Expr parseExtract(TokenStream tokens, Position position) {
+    tokens.require(tokens.isAt(Token.Kind.STRING) || tokens.peek().isFunctionName());
     Expr field = new Expr.Literal(Expr.LiteralKind.STRING, tokens.parseWordOrString(), position);
     return createBuiltinCall("extract", position, field, parseAfter(tokens, "from"));
   }

@@ -31,8 +31,10 @@ final class OptionParser {
   static List<Option> parseUtilityOptions(TokenStream tokens) {
     return tokens.parseParenthesizedList(() -> {
       Position position = tokens.getPosition();
-      String label = tokens.parseLabel();
-      String name = label.equals("analyse") ? "analyze" : label;
+      String name =
+          tokens.accept("analyze") || tokens.accept("analyse")
+              ? "analyze"
+              : parseOptionName(tokens);
       if (tokens.isAt("(")) {
         return new Option(
             name, null, tokens.parseParenthesizedList(() -> parseValue(tokens)), position);
@@ -112,6 +114,12 @@ final class OptionParser {
     boolean isMinimum = tokens.expectEither("minvalue", "maxvalue");
     Long limit = enabled ? tokens.parseSignedLong() : null;
     return isMinimum ? new SequenceOption.MinValue(limit) : new SequenceOption.MaxValue(limit);
+  }
+
+  private static String parseOptionName(TokenStream tokens) {
+    // COPY has an option called NULL.
+    tokens.require(tokens.peek().isName() || tokens.peek().isFunctionName() || tokens.isAt("null"));
+    return tokens.parseLabel();
   }
 
   private static SequenceOption parseOwner(TokenStream tokens) {

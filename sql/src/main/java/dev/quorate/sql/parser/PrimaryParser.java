@@ -156,6 +156,12 @@ final class PrimaryParser {
 
   private static Expr parseIndirection(TokenStream tokens, Expr operand) {
     Expr result = operand;
+    if (tokens.isAt("[") && (operand instanceof Expr.Subscript || operand instanceof Expr.Slice)) {
+      // Adjacent subscripts are the dimensions of one access, but (a[1:2])[1] is two accesses.
+      // COALESCE of one argument is the identity, and keeps them apart.
+      result =
+          new Expr.Conditional(Expr.ConditionalKind.COALESCE, List.of(operand), operand.position());
+    }
     while (tokens.isAt("[") || tokens.isAt(".")) {
       tokens.addParentNode();
       Token token = tokens.next();

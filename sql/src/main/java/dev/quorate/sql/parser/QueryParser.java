@@ -269,14 +269,13 @@ final class QueryParser {
     if (withTies && orderBy.isEmpty()) {
       throw tokens.createSyntaxError("WITH TIES cannot be specified without ORDER BY clause");
     }
-    return new Query(
-        inner.with(),
-        inner.body(),
-        orderBy,
-        limit,
-        offset,
-        withTies,
-        parseLockingClauses(tokens, locking));
+    locking = parseLockingClauses(tokens, locking);
+    if (withTies
+        && locking.stream()
+            .anyMatch(clause -> clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED)) {
+      throw tokens.createSyntaxError("SKIP LOCKED and WITH TIES options cannot be used together");
+    }
+    return new Query(inner.with(), inner.body(), orderBy, limit, offset, withTies, locking);
   }
 
   private static Expr parseFetchCount(TokenStream tokens) {

@@ -33,17 +33,19 @@ final class RoleParser {
   static DdlStatement parseCreateRole(TokenStream tokens, boolean impliesLogin) {
     tokens.require(tokens.peek().isLabel());
     String name = tokens.parseWordOrString();
-    List<Option> options = new ArrayList<>(parseOptions(tokens));
+    List<Option> options = new ArrayList<>(parseOptions(tokens, true));
     if (impliesLogin && options.stream().noneMatch(option -> option.name().equals("login"))) {
       options.add(createOption("login", "true", Position.NONE));
     }
     return new DdlStatement.CreateRole(name, List.copyOf(options));
   }
 
-  static List<Option> parseOptions(TokenStream tokens) {
+  static List<Option> parseOptions(TokenStream tokens, boolean isCreate) {
     tokens.accept("with");
     Map<String, Option> options = new LinkedHashMap<>();
     while (!tokens.isAtStatementEnd()) {
+      tokens.require(
+          isCreate || !(tokens.isAt("in") || tokens.isAt("role") || tokens.isAt("admin")));
       Option option = parseOption(tokens);
       if (options.put(option.name(), option) != null) {
         throw tokens.createSyntaxError("conflicting or redundant options");

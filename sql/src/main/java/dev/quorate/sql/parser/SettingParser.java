@@ -82,6 +82,7 @@ final class SettingParser {
         return new SetVariable("timezone", List.of(), local);
       }
       tokens.refuse("interval", "SET TIME ZONE INTERVAL");
+      tokens.require(!tokens.peek().isName() || tokens.peek().isFunctionName());
       return parseSingleValue(tokens, "timezone", local);
     }
     if (tokens.accept("names")) {
@@ -101,6 +102,10 @@ final class SettingParser {
   }
 
   private static String parseSettingName(TokenStream tokens) {
-    return String.join(".", tokens.parseDottedNames()).toLowerCase(Locale.ROOT);
+    StringBuilder name = new StringBuilder(tokens.parseName());
+    while (tokens.accept(".")) {
+      name.append('.').append(tokens.parseName());
+    }
+    return name.toString().toLowerCase(Locale.ROOT);
   }
 }

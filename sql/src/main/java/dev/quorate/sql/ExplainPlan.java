@@ -69,8 +69,7 @@ final class ExplainPlan implements StatementPlan {
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
     long startNanos = System.nanoTime();
     NameResolver resolver = context.createResolver();
-    Binder binder =
-        new Binder(context, resolver, parameterTypes, new DmlPlanner(context, resolver));
+    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableExplain();
     DataPlan plan = new DataPlan(binder, statement);
     long plannedNanos = System.nanoTime();

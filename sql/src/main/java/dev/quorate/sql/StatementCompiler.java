@@ -43,7 +43,7 @@ final class StatementCompiler {
     NameResolver resolver = context.createResolver();
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
-    Binder binder = new Binder(context, resolver, declaredTypes, new DmlPlanner(context, resolver));
+    Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
     StatementPlan plan = plan(statement.getSyntaxTree(), binder, store);
     boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
     return new CompiledStatement(

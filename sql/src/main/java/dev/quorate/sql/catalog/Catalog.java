@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the schema. Lists are in OID order. */
@@ -64,6 +65,7 @@ public final class Catalog {
         case Role role -> rolesByName.put(role.name(), role);
         case EnumType type -> addEnum(type);
         case Relation relation -> addRelation(relation);
+        case Database _ -> {}
         default -> throw new IllegalArgumentException("not a stored object: " + object);
       }
     }
@@ -80,6 +82,7 @@ public final class Catalog {
                 READ_ALL_DATA_ROLE_OID, "pg_read_all_data", false, false, false, null, List.of()),
             new Role(
                 WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data", false, false, false, null, List.of()),
+            new Database(DATABASE_OID, "quorate", Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
             new Schema(PG_CATALOG_OID, "pg_catalog", usable),
             new Schema(PUBLIC_SCHEMA_OID, "public", usable),
             new Schema(INFORMATION_SCHEMA_OID, "information_schema", usable))) {
@@ -148,6 +151,10 @@ public final class Catalog {
       throw new IllegalStateException("no " + kind.getSimpleName() + " has OID " + oid);
     }
     return object;
+  }
+
+  public Database getDatabase() {
+    return get(Database.class, DATABASE_OID);
   }
 
   public @Nullable Schema findSchema(String name) {
@@ -240,6 +247,13 @@ public final class Catalog {
   Catalog withObject(int oid, @Nullable CatalogObject object) {
     TreeMap<Integer, CatalogObject> objects = new TreeMap<>(storedObjects);
     objects.compute(oid, (_, _) -> object);
+    return new Catalog(objects, commentsByObject, systemRelations);
+  }
+
+  Catalog mapRelations(UnaryOperator<Relation> mapper) {
+    TreeMap<Integer, CatalogObject> objects = new TreeMap<>(storedObjects);
+    objects.replaceAll(
+        (_, object) -> object instanceof Relation relation ? mapper.apply(relation) : object);
     return new Catalog(objects, commentsByObject, systemRelations);
   }
 

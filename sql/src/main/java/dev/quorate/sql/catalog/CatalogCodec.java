@@ -37,7 +37,8 @@ final class CatalogCodec {
           Table.class,
           View.class,
           Sequence.class,
-          Comment[].class);
+          Comment[].class,
+          Database.class);
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()

@@ -18,7 +18,6 @@ public final class CatalogEditor {
   private final Set<Integer> changedOids = new TreeSet<>();
   private Catalog catalog;
   private boolean hasChanges;
-  private boolean hasStaleColumnTypes;
 
   CatalogEditor(CatalogStore store, Transaction transaction, Catalog catalog) {
     this.store = store;
@@ -38,9 +37,16 @@ public final class CatalogEditor {
 
   /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
   public void put(CatalogObject object) {
-    hasStaleColumnTypes |= object instanceof EnumType && catalog.findType(object.oid()) != null;
+
     changedOids.add(object.oid());
+    boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
     catalog = catalog.withObject(object.oid(), object);
+    if (changesType) {
+      // Columns hold their enum's name and labels. The encoding has only its OID.
+      catalog =
+          catalog.mapRelations(
+              relation -> (Relation) CatalogCodec.decode(CatalogCodec.encode(relation), catalog));
+    }
     hasChanges = true;
   }
 
@@ -79,10 +85,7 @@ public final class CatalogEditor {
       transaction.put(
           CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
       transaction.markSchemaChanged();
-      // Columns hold their enum's labels, so a changed enum takes a reload.
-      if (!hasStaleColumnTypes) {
-        store.cache(stamp, catalog);
-      }
+      store.cache(stamp, catalog);
       hasChanges = false;
     }
   }

@@ -11,4 +11,8 @@ public record EnumType(
   public DataType toDataType() {
     return DataType.createEnum(oid, arrayOid, name, labels);
   }
+
+  public EnumType withLabels(List<EnumLabel> newLabels) {
+    return new EnumType(oid, arrayOid, schemaOid, name, ownerOid, List.copyOf(newLabels));
+  }
 }

@@ -2,6 +2,8 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.type.DataType;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,13 @@ public record Index(
   @Override
   public List<Column> columns() {
     return keys.stream().map(key -> Column.of(key.name(), key.type())).toList();
+  }
+
+  /** Returns the text of the key expressions and of the predicate. */
+  public List<String> getExpressions() {
+    return Stream.concat(keys.stream().map(Key::expression), Stream.ofNullable(predicate))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public Index withName(int newSchemaOid, String newName) {

@@ -62,7 +62,8 @@ public final class NameResolver {
   /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
   public NameResolver forView(View view) {
     Role owner = catalog.get(Role.class, view.acl().ownerOid());
-    return new NameResolver(catalog, owner, view.searchPath(), view.references(), usedTableOids);
+    return new NameResolver(
+        catalog, owner, Catalog.STORED_SEARCH_PATH, view.references(), usedTableOids);
   }
 
   public Catalog getCatalog() {
@@ -113,10 +114,9 @@ public final class NameResolver {
           SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
     }
     Schema schema = name.schema() == null ? pathSchemas.getFirst() : resolveSchema(name.schema());
-    boolean isSystemSchema =
-        schema.oid() == Catalog.PG_CATALOG_OID || schema.oid() == Catalog.INFORMATION_SCHEMA_OID;
+
     requirePermission(
-        !isSystemSchema && catalog.hasPrivilege(role, schema.acl(), Privilege.CREATE),
+        !schema.isSystem() && catalog.hasPrivilege(role, schema.acl(), Privilege.CREATE),
         "schema",
         schema.name());
     return schema;

@@ -7,7 +7,6 @@ import java.util.List;
  * relations that it reads are renamed or gain columns.
  *
  * @param query the SQL text
- * @param searchPath the search path in force at creation
  * @param references the relations that the text names; empty for a built-in view
  */
 public record View(
@@ -17,7 +16,6 @@ public record View(
     Acl acl,
     List<Column> columns,
     String query,
-    List<String> searchPath,
     List<Reference> references)
     implements Relation {
 
@@ -34,19 +32,22 @@ public record View(
   /** Returns a built-in view that every role may read. */
   public static View ofSystem(
       int oid, int schemaOid, String name, List<Column> columns, String query) {
-    return new View(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), List.of());
+    return new View(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of());
   }
 
   public View withName(int newSchemaOid, String newName) {
-    return new View(oid, newSchemaOid, newName, acl, columns, query, searchPath, references);
+    return new View(oid, newSchemaOid, newName, acl, columns, query, references);
   }
 
   public View withAcl(Acl newAcl) {
-    return new View(oid, schemaOid, name, newAcl, columns, query, searchPath, references);
+    return new View(oid, schemaOid, name, newAcl, columns, query, references);
   }
 
   public View withColumns(List<Column> newColumns) {
-    return new View(
-        oid, schemaOid, name, acl, List.copyOf(newColumns), query, searchPath, references);
+    return new View(oid, schemaOid, name, acl, List.copyOf(newColumns), query, references);
+  }
+
+  public View withQuery(String newQuery) {
+    return new View(oid, schemaOid, name, acl, columns, newQuery, references);
   }
 }

@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -13,10 +14,12 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,16 +79,36 @@ final class ColumnDefinitions {
     return table.withColumns(columns);
   }
 
-  static void checkNewName(Table table, String name) {
+  static void checkNewName(Relation relation, String name) {
     if (SYSTEM_COLUMNS.contains(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN,
           "column name \"" + name + "\" conflicts with a system column name");
     }
-    if (table.findColumn(name) >= 0) {
-      throw new SqlException(
-          SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+    if (relation.findColumn(name) >= 0) {
+      throw createDuplicateError(name);
     }
+  }
+
+  /** Returns the columns of a view or table over a query; {@code names} renames the first ones. */
+  static List<Column> fromResult(List<ResultColumn> resultColumns, List<String> names) {
+    if (names.size() > resultColumns.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    List<Column> columns = new ArrayList<>();
+    Set<String> usedNames = new HashSet<>();
+    for (ResultColumn result : resultColumns) {
+      Column column =
+          Column.of(
+              columns.size() < names.size() ? names.get(columns.size()) : result.name(),
+              result.type());
+      checkType(column);
+      if (!usedNames.add(column.name())) {
+        throw createDuplicateError(column.name());
+      }
+      columns.add(column);
+    }
+    return List.copyOf(columns);
   }
 
   static void checkType(Column column) {
@@ -204,5 +227,10 @@ final class ColumnDefinitions {
       throw SqlException.unsupported("array of serial");
     }
     return type;
+  }
+
+  private static SqlException createDuplicateError(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
   }
 }

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -29,10 +30,11 @@ final class DdlContext {
   private final ExecutionContext statementContext;
   private final Set<Integer> emptyTableOids = new HashSet<>();
 
-  DdlContext(ExecutionContext statementContext, CatalogEditor editor) {
+  /** Takes the schema lock in {@code transaction}: the statement's own, or a side transaction. */
+  DdlContext(ExecutionContext statementContext, Transaction transaction, CatalogStore store) {
     this.statementContext = statementContext;
-    this.editor = editor;
-    this.transaction = statementContext.getTransaction();
+    this.transaction = transaction;
+    editor = store.startEditing(transaction);
   }
 
   Catalog getCatalog() {
@@ -41,7 +43,7 @@ final class DdlContext {
 
   /** Returns a context over the catalog as it is now. */
   ExecutionContext createExecutionContext() {
-    return statementContext.withCatalog(getCatalog());
+    return statementContext.withTransaction(transaction, getCatalog());
   }
 
   NameResolver createResolver() {
@@ -79,6 +81,13 @@ final class DdlContext {
     requireOwner(table);
     transaction.lockTable(table.oid(), mode);
     return table;
+  }
+
+  void requireMember(Role role) {
+    if (!getCatalog().isMember(getCurrentRole(), role.oid())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "must be member of role \"" + role.name() + "\"");
+    }
   }
 
   void requireOwner(Relation relation) {

@@ -1,12 +1,17 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
+import java.util.Objects;
 
 /** Executes a schema change. Its names are resolved when it runs, under the schema lock. */
 public record DdlPlan(CatalogStore store, DdlStatement statement) implements StatementPlan {
@@ -17,16 +22,57 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
     // Schema changes compile expressions and rebuild the catalog, which is too slow for an event
     // loop.
     execution.requireBlocking();
-    DdlContext context = new DdlContext(execution, store.startEditing(execution.getTransaction()));
+    if (statement instanceof DdlStatement.CreateIndex create && create.concurrently()) {
+      ConcurrentIndexBuild.run(execution, store, create);
+      return CommandResult.of(command);
+    }
+    DdlContext context = new DdlContext(execution, execution.getTransaction(), store);
     BulkWriter.discardAbandonedStorage(context);
+    CommandResult result = CommandResult.of(command);
     switch (statement) {
       case DdlStatement.CreateTable create -> TableCreation.create(context, create);
+      case DdlStatement.CreateTableAs create -> result = TableCreation.createAs(context, create);
       case DdlStatement.CreateIndex create -> IndexDdl.create(context, create);
+      case DdlStatement.CreateView create -> ViewDdl.create(context, create);
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
-      default -> throw SqlException.unsupported(command);
+      case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
+      case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
+      case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
+      case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
+      case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
+      case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
+          Dropper.drop(context, drop);
+      case DdlStatement.Truncate truncate -> Truncation.truncate(context, truncate);
+      case DdlStatement.Comment comment -> setComment(context, comment);
+      case DdlStatement.Grant grant -> Grants.apply(context, grant);
+      case DdlStatement.GrantRole grant -> RoleDdl.grant(context, grant);
+      case DdlStatement.CreateDatabase _, DdlStatement.Drop _ ->
+          throw SqlException.unsupported(command)
+              .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     context.editor.publish();
-    return CommandResult.of(command);
+    return result;
+  }
+
+  private static void setComment(DdlContext context, DdlStatement.Comment comment) {
+    ObjectKind kind =
+        switch (comment.kind()) {
+          case COLUMN -> ObjectLookup.getActualKind(context, ObjectKind.TABLE, comment.name());
+          case CONSTRAINT -> ObjectKind.TABLE;
+          default -> comment.kind();
+        };
+    CatalogObject object =
+        Objects.requireNonNull(ObjectLookup.findOwned(context, kind, comment.name(), false));
+    String text = comment.text() == null || comment.text().isEmpty() ? null : comment.text();
+    if (comment.member() == null) {
+      context.editor.setComment(object.oid(), 0, text);
+    } else if (comment.kind() == ObjectKind.COLUMN) {
+      context.editor.setComment(
+          object.oid(), ((Relation) object).resolveColumn(comment.member()) + 1, text);
+    } else {
+      context.editor.setComment(
+          TableAlteration.resolveConstraint((Table) object, comment.member()).oid(), 0, text);
+    }
   }
 
   private String getCommand() {

@@ -14,12 +14,14 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -57,12 +59,15 @@ final class StorageBuilder {
         context,
         assignNewStorage(context, newTable),
         rows ->
-            scanRows(context, oldTable, columns, (_, row) -> rows.accept(transform.apply(row))));
+            scanRows(context, oldTable, columns, (_, row) -> rows.addRow(transform.apply(row))));
     context.discardStorage(oldTable);
   }
 
-  /** Stores {@code table}, whose storage is new, with the rows that {@code producer} supplies. */
-  static void fillTable(DdlContext context, Table table, Consumer<Consumer<Object[]>> producer) {
+  /**
+   * Stores {@code table}, whose storage is new, with the rows that {@code producer} supplies, and
+   * returns their count.
+   */
+  static long fillTable(DdlContext context, Table table, Consumer<RowConsumer> producer) {
     context.editor.put(table);
     ExecutionContext execution = context.createExecutionContext();
     TableExpressions expressions = context.createExpressions(table);
@@ -77,7 +82,9 @@ final class StorageBuilder {
     indexes.forEach(index -> storageIds.add(index.getIndex().storageId()));
     Index primaryKey = table.findPrimaryKey();
     BulkWriter output = new BulkWriter(execution, storageIds);
+    LongAdder rowCount = new LongAdder();
     producer.accept(row -> {
+      rowCount.increment();
       for (int position = 0; position < row.length; position++) {
         checkNotNull(execution, table, position, row);
       }
@@ -95,6 +102,7 @@ final class StorageBuilder {
       }
     });
     output.finish();
+    return rowCount.sum();
   }
 
   /** Returns {@code table} with new, empty storage for itself and its indexes. */

@@ -5,10 +5,16 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DataPlan;
+import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +51,39 @@ final class TableCreation {
     ConstraintDdl.addAll(context, table.oid(), constraints);
   }
 
+  static CommandResult createAs(DdlContext context, DdlStatement.CreateTableAs statement) {
+    CommandResult withoutRows = CommandResult.of("CREATE TABLE AS");
+    Table table =
+        createEmpty(context, statement.name(), statement.ifNotExists(), statement.persistence());
+    if (table == null) {
+      return withoutRows;
+    }
+    StoredExpressions.requireNoParameters(statement.query());
+    ExecutionContext execution = context.createExecutionContext();
+    NameResolver resolver = execution.createResolver();
+    DataPlan plan =
+        new DataPlan(DmlPlanner.createBinder(execution, resolver, List.of()), statement.query());
+    for (Column column :
+        ColumnDefinitions.fromResult(plan.getQueryPlan().columns(), statement.columnNames())) {
+      table = ColumnDefinitions.append(table, column);
+    }
+    if (!statement.withData()) {
+      context.editor.put(table);
+      return withoutRows;
+    }
+    resolver
+        .getUsedTableOids()
+        .forEach(oid -> context.transaction.lockTable(oid, TableLockMode.READ));
+    try {
+      return new CommandResult(
+          "SELECT", StorageBuilder.fillTable(context, table, rows -> plan.run(execution, rows)));
+    } finally {
+      execution.close();
+    }
+  }
+
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */
-  static @Nullable Table createEmpty(
+  private static @Nullable Table createEmpty(
       DdlContext context,
       QualifiedName name,
       boolean ifNotExists,

@@ -19,6 +19,7 @@ import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,6 +27,12 @@ import java.util.SortedMap;
 /** Plans INSERT, UPDATE and DELETE. A plan yields one row for each row that it writes. */
 public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     implements ModificationPlanner {
+  /** Returns a binder that can plan any data statement. */
+  public static Binder createBinder(
+      ExecutionContext context, NameResolver resolver, List<DataType> parameterTypes) {
+    return new Binder(context, resolver, parameterTypes, new DmlPlanner(context, resolver));
+  }
+
   @Override
   public QueryPlan planModification(Binder binder, Scope scope, DataStatement statement) {
     return switch (statement) {

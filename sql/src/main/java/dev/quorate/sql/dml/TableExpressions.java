@@ -31,7 +31,7 @@ public final class TableExpressions {
     this.table = table;
     this.context = context.forStoredExpressions();
     NameResolver resolver = this.context.createResolver();
-    binder = new Binder(this.context, resolver, List.of(), new DmlPlanner(context, resolver));
+    binder = DmlPlanner.createBinder(this.context, resolver, List.of());
     rowScope = binder.createScope().withTable(binder.bindTable(table, table.name()));
   }
 

@@ -2,6 +2,8 @@ package dev.quorate.sql.table;
 
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.WouldBlockException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -17,22 +19,39 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SideTransactions {
   private static final long INTERRUPT_POLL_MILLIS = 10;
+  private static final long LOCK_TIMEOUT_MILLIS = 100;
+  private static final long RETRY_DELAY_MILLIS = 400;
 
   private SideTransactions() {}
 
-  /** Runs {@code work} as the only statement of a new transaction, and waits for its commit. */
+  /**
+   * Runs {@code work} as the only statement of a new transaction, and waits for its commit. Other
+   * transactions queue behind its lock requests, so it gives up a long wait and starts again later.
+   */
   public static <T> T runAndCommit(ExecutionContext context, Function<Transaction, T> work) {
-    Transaction side = context.getEnvironment().transactionFactory().get();
-    try {
-      T result = runStatement(context, side, () -> work.apply(side));
-      await(context, side.commit());
-      return result;
-    } finally {
-      abandon(side);
+    while (true) {
+      context.chargeWork(1);
+      Transaction side = context.getEnvironment().transactionFactory().get();
+      try {
+        side.setLockTimeout(LOCK_TIMEOUT_MILLIS);
+        T result = side.runStatement(() -> work.apply(side));
+        await(context, side.commit());
+        return result;
+      } catch (TransactionException e) {
+        if (e.getReason() != Reason.LOCK_TIMEOUT && e.getReason() != Reason.DEADLOCK) {
+          throw e;
+        }
+      } finally {
+        abandon(side);
+      }
+      await(
+          context,
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
     }
   }
 
-  /** Runs one statement of {@code side}. */
+  /** Runs one statement of {@code side}, with the session's lock timeout. */
   public static <T> T runStatement(
       ExecutionContext context, Transaction side, Supplier<T> attempt) {
     side.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());

@@ -1,0 +1,168 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.SequenceOption;
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.dml.ForeignKeyMapping;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** ALTER COLUMN TYPE. Widening an integer or a varchar changes only the catalog. */
+final class ColumnTypeChange {
+  private ColumnTypeChange() {}
+
+  static void apply(DdlContext context, Table table, AlterAction.SetColumnType action) {
+    int position = table.resolveColumn(action.column());
+    Column oldColumn = table.columns().get(position);
+    Column column = oldColumn.withType(context.createResolver().resolveType(action.type()));
+    ColumnDefinitions.checkType(column);
+    Dependencies dependencies = new Dependencies(context.getCatalog());
+    for (Item dependent : dependencies.findDependents(Item.ofColumn(table, position))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of a column used by " + dependencies.describe(dependent));
+    }
+    if (action.using() == null
+        && Casts.find(oldColumn.type(), column.type(), CastContext.ASSIGNMENT) == null) {
+      throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "column \""
+                  + column.name()
+                  + "\" cannot be cast automatically to type "
+                  + column.type().getDisplayName())
+          .with(
+              SqlException.Field.HINT,
+              "You might need to specify \"USING " + column.name() + "::" + column.type() + "\".");
+    }
+    if (column.isIdentity()) {
+      TableAlteration.alterIdentitySequence(
+          context, table, position, List.of(new SequenceOption.AsType(action.type())));
+    }
+    boolean rewrites =
+        action.using() != null
+            || !isWidening(oldColumn.type(), column.type())
+            || table.indexes().stream()
+                .anyMatch(index -> Dependencies.usesColumnInExpression(table, index, position));
+    Table changed =
+        retypeIndexes(
+            context, table.withColumn(position, rewrites ? column.withMissingValue(null) : column));
+    if (column.generation() == Column.Generation.STORED) {
+      ColumnDefinitions.compileGenerated(context, changed, position);
+    } else {
+      context.createExpressions(changed).compileDefault(position);
+    }
+    if (rewrites) {
+      Expr source =
+          action.using() == null
+              ? new Expr.ColumnRef(List.of(column.name()), Position.NONE)
+              : StoredExpressions.normalize(context, action.using());
+      Scalar value =
+          context.createExpressions(table).compileDerivedValue(source, column, Clause.TRANSFORM);
+      ExecutionContext execution = context.createExecutionContext();
+      StorageBuilder.rewriteTable(
+          context,
+          table,
+          changed,
+          row -> {
+            row[position] = value.evaluate(row, execution);
+            return row;
+          });
+    } else {
+      context.editor.put(changed);
+    }
+    recheckConstraints(context, context.getTable(table.oid()), position, rewrites);
+  }
+
+  /** Returns whether every stored value and key of {@code source} is one of {@code target}. */
+  private static boolean isWidening(DataType source, DataType target) {
+    if (source.isInteger() && target.isInteger()) {
+      return source.getLength() <= target.getLength();
+    }
+    boolean isText =
+        (source.is(Types.VARCHAR) || source.is(Types.TEXT))
+            && (target.is(Types.VARCHAR) || target.is(Types.TEXT));
+    return source.equals(target)
+        || (isText
+            && (target.getTypmod() < 0
+                || (source.getTypmod() >= 0 && source.getTypmod() <= target.getTypmod())));
+  }
+
+  private static Table retypeIndexes(DdlContext context, Table table) {
+    TableExpressions expressions = context.createExpressions(table);
+    List<Index> indexes = new ArrayList<>();
+    for (Index index : table.indexes()) {
+      List<Index.Key> keys = new ArrayList<>();
+      for (Index.Key key : index.keys()) {
+        Scalar value =
+            expressions.compileIndexKey(
+                key.expression() == null
+                    ? new Expr.ColumnRef(List.of(key.name()), Position.NONE)
+                    : Parser.parseExpression(key.expression()));
+        IndexDdl.requireImmutable(value, "expression");
+        IndexDdl.requireComparable(value.type());
+        keys.add(key.withSource(key.expression(), key.name(), value.type()));
+      }
+      if (index.predicate() != null) {
+        IndexDdl.requireImmutable(
+            expressions.compileIndexPredicate(Parser.parseExpression(index.predicate())),
+            "predicate");
+      }
+      indexes.add(index.withDefinition(List.copyOf(keys), index.predicate()));
+    }
+    return table.withIndexes(indexes);
+  }
+
+  private static void recheckConstraints(
+      DdlContext context, Table table, int position, boolean hasNewValues) {
+    for (Constraint constraint : table.constraints()) {
+      if (constraint.columns().contains(position)) {
+        if (constraint instanceof Constraint.ForeignKey foreignKey) {
+          recheckForeignKey(context, table, foreignKey, hasNewValues);
+        } else if (constraint instanceof Constraint.Check check) {
+          context.createExpressions(table).compileCheck(check.expression());
+          if (hasNewValues && check.validated()) {
+            StorageBuilder.validateCheck(context, table, check);
+          }
+        }
+      }
+    }
+    for (Catalog.Referrer referrer : context.getCatalog().getReferrers(table.oid())) {
+      if (referrer.foreignKey().referencedColumns().contains(position)) {
+        recheckForeignKey(context, referrer.table(), referrer.foreignKey(), hasNewValues);
+      }
+    }
+  }
+
+  private static void recheckForeignKey(
+      DdlContext context, Table child, Constraint.ForeignKey foreignKey, boolean hasNewValues) {
+    var _ = new ForeignKeyMapping(context.getCatalog(), child, foreignKey);
+    if (hasNewValues) {
+      DeferredChecks.requireNone(context.createExecutionContext(), child);
+      context.transaction.lockTable(child.oid(), TableLockMode.SHARE);
+      context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
+      if (foreignKey.validated()) {
+        StorageBuilder.validateForeignKey(context, child, foreignKey);
+      }
+    }
+  }
+}

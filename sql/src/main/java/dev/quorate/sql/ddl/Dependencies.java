@@ -1,0 +1,232 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.type.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What depends on what in one catalog. It is derived on demand, so it is never out of date. */
+final class Dependencies {
+  enum Part {
+    WHOLE,
+    COLUMN,
+    DEFAULT,
+    INDEX,
+    CONSTRAINT
+  }
+
+  /**
+   * An object, or a part of a table.
+   *
+   * @param partId a column's position, or the OID of an index or a constraint
+   */
+  record Item(int oid, Part part, int partId) {
+    static Item of(CatalogObject object) {
+      return new Item(object.oid(), Part.WHOLE, 0);
+    }
+
+    static Item ofColumn(Table table, int position) {
+      return new Item(table.oid(), Part.COLUMN, position);
+    }
+
+    static Item ofIndex(Index index) {
+      return new Item(index.tableOid(), Part.INDEX, index.oid());
+    }
+
+    static Item ofConstraint(Table table, Constraint constraint) {
+      return new Item(table.oid(), Part.CONSTRAINT, constraint.oid());
+    }
+  }
+
+  private final Catalog catalog;
+
+  /** The users of each sequence and enum, by its OID; built on first use. */
+  private @Nullable Map<Integer, List<Item>> usersByOid;
+
+  Dependencies(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns what is dropped with {@code item} even without CASCADE. */
+  List<Item> findOwnedItems(Item item) {
+    List<Item> owned = new ArrayList<>();
+    if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
+      return owned;
+    }
+    boolean isColumn = item.part() == Part.COLUMN;
+    for (Sequence sequence : catalog.getOwnedSequences(table.oid())) {
+      if (item.part() == Part.WHOLE
+          || (isColumn
+              && sequence.owner() != null
+              && sequence.owner().position() == item.partId())) {
+        owned.add(Item.of(sequence));
+      }
+    }
+    for (Constraint constraint : table.constraints()) {
+      Item constraintItem = Item.ofConstraint(table, constraint);
+      if (constraint instanceof Constraint.Unique unique) {
+        // A constraint and its index go together.
+        Item indexItem = Item.ofIndex(table.getIndex(unique.indexOid()));
+        if (item.equals(constraintItem) || item.equals(indexItem)) {
+          owned.addAll(List.of(constraintItem, indexItem));
+        }
+      } else if (isColumn && constraint.columns().contains(item.partId())) {
+        owned.add(constraintItem);
+      }
+    }
+    if (isColumn) {
+      owned.add(new Item(table.oid(), Part.DEFAULT, item.partId()));
+      table.indexes().stream()
+          .filter(index -> usesColumn(table, index, item.partId()))
+          .map(Item::ofIndex)
+          .forEach(owned::add);
+    }
+    return owned;
+  }
+
+  /** Returns what needs {@code item}, and so is dropped with it only by CASCADE. */
+  List<Item> findDependents(Item item) {
+    CatalogObject object = catalog.get(CatalogObject.class, item.oid());
+    List<Item> dependents = new ArrayList<>();
+    if (object instanceof Schema) {
+      for (CatalogObject member : catalog.list(CatalogObject.class)) {
+        if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
+            || (member instanceof EnumType type && type.schemaOid() == item.oid())) {
+          dependents.add(Item.of(member));
+        }
+      }
+    } else if (object instanceof Sequence || object instanceof EnumType) {
+      dependents.addAll(getUsers(item.oid()));
+    }
+    for (View view : catalog.list(View.class)) {
+      if (view.references().stream()
+          .anyMatch(reference ->
+              reference.oid() == item.oid()
+                  && (item.part() == Part.WHOLE
+                      || (item.part() == Part.COLUMN
+                          && reference.usedColumns().contains(item.partId()))))) {
+        dependents.add(Item.of(view));
+      }
+    }
+    for (Catalog.Referrer referrer : catalog.getReferrers(item.oid())) {
+      if (item.part() == Part.WHOLE
+          || (item.part() == Part.INDEX
+              && item.partId() == referrer.foreignKey().referencedIndexOid())) {
+        dependents.add(Item.ofConstraint(referrer.table(), referrer.foreignKey()));
+      }
+    }
+    if (item.part() == Part.COLUMN && object instanceof Table table) {
+      for (int position : table.getLivePositions()) {
+        Column column = table.columns().get(position);
+        if (column.expression() != null
+            && StoredExpressions.findColumns(table, column.expression()).contains(item.partId())) {
+          dependents.add(Item.ofColumn(table, position));
+        }
+      }
+    }
+    return dependents;
+  }
+
+  /** Returns {@code item} as error messages name it. */
+  String describe(Item item) {
+    CatalogObject object = catalog.get(CatalogObject.class, item.oid());
+    if (!(object instanceof Table table) || item.part() == Part.WHOLE) {
+      String kindName =
+          object instanceof Relation relation
+              ? NameResolver.getKindName(relation)
+              : object instanceof Schema ? "schema" : "type";
+      return kindName + " " + object.name();
+    }
+    return switch (item.part()) {
+      case INDEX -> "index " + table.getIndex(item.partId()).name();
+      case CONSTRAINT ->
+          "constraint "
+              + table.constraints().stream()
+                  .filter(constraint -> constraint.oid() == item.partId())
+                  .findFirst()
+                  .orElseThrow()
+                  .name()
+              + " on table "
+              + table.name();
+      default ->
+          (item.part() == Part.DEFAULT ? "default value for " : "")
+              + "column "
+              + table.columns().get(item.partId()).name()
+              + " of table "
+              + table.name();
+    };
+  }
+
+  static boolean usesColumn(Table table, Index index, int position) {
+    return index.includedColumns().contains(position)
+        || index.keys().stream().anyMatch(key -> key.position() == position)
+        || usesColumnInExpression(table, index, position);
+  }
+
+  static boolean usesColumnInExpression(Table table, Index index, int position) {
+    return index.getExpressions().stream()
+        .anyMatch(text -> StoredExpressions.findColumns(table, text).contains(position));
+  }
+
+  private List<Item> getUsers(int oid) {
+    Map<Integer, List<Item>> users = usersByOid;
+    if (users == null) {
+      users = new HashMap<>();
+      for (Table table : catalog.list(Table.class)) {
+        addUses(users, table);
+      }
+      for (View view : catalog.list(View.class)) {
+        addUses(users, Item.of(view), Parser.parseQuery(view.query()));
+      }
+      usersByOid = users;
+    }
+    return users.getOrDefault(oid, List.of());
+  }
+
+  private void addUses(Map<Integer, List<Item>> users, Table table) {
+    for (int position : table.getLivePositions()) {
+      Column column = table.columns().get(position);
+      DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
+      users
+          .computeIfAbsent(type.getOid(), _ -> new ArrayList<>())
+          .add(Item.ofColumn(table, position));
+      if (column.expression() != null) {
+        Part part = column.generation() == Column.Generation.STORED ? Part.COLUMN : Part.DEFAULT;
+        addUses(
+            users,
+            new Item(table.oid(), part, position),
+            Parser.parseExpression(column.expression()));
+      }
+    }
+    for (Constraint.Check check : table.getConstraints(Constraint.Check.class)) {
+      addUses(users, Item.ofConstraint(table, check), Parser.parseExpression(check.expression()));
+    }
+    for (Index index : table.indexes()) {
+      index
+          .getExpressions()
+          .forEach(text -> addUses(users, Item.ofIndex(index), Parser.parseExpression(text)));
+    }
+  }
+
+  private void addUses(Map<Integer, List<Item>> users, Item user, Object tree) {
+    for (int oid :
+        StoredExpressions.findReferences(tree, NameResolver.forStoredExpressions(catalog))) {
+      users.computeIfAbsent(oid, _ -> new ArrayList<>()).add(user);
+    }
+  }
+}

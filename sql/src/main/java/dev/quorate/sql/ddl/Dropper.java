@@ -1,0 +1,199 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.sql.ddl.Dependencies.Part;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Drops objects together with what they own and, under CASCADE, with what depends on them. */
+final class Dropper {
+  private final DdlContext context;
+  private final Dependencies dependencies;
+  private final Set<Item> items = new LinkedHashSet<>();
+  private final List<Item> itemsInOrder = new ArrayList<>();
+
+  private Dropper(DdlContext context) {
+    this.context = context;
+    dependencies = new Dependencies(context.getCatalog());
+  }
+
+  static void drop(DdlContext context, DdlStatement.Drop statement) {
+    List<Item> targets = new ArrayList<>();
+    for (QualifiedName name : statement.names()) {
+      CatalogObject object =
+          ObjectLookup.findOwned(context, statement.kind(), name, statement.ifExists());
+      if (object instanceof Role role) {
+        RoleDdl.drop(context, role);
+      } else if (object != null) {
+        requireIndependent(context, object);
+        targets.add(object instanceof Index index ? Item.ofIndex(index) : Item.of(object));
+      }
+    }
+    drop(context, targets, statement.cascade());
+  }
+
+  static void drop(DdlContext context, List<Item> targets, boolean cascade) {
+    Dropper dropper = new Dropper(context);
+    targets.forEach(dropper::addWithOwnedItems);
+    dropper.addDependents(targets, cascade);
+    dropper.apply();
+  }
+
+  private static void requireIndependent(DdlContext context, CatalogObject object) {
+    String description = "";
+    if (object instanceof Index index
+        && context.getTable(index.tableOid()).findConstraintOf(index) != null) {
+      description =
+          "index "
+              + index.name()
+              + " because constraint "
+              + index.name()
+              + " on table "
+              + context.getTable(index.tableOid()).name();
+    } else if (object instanceof Sequence sequence
+        && sequence.owner() != null
+        && sequence.owner().identity()) {
+      description =
+          "sequence "
+              + sequence.name()
+              + " because an identity column of table "
+              + context.getTable(sequence.owner().tableOid()).name();
+    } else if (object instanceof Schema schema && schema.isSystem()) {
+      description = "schema " + schema.name() + " because the database system";
+    }
+    if (!description.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop " + description + " requires it");
+    }
+  }
+
+  private void addWithOwnedItems(Item item) {
+    if (items.add(item)) {
+      itemsInOrder.add(item);
+      dependencies.findOwnedItems(item).forEach(this::addWithOwnedItems);
+    }
+  }
+
+  private void addDependents(List<Item> targets, boolean cascade) {
+    List<String> details = new ArrayList<>();
+    for (int index = 0; index < itemsInOrder.size(); index++) {
+      Item item = itemsInOrder.get(index);
+      for (Item dependent : dependencies.findDependents(item)) {
+        if (!items.contains(dependent) && !isDroppedWhole(dependent.oid())) {
+          details.add(
+              dependencies.describe(dependent)
+                  + (cascade ? "" : " depends on " + dependencies.describe(item)));
+          addWithOwnedItems(dependent);
+        }
+      }
+    }
+    if (details.isEmpty()) {
+      return;
+    }
+    if (!cascade) {
+      String subject =
+          targets.size() == 1
+              ? dependencies.describe(targets.getFirst()) + " because other objects depend on it"
+              : "desired object(s) because other objects depend on them";
+      throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop " + subject)
+          .with(SqlException.Field.DETAIL, String.join("\n", details))
+          .with(SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+    context.addNotice(
+        SqlState.SUCCESSFUL_COMPLETION,
+        "drop cascades to "
+            + (details.size() == 1 ? details.getFirst() : details.size() + " other objects"));
+  }
+
+  private boolean isDroppedWhole(int oid) {
+    return items.contains(new Item(oid, Part.WHOLE, 0));
+  }
+
+  /** Objects go last, so that the tables that lose a part can still be read and rewritten. */
+  private void apply() {
+    Catalog catalog = context.getCatalog();
+    List<Integer> oids =
+        items.stream()
+            .map(Item::oid)
+            .distinct()
+            .sorted(Comparator.comparing(this::isDroppedWhole))
+            .toList();
+    for (int oid : oids) {
+      CatalogObject object = catalog.get(CatalogObject.class, oid);
+      if (object instanceof Table table) {
+        context.transaction.lockTable(oid, TableLockMode.EXCLUSIVE);
+        if (isDroppedWhole(oid)) {
+          dropTable(table);
+        } else {
+          dropParts(table);
+        }
+      } else {
+        if (object instanceof Sequence sequence) {
+          context.transaction.dropSequence(sequence.storageId());
+        }
+        context.editor.remove(oid);
+      }
+    }
+  }
+
+  private void dropTable(Table table) {
+    table.indexes().forEach(index -> context.editor.setComment(index.oid(), 0, null));
+    table.constraints().forEach(constraint -> context.editor.setComment(constraint.oid(), 0, null));
+    context.discardStorage(table);
+    context.transaction.dropSequence(table.oid());
+    context.editor.remove(table.oid());
+  }
+
+  private void dropParts(Table table) {
+    Table changed = table;
+    for (int position : table.getLivePositions()) {
+      Column column = table.columns().get(position);
+      if (items.contains(Item.ofColumn(table, position))) {
+        changed = changed.withColumn(position, column.asDropped());
+        context.editor.setComment(table.oid(), position + 1, null);
+      } else if (items.contains(new Item(table.oid(), Part.DEFAULT, position))) {
+        changed = changed.withColumn(position, column.withGeneration(Column.Generation.NONE, null));
+      }
+    }
+    List<Index> droppedIndexes =
+        table.indexes().stream().filter(index -> items.contains(Item.ofIndex(index))).toList();
+    List<Constraint> droppedConstraints =
+        table.constraints().stream()
+            .filter(constraint -> items.contains(Item.ofConstraint(table, constraint)))
+            .toList();
+    droppedIndexes.forEach(index -> context.editor.setComment(index.oid(), 0, null));
+    droppedConstraints.forEach(constraint -> context.editor.setComment(constraint.oid(), 0, null));
+    changed =
+        changed
+            .withIndexes(
+                table.indexes().stream().filter(index -> !droppedIndexes.contains(index)).toList())
+            .withConstraints(
+                table.constraints().stream()
+                    .filter(constraint -> !droppedConstraints.contains(constraint))
+                    .toList());
+    if (droppedIndexes.stream().anyMatch(Index::isPrimary)) {
+      StorageBuilder.rewriteTable(context, table, changed, UnaryOperator.identity());
+    } else {
+      droppedIndexes.forEach(index -> context.discardStorage(index.storageId()));
+      context.editor.put(changed);
+    }
+  }
+}

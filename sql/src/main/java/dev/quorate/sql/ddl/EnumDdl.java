@@ -1,0 +1,185 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.dml.RowInserter;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.type.EnumLabel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates and alters enum types. */
+final class EnumDdl {
+  private EnumDdl() {}
+
+  static void create(DdlContext context, DdlStatement.CreateEnum statement) {
+    Schema schema = context.createResolver().resolveCreationSchema(statement.name());
+    checkNewName(context, schema.oid(), statement.name().name());
+    int oid = context.editor.allocateId();
+    int arrayOid = context.editor.allocateId();
+    List<EnumLabel> labels = new ArrayList<>();
+    for (String name : statement.labels()) {
+      if (findLabel(labels, name) >= 0) {
+        throw new SqlException(
+            SqlState.UNIQUE_VIOLATION, "enum label \"" + name + "\" is specified more than once");
+      }
+      labels.add(new EnumLabel(context.editor.allocateId(), labels.size() + 1, checkLength(name)));
+    }
+    context.editor.put(
+        new EnumType(
+            oid,
+            arrayOid,
+            schema.oid(),
+            statement.name().name(),
+            context.getCurrentRole().oid(),
+            List.copyOf(labels)));
+  }
+
+  static void setName(DdlContext context, EnumType type, int schemaOid, String name) {
+    checkNewName(context, schemaOid, name);
+    context.editor.put(
+        new EnumType(type.oid(), type.arrayOid(), schemaOid, name, type.ownerOid(), type.labels()));
+  }
+
+  /** Index keys hold sort orders, so a new label takes one between its neighbors'. */
+  static void addLabel(DdlContext context, EnumType type, AlterAction.AddEnumValue action) {
+    List<EnumLabel> labels = new ArrayList<>(type.labels());
+    if (findLabel(labels, action.label()) >= 0) {
+      context.skipOrThrow(action.ifNotExists(), createDuplicateError(action.label()));
+      return;
+    }
+    int index =
+        action.neighbor() == null
+            ? labels.size()
+            : resolveLabel(labels, action.neighbor()) + (action.before() ? 0 : 1);
+    double sortOrder;
+    if (index == labels.size()) {
+      sortOrder = labels.isEmpty() ? 1 : labels.getLast().sortOrder() + 1;
+    } else if (index == 0) {
+      sortOrder = labels.getFirst().sortOrder() - 1;
+    } else {
+      sortOrder = (labels.get(index - 1).sortOrder() + labels.get(index).sortOrder()) / 2;
+      if (sortOrder <= labels.get(index - 1).sortOrder()
+          || sortOrder >= labels.get(index).sortOrder()) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "too many labels have been added next to \"" + action.neighbor() + "\"");
+      }
+    }
+    labels.add(
+        index, new EnumLabel(context.editor.allocateId(), sortOrder, checkLength(action.label())));
+    context.editor.put(type.withLabels(labels));
+  }
+
+  static void renameLabel(DdlContext context, EnumType type, AlterAction.RenameEnumValue action) {
+    List<EnumLabel> labels = new ArrayList<>(type.labels());
+    int index = resolveLabel(labels, action.label());
+    if (findLabel(labels, action.newLabel()) >= 0) {
+      throw createDuplicateError(action.newLabel());
+    }
+    labels.set(
+        index,
+        new EnumLabel(
+            labels.get(index).oid(),
+            labels.get(index).sortOrder(),
+            checkLength(action.newLabel())));
+    context.editor.put(type.withLabels(labels));
+    for (Table table : context.getCatalog().list(Table.class)) {
+      renameInDefaults(context, table, type, action);
+    }
+    try {
+      compileStoredText(context);
+    } catch (SqlException e) {
+      throw e.getState() == SqlState.INVALID_TEXT_REPRESENTATION
+          ? SqlException.unsupported(
+              "renaming an enum label that a constraint, an index or a view contains")
+          : e;
+    }
+  }
+
+  private static void renameInDefaults(
+      DdlContext context, Table table, EnumType type, AlterAction.RenameEnumValue action) {
+    for (int position : table.getLivePositions()) {
+      Column column = table.columns().get(position);
+      if (column.type().getOid() == type.oid()
+          && column.generation() == Column.Generation.NONE
+          && column.expression() != null) {
+        Expr renamed =
+            Trees.rewrite(
+                Parser.parseExpression(column.expression()),
+                node ->
+                    node instanceof Expr.Literal literal
+                            && literal.kind() == Expr.LiteralKind.STRING
+                            && literal.text().equals(action.label())
+                        ? new Expr.Literal(literal.kind(), action.newLabel(), literal.position())
+                        : node);
+        context.editor.put(
+            context
+                .getTable(table.oid())
+                .withColumn(
+                    position,
+                    column.withGeneration(column.generation(), SqlPrinter.print(renamed))));
+      }
+    }
+  }
+
+  /** Compiles every stored expression and view, which fails if one has a label that is gone. */
+  private static void compileStoredText(DdlContext context) {
+    for (Table table : context.getCatalog().list(Table.class)) {
+      var _ = new RowInserter(context.createExpressions(table));
+      table.getLivePositions().forEach(context.createExpressions(table)::compileDefault);
+    }
+    for (View view : context.getCatalog().list(View.class)) {
+      DmlPlanner.createBinder(
+              context.createExecutionContext(), context.createResolver().forView(view), List.of())
+          .planStatement(Parser.parseQuery(view.query()));
+    }
+  }
+
+  private static void checkNewName(DdlContext context, int schemaOid, String name) {
+    if (context.getCatalog().findEnum(schemaOid, name) != null
+        || context.getCatalog().findRelation(schemaOid, name) instanceof Table) {
+      throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+    }
+  }
+
+  private static int findLabel(List<EnumLabel> labels, String name) {
+    return labels.stream().map(EnumLabel::name).toList().indexOf(name);
+  }
+
+  private static int resolveLabel(List<EnumLabel> labels, String name) {
+    int index = findLabel(labels, name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "\"" + name + "\" is not an existing enum label");
+    }
+    return index;
+  }
+
+  private static String checkLength(String name) {
+    if (!Identifiers.truncate(name).equals(name)) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid enum label \"" + name + "\"")
+          .with(
+              SqlException.Field.DETAIL,
+              "Labels must be " + Identifiers.MAX_BYTES + " bytes or less.");
+    }
+    return name;
+  }
+
+  private static SqlException createDuplicateError(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT, "enum label \"" + name + "\" already exists");
+  }
+}

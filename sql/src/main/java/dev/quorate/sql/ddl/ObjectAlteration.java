@@ -1,0 +1,200 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
+import java.util.function.UnaryOperator;
+
+/** ALTER of any kind of object: its name, schema and owner, and the dispatch of other actions. */
+final class ObjectAlteration {
+  private ObjectAlteration() {}
+
+  static void alter(DdlContext context, DdlStatement.Alter statement) {
+    CatalogObject target =
+        ObjectLookup.findOwned(
+            context,
+            ObjectLookup.getActualKind(context, statement.kind(), statement.name()),
+            statement.name(),
+            statement.ifExists());
+    if (target == null) {
+      return;
+    }
+    for (AlterAction action : TableAlteration.sortActions(statement.actions())) {
+      CatalogObject object = context.getCatalog().get(CatalogObject.class, target.oid());
+      switch (action) {
+        case AlterAction.RenameTo rename ->
+            changeName(context, () -> rename(context, object, rename.newName()));
+        case AlterAction.SetSchema move ->
+            changeName(context, () -> move(context, object, move.schema()));
+        case AlterAction.SetOwner owner ->
+            setOwner(context, object, context.resolveRole(owner.role()));
+        case AlterAction.SetStorageOptions _
+            when object instanceof Table || object instanceof Index -> {}
+        case AlterAction.SetSequenceOptions set when object instanceof Sequence sequence ->
+            SequenceDdl.alter(context, sequence, set.options());
+        case AlterAction.AddEnumValue add when object instanceof EnumType type ->
+            EnumDdl.addLabel(context, type, add);
+        case AlterAction.RenameEnumValue rename when object instanceof EnumType type ->
+            EnumDdl.renameLabel(context, type, rename);
+        case AlterAction.RenameColumn rename when object instanceof View view ->
+            ViewDdl.renameColumn(context, view, rename);
+        default -> {
+          if (!(object instanceof Table table)) {
+            throw createWrongKindError(object);
+          }
+          TableAlteration.apply(context, table, action);
+        }
+      }
+    }
+  }
+
+  /** Stores {@code object} with the ACL that {@code change} derives from its own. */
+  static void changeAcl(DdlContext context, CatalogObject object, UnaryOperator<Acl> change) {
+    context.editor.put(
+        switch (object) {
+          case Table table -> table.withAcl(change.apply(table.acl()));
+          case View view -> view.withAcl(change.apply(view.acl()));
+          case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
+          case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
+          case Database database ->
+              new Database(database.oid(), database.name(), change.apply(database.acl()));
+          default -> throw createWrongKindError(object);
+        });
+  }
+
+  static SqlException createWrongKindError(CatalogObject object) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE, "this action cannot be performed on \"" + object.name() + "\"");
+  }
+
+  /** Runs {@code change}, and then updates the stored text that uses the old names. */
+  private static void changeName(DdlContext context, Runnable change) {
+    NameResolver oldNames = NameResolver.forStoredExpressions(context.getCatalog());
+    change.run();
+    Catalog catalog = context.getCatalog();
+    for (Table table : catalog.list(Table.class)) {
+      Table translated =
+          StoredExpressions.rewriteAll(
+              table, expression -> StoredExpressions.translateNames(expression, oldNames, catalog));
+      if (!translated.equals(table)) {
+        context.editor.put(translated);
+      }
+    }
+    for (View view : catalog.list(View.class)) {
+      String query =
+          SqlPrinter.print(
+              StoredExpressions.translateNames(Parser.parseQuery(view.query()), oldNames, catalog));
+      if (!query.equals(view.query())) {
+        context.editor.put(view.withQuery(query));
+      }
+    }
+  }
+
+  private static void rename(DdlContext context, CatalogObject object, String name) {
+    switch (object) {
+      case Index index -> renameIndex(context, index, name);
+      case Relation relation -> setRelationName(context, relation, relation.schemaOid(), name);
+      case EnumType type -> EnumDdl.setName(context, type, type.schemaOid(), name);
+      case Schema schema -> SchemaDdl.rename(context, schema, name);
+      case Role role -> RoleDdl.rename(context, role, name);
+      default -> throw SqlException.unsupported("renaming the database");
+    }
+  }
+
+  /** Renames {@code index} and the constraint that it enforces. */
+  static void renameIndex(DdlContext context, Index index, String name) {
+    context.checkRelationNameIsFree(index.schemaOid(), name, false);
+    Table table = context.getTable(index.tableOid());
+    Constraint constraint = table.findConstraintOf(index);
+    if (constraint != null) {
+      ConstraintDdl.checkNewName(table, name);
+      table = table.withConstraint(constraint.withName(name));
+    }
+    context.editor.put(table.withIndex(index.withName(index.schemaOid(), name)));
+  }
+
+  private static void move(DdlContext context, CatalogObject object, String schemaName) {
+    int schemaOid =
+        context
+            .createResolver()
+            .resolveCreationSchema(QualifiedName.of(schemaName, object.name()))
+            .oid();
+    switch (object) {
+      case Sequence sequence when sequence.owner() != null ->
+          throw SqlException.unsupported("moving an owned sequence into another schema");
+      case Relation relation when relation.schemaOid() == schemaOid -> {}
+      case EnumType type when type.schemaOid() == schemaOid -> {}
+      case EnumType type -> EnumDdl.setName(context, type, schemaOid, type.name());
+      case Table table -> {
+        table
+            .indexes()
+            .forEach(index -> context.checkRelationNameIsFree(schemaOid, index.name(), false));
+        setRelationName(
+            context,
+            table.withIndexes(
+                table.indexes().stream()
+                    .map(index -> index.withName(schemaOid, index.name()))
+                    .toList()),
+            schemaOid,
+            table.name());
+        context
+            .getCatalog()
+            .getOwnedSequences(table.oid())
+            .forEach(sequence -> setRelationName(context, sequence, schemaOid, sequence.name()));
+      }
+      case Relation relation -> setRelationName(context, relation, schemaOid, relation.name());
+      default -> throw createWrongKindError(object);
+    }
+  }
+
+  private static void setRelationName(
+      DdlContext context, Relation relation, int schemaOid, String name) {
+    context.checkRelationNameIsFree(schemaOid, name, false);
+    context.editor.put(
+        switch (relation) {
+          case Table table -> table.withName(schemaOid, name);
+          case View view -> view.withName(schemaOid, name);
+          case Sequence sequence -> sequence.withName(schemaOid, name);
+          default -> throw createWrongKindError(relation);
+        });
+  }
+
+  private static void setOwner(DdlContext context, CatalogObject object, Role owner) {
+    context.requireMember(owner);
+    switch (object) {
+      case Index _ -> {}
+      case EnumType type ->
+          context.editor.put(
+              new EnumType(
+                  type.oid(),
+                  type.arrayOid(),
+                  type.schemaOid(),
+                  type.name(),
+                  owner.oid(),
+                  type.labels()));
+      default -> changeAcl(context, object, acl -> acl.withOwner(owner.oid()));
+    }
+    context
+        .getCatalog()
+        .getOwnedSequences(object.oid())
+        .forEach(sequence -> changeAcl(context, sequence, acl -> acl.withOwner(owner.oid())));
+  }
+}

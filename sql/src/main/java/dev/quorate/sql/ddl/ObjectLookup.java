@@ -1,0 +1,92 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the object that ALTER, DROP, COMMENT or GRANT names. */
+final class ObjectLookup {
+  private ObjectLookup() {}
+
+  static CatalogObject resolve(DdlContext context, ObjectKind kind, QualifiedName name) {
+    return Objects.requireNonNull(find(context, kind, name, false));
+  }
+
+  /** Returns an object that the current role controls, or null if {@code ifExists} skips it. */
+  static @Nullable CatalogObject findOwned(
+      DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
+    CatalogObject object = find(context, kind, name, ifExists);
+    switch (object) {
+      case null -> {}
+      case Relation relation -> context.requireOwner(relation);
+      case Schema schema -> context.requireOwner(schema.acl().ownerOid(), "schema", schema);
+      case Database database ->
+          context.requireOwner(database.acl().ownerOid(), "database", database);
+      case EnumType type -> context.requireOwner(type.ownerOid(), "type", type);
+      default -> RoleDdl.requireAdministrator(context, (Role) object);
+    }
+    return object;
+  }
+
+  private static @Nullable CatalogObject find(
+      DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
+    Catalog catalog = context.getCatalog();
+    NameResolver resolver = context.createResolver();
+    String kindName = kind.name().toLowerCase(Locale.ROOT);
+    CatalogObject object =
+        switch (kind) {
+          case SCHEMA -> catalog.findSchema(name.name());
+          case ROLE -> catalog.findRole(name.name());
+          case TYPE -> resolver.findEnum(name);
+          case DATABASE ->
+              name.name().equals(context.createExecutionContext().getSession().getDatabaseName())
+                  ? catalog.getDatabase()
+                  : null;
+          default -> resolver.findRelation(name);
+        };
+    if (object == null) {
+      if (name.schema() != null && !ifExists) {
+        resolver.resolveSchema(name.schema());
+      }
+      context.skipOrThrow(
+          ifExists,
+          new SqlException(getMissingState(kind), kindName + " \"" + name + "\" does not exist"));
+    } else if (object instanceof Relation relation
+        && !NameResolver.getKindName(relation).equals(kindName)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"" + name.name() + "\" is not " + (kind == ObjectKind.INDEX ? "an " : "a ") + kindName);
+    }
+    return object;
+  }
+
+  /** Returns the kind of the relation {@code name}, for statements in which TABLE means any. */
+  static ObjectKind getActualKind(DdlContext context, ObjectKind writtenKind, QualifiedName name) {
+    Relation relation =
+        writtenKind == ObjectKind.TABLE ? context.createResolver().findRelation(name) : null;
+    return relation == null
+        ? writtenKind
+        : ObjectKind.valueOf(NameResolver.getKindName(relation).toUpperCase(Locale.ROOT));
+  }
+
+  private static SqlState getMissingState(ObjectKind kind) {
+    return switch (kind) {
+      case TABLE, VIEW, SEQUENCE -> SqlState.UNDEFINED_TABLE;
+      case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
+      case DATABASE -> SqlState.INVALID_CATALOG_NAME;
+      default -> SqlState.UNDEFINED_OBJECT;
+    };
+  }
+}

@@ -1,0 +1,53 @@
+package dev.quorate.sql.ddl;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import dev.quorate.sql.error.SqlException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Pattern;
+
+/** Derives what the catalog stores of a password. The password itself never reaches the log. */
+final class PasswordVerifiers {
+  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final int ITERATION_COUNT = 4096;
+  private static final int SALT_BYTES = 16;
+  private static final String KEY = "[A-Za-z0-9+/]{43}=";
+  private static final Pattern VERIFIER =
+      Pattern.compile(
+          "SCRAM-SHA-256\\$[1-9]\\d{0,6}:(?:[A-Za-z0-9+/]{4}){0,64}[A-Za-z0-9+/]{2}(?:==|[A-Za-z0-9+/][A-Za-z0-9+/=])\\$"
+              + KEY
+              + ":"
+              + KEY);
+  private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
+
+  private PasswordVerifiers() {}
+
+  /** Returns the verifier of {@code password}, which may be one already, as psql sends. */
+  static String create(String password) {
+    if (VERIFIER.matcher(password).matches()) {
+      return password;
+    }
+    if (MD5_HASH.matcher(password).matches()) {
+      throw SqlException.unsupported("an MD5 password");
+    }
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
+    byte[] salted =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATION_COUNT);
+    Base64.Encoder base64 = Base64.getEncoder();
+    return "%s$%d:%s$%s:%s"
+        .formatted(
+            MECHANISM.getName(),
+            ITERATION_COUNT,
+            base64.encodeToString(salt),
+            base64.encodeToString(
+                ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted))),
+            base64.encodeToString(ScramFunctions.serverKey(MECHANISM, salted)));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.With;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Creates and alters views. */
+final class ViewDdl {
+  private ViewDdl() {}
+
+  static void create(DdlContext context, DdlStatement.CreateView statement) {
+    Query query = statement.query();
+    StoredExpressions.requireNoParameters(query);
+    if (Trees.findAll(query, With.Cte.class).stream()
+        .anyMatch(cte -> !(cte.statement() instanceof Query))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "views must not contain data-modifying statements in WITH");
+    }
+    ExecutionContext execution = context.createExecutionContext();
+    NameResolver resolver = execution.createResolver();
+    Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
+    List<Column> columns =
+        ColumnDefinitions.fromResult(
+            binder.planStatement(query).columns(), statement.columnNames());
+    List<View.Reference> references = new ArrayList<>();
+    resolver
+        .getResolvedRelations()
+        .forEach((writtenName, relation) ->
+            references.add(
+                new View.Reference(
+                    writtenName,
+                    relation.oid(),
+                    relation.columns().stream().map(Column::name).toList(),
+                    binder.getUsedColumns().getOrDefault(relation.oid(), new BitSet()).stream()
+                        .boxed()
+                        .toList())));
+    String text =
+        SqlPrinter.print(StoredExpressions.translateNames(query, resolver, context.getCatalog()));
+
+    Schema schema = resolver.resolveCreationSchema(statement.name());
+    String name = statement.name().name();
+    Relation existing = context.getCatalog().findRelation(schema.oid(), name);
+    if (existing != null && statement.orReplace()) {
+      checkReplacement(context, existing, columns, references);
+      context.editor.put(
+          new View(existing.oid(), schema.oid(), name, existing.acl(), columns, text, references));
+    } else {
+      context.checkRelationNameIsFree(schema.oid(), name, false);
+      context.editor.put(
+          new View(
+              context.editor.allocateId(),
+              schema.oid(),
+              name,
+              context.createAcl(),
+              columns,
+              text,
+              references));
+    }
+  }
+
+  static void renameColumn(DdlContext context, View view, AlterAction.RenameColumn action) {
+    int position = view.resolveColumn(action.column());
+    ColumnDefinitions.checkNewName(view, action.newName());
+    List<Column> columns = new ArrayList<>(view.columns());
+    columns.set(position, columns.get(position).withName(action.newName()));
+    context.editor.put(view.withColumns(columns));
+  }
+
+  private static void checkReplacement(
+      DdlContext context,
+      Relation existing,
+      List<Column> columns,
+      List<View.Reference> references) {
+    if (!(existing instanceof View)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + existing.name() + "\" is not a view");
+    }
+    context.requireOwner(existing);
+    if (columns.size() < existing.columns().size()) {
+      throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (int position = 0; position < existing.columns().size(); position++) {
+      Column old = existing.columns().get(position);
+      Column column = columns.get(position);
+      if (!old.name().equals(column.name())) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change name of view column \""
+                + old.name()
+                + "\" to \""
+                + column.name()
+                + "\"");
+      }
+      if (!old.type().equals(column.type())) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change data type of view column \""
+                + old.name()
+                + "\" from "
+                + old.type()
+                + " to "
+                + column.type());
+      }
+    }
+    Set<Integer> reachableOids = new HashSet<>();
+    addReachableOids(context.getCatalog(), references, reachableOids);
+    if (reachableOids.contains(existing.oid())) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "view \"" + existing.name() + "\" would depend on itself");
+    }
+  }
+
+  private static void addReachableOids(
+      Catalog catalog, List<View.Reference> references, Set<Integer> oids) {
+    for (View.Reference reference : references) {
+      if (oids.add(reference.oid())
+          && catalog.get(Relation.class, reference.oid()) instanceof View view) {
+        addReachableOids(catalog, view.references(), oids);
+      }
+    }
+  }
+}

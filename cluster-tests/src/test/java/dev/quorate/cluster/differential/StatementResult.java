@@ -1,7 +1,6 @@
 package dev.quorate.cluster.differential;
 
 import java.sql.Connection;
-import java.sql.JDBCType;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -12,11 +11,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.postgresql.jdbc.PgResultSet;
 
 /**
  * What a client observes from one statement.
  *
- * @param summary the SQLSTATE, the update count, or the names and types of the columns
+ * @param summary the SQLSTATE, the update count, or the names and type OIDs of the columns
  * @param rows in text format; sorted unless the statement starts with {@link #ORDERED}
  * @param message the error message, which is not compared
  */
@@ -77,7 +77,7 @@ record StatementResult(String summary, List<String> rows, String message) {
     StringJoiner columns = new StringJoiner(", ", "(", ")");
     for (int column = 1; column <= metadata.getColumnCount(); column++) {
       columns.add(
-          metadata.getColumnLabel(column) + " " + JDBCType.valueOf(metadata.getColumnType(column)));
+          metadata.getColumnLabel(column) + " " + resultSet.unwrap(PgResultSet.class).getColumnOID(column));
     }
     List<String> rows = new ArrayList<>();
     while (resultSet.next()) {

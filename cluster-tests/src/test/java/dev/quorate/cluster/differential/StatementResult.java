@@ -29,6 +29,13 @@ record StatementResult(String summary, List<String> rows, String message) {
    */
   static final String ANY_VIOLATION = "/* any violation */";
 
+  /**
+   * Marks nested expressions, whose order of evaluation is unspecified. It decides which data
+   * exception is raised, and whether a null operand hides one. Unnested expressions test the
+   * exceptions.
+   */
+  static final String NESTED = "/* nested */";
+
   static StatementResult execute(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
@@ -51,7 +58,11 @@ record StatementResult(String summary, List<String> rows, String message) {
 
   /** Returns a report of how {@code actual} differs from this result of {@code sql}, if it does. */
   Optional<String> findDifference(String sql, StatementResult actual) {
-    if (summary.equals(actual.summary) && rows.equals(actual.rows)) {
+    boolean dependsOnEvaluationOrder =
+        sql.startsWith(NESTED)
+            && (isEvaluationError()
+                || (actual.isEvaluationError() && rows.equals(List.of("[<null>]"))));
+    if (dependsOnEvaluationOrder || (summary.equals(actual.summary) && rows.equals(actual.rows))) {
       return Optional.empty();
     }
     int index = Math.max(0, Arrays.mismatch(rows.toArray(), actual.rows.toArray()));
@@ -61,6 +72,10 @@ record StatementResult(String summary, List<String> rows, String message) {
             + describeRow(index)
             + "\n  Quorate:    "
             + actual.describeRow(index));
+  }
+
+  private boolean isEvaluationError() {
+    return summary.startsWith("error 22") || summary.equals("error 0A000");
   }
 
   private String describeRow(int index) {
@@ -77,7 +92,9 @@ record StatementResult(String summary, List<String> rows, String message) {
     StringJoiner columns = new StringJoiner(", ", "(", ")");
     for (int column = 1; column <= metadata.getColumnCount(); column++) {
       columns.add(
-          metadata.getColumnLabel(column) + " " + resultSet.unwrap(PgResultSet.class).getColumnOID(column));
+          metadata.getColumnLabel(column)
+              + " "
+              + resultSet.unwrap(PgResultSet.class).getColumnOID(column));
     }
     List<String> rows = new ArrayList<>();
     while (resultSet.next()) {

@@ -21,8 +21,13 @@ final class Workloads {
     Grammar grammar = new Grammar("expressions.grammar");
     RandomGenerator random = new SplittableRandom(seed);
     databases.compare(grammar.generate("SET TimeZone = <zone>", 0, random));
+    databases.compare(grammar.generate("SET IntervalStyle = <interval_style>", 0, random));
     for (int index = 0; index < EXPRESSIONS_PER_SEED; index++) {
-      databases.compare(grammar.generate("<statement>", 1 + index % 2, random));
+      databases.compare(
+          index % 2 == 0
+              ? grammar.generate("<statement>", 1, random)
+              : grammar.generate(
+                  StatementResult.NESTED + " SELECT <value> AS v", random.nextInt(2, 4), random));
     }
   }
 

@@ -52,7 +52,7 @@ final class FunctionBinder {
       case CURRENT_TIMESTAMP -> bindNow(Types.TIMESTAMPTZ, function.precision());
       case LOCALTIME -> bindNow(Types.TIME, function.precision());
       case LOCALTIMESTAMP -> bindNow(Types.TIMESTAMP, function.precision());
-      case CURRENT_TIME -> throw SqlException.unsupported("type time with time zone");
+      case CURRENT_TIME -> bindNow(Types.TIMETZ, function.precision());
       case CURRENT_USER, CURRENT_ROLE, USER -> bindNiladic("current_user");
       case SESSION_USER -> bindNiladic("session_user");
       case CURRENT_CATALOG -> bindNiladic("current_database");

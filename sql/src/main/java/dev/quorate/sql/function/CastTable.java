@@ -14,6 +14,7 @@ import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TimeZones;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.ZonedTimes;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -202,6 +203,20 @@ final class CastTable {
         Types.TIME,
         ASSIGNMENT,
         (context, value) -> toTime(TimeZones.toLocal((Long) value, context.getTimeZone())));
+    addStable(
+        Types.TIME,
+        Types.TIMETZ,
+        IMPLICIT,
+        (context, value) -> ZonedTimes.fromLocalTime((Long) value, context));
+    add(Types.TIMETZ, Types.TIME, ASSIGNMENT, (_, value) -> ZonedTimes.getLocalTime((Long) value));
+    addStable(
+        Types.TIMESTAMPTZ,
+        Types.TIMETZ,
+        ASSIGNMENT,
+        (context, value) ->
+            DateTimes.isFinite((Long) value)
+                ? ZonedTimes.fromTimestamp((Long) value, context.getTimeZone())
+                : null);
     add(Types.TIME, Types.INTERVAL, IMPLICIT, (_, value) -> new Interval(0, 0, (Long) value));
     add(
         Types.INTERVAL,

@@ -159,6 +159,7 @@ public final class Casts {
     return type.isArray()
         ? hasSessionFormat(type.getElementType())
         : type.getCategory() == TypeCategory.DATETIME
+            || type.is(Types.INTERVAL)
             || type.is(Types.RECORD)
             || Types.isOidAlias(type);
   }

@@ -20,6 +20,7 @@ final class ComparisonOperators {
           "bytea",
           "date",
           "time",
+          "timetz",
           "timestamp",
           "timestamptz",
           "interval",

@@ -9,6 +9,7 @@ import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.TimeField;
 import dev.quorate.sql.type.TimeZones;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.ZonedTimes;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ final class DateTimeFunctions {
         registry, "timestamptz", Volatility.STABLE, FunctionContext::getTimeZone);
     registerIntervalFunctions(registry);
     registerTimeZones(registry);
+    registerZonedTimes(registry);
     registerConstructors(registry);
   }
 
@@ -197,6 +199,44 @@ final class DateTimeFunctions {
         .define("timezone(interval, timestamp) timestamptz")
         .as((Interval offset, Long local) ->
             DateTimes.addMicroseconds(local, -getOffsetMicroseconds(offset)));
+  }
+
+  private static void registerZonedTimes(FunctionRegistry.Builder registry) {
+    defineAddition(
+        registry,
+        "date",
+        "timetz",
+        "timestamptz",
+        Volatility.IMMUTABLE,
+        (_, date, time) ->
+            DateTimes.createTimestamp((Long) date, ZonedTimes.getUtcTime((Long) time)));
+    defineAddition(
+        registry,
+        "timetz",
+        "interval",
+        "timetz",
+        Volatility.IMMUTABLE,
+        (_, time, interval) ->
+            addToZonedTime((Long) time, ((Interval) interval).getRemainingMicroseconds()));
+    registry
+        .define("-(timetz, interval) timetz")
+        .as((Long time, Interval interval) ->
+            addToZonedTime(time, -interval.getRemainingMicroseconds()));
+    registry
+        .define("timezone(text, timetz) timetz")
+        .markStable()
+        .asBinary((context, zone, time) ->
+            ZonedTimes.fromTimestamp(
+                ZonedTimes.getUtcTime((Long) time),
+                ZoneOffset.ofTotalSeconds(
+                    TimeZones.getOffsetSeconds(
+                        context.getTransactionTimestamp(), TimeZones.parse((String) zone)))));
+  }
+
+  private static long addToZonedTime(long time, long microseconds) {
+    return ZonedTimes.create(
+        DateTimes.getTime(ZonedTimes.getLocalTime(time) + microseconds),
+        ZonedTimes.getOffsetSeconds(time));
   }
 
   private static void registerConstructors(FunctionRegistry.Builder registry) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,27 @@ public final class FunctionRegistry {
       return new FunctionRegistry(definitions);
     }
   }
+
+  /** How the names start in the families of PostgreSQL's functions that have no implementation. */
+  private static final List<String> UNSUPPORTED_PREFIXES =
+      List.of(
+          "@@",
+          "@?",
+          "jsonb_path_",
+          "json_populate_record",
+          "jsonb_populate_record",
+          "json_to_record",
+          "jsonb_to_record",
+          "to_tsvector",
+          "to_tsquery",
+          "plainto_tsquery",
+          "phraseto_tsquery",
+          "websearch_to_tsquery",
+          "ts_rank",
+          "ts_headline",
+          "xpath",
+          "lo_",
+          "setseed");
 
   private final List<FunctionDefinition> definitions;
   private final Map<String, List<FunctionDefinition>> overloadsByName = new HashMap<>();
@@ -94,6 +116,11 @@ public final class FunctionRegistry {
   }
 
   private List<FunctionDefinition> findOverloads(String name) {
-    return overloadsByName.getOrDefault(name, List.of());
+    List<FunctionDefinition> overloads = overloadsByName.get(name);
+    if (overloads == null && UNSUPPORTED_PREFIXES.stream().anyMatch(name::startsWith)) {
+      throw SqlException.unsupported(
+          (Character.isLetter(name.charAt(0)) ? "function " : "operator ") + name);
+    }
+    return overloads == null ? List.of() : overloads;
   }
 }

@@ -25,6 +25,7 @@ final class GeneralAggregates {
           "bpchar",
           "date",
           "time",
+          "timetz",
           "timestamp",
           "timestamptz",
           "interval",

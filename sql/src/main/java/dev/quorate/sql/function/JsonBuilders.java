@@ -77,13 +77,19 @@ final class JsonBuilders {
             Kind.AGGREGATE,
             types -> {
               DataType type = types.getFirst();
-              String separator = type.isArray() || type.is(Types.RECORD) ? ", \n " : ", ";
+              boolean isStructured = type.isArray() || type.is(Types.RECORD);
               return (Implementation.Aggregate)
                   context ->
                       new CollectingAccumulator(
                           _ -> true,
                           arguments -> convert(context, type, arguments[0]),
-                          items -> enclose(dialect, "[", separator, "]", items));
+                          items ->
+                              enclose(
+                                  dialect,
+                                  "[",
+                                  ", ",
+                                  "]",
+                                  isStructured ? breakLines(items) : items));
             });
     JsonFunctions.define(registry, dialect, "J_object_agg(any, any) J")
         .asPolymorphic(
@@ -95,6 +101,14 @@ final class JsonBuilders {
                             _ -> true,
                             arguments -> convertMember(context, dialect, types, arguments, 0),
                             items -> enclose(dialect, "{ ", ", ", " }", items)));
+  }
+
+  /** PostgreSQL starts a new line for each array or record after the first item. */
+  private static List<?> breakLines(List<Object> items) {
+    return IntStream.range(0, items.size())
+        .mapToObj(index ->
+            (index == 0 || items.get(index).equals("null") ? "" : "\n ") + items.get(index))
+        .toList();
   }
 
   private static Object buildTextObject(

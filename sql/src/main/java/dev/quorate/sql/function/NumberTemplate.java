@@ -192,15 +192,13 @@ final class NumberTemplate {
       case "PL" -> isNegative ? getBlank() : "+";
       case "SG" -> isNegative ? "-" : "+";
       case "TH" ->
-          isNegative || codes.contains(".")
+          isNegative || getDigits(rounded).startsWith("#") || codes.contains(".")
               ? ""
               : DateTimeTemplate.getOrdinalSuffix(
                   rounded.remainder(BigDecimal.valueOf(100)).longValue(), token.text());
       case "RN" -> {
-        String numeral =
-            rounded.signum() > 0 && rounded.doubleValue() < 4000
-                ? formatRoman(rounded.intValue())
-                : "#".repeat(15);
+        long number = IntegerWidth.INT4.fromNumeric(rounded);
+        String numeral = number > 0 && number < 4000 ? formatRoman((int) number) : "#".repeat(15);
         yield getBlank().repeat(15 - numeral.length())
             + DateTimeTemplate.matchCase(numeral, token.text());
       }

@@ -3,12 +3,11 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.type.Interval;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Sums and averages. */
+/** Sums, and the averages of exact types. */
 final class NumericAggregates {
   private NumericAggregates() {}
 
@@ -22,7 +21,7 @@ final class NumericAggregates {
           .define("avg(" + width.typeName + ") numeric")
           .asAggregate(_ -> new Average(new IntegerSum(true), NumericAggregates::divideNumeric));
     }
-    BinaryOperator<Object> addDoubles = (left, right) -> Floats.add((Double) left, (Double) right);
+
     BinaryOperator<Object> addIntervals =
         (left, right) -> IntervalArithmetic.add((Interval) left, (Interval) right);
     GeneralAggregates.defineFold(registry, "sum(numeric) numeric", NumericArithmetic::add);
@@ -30,7 +29,8 @@ final class NumericAggregates {
         registry,
         "sum(float4) float4",
         (left, right) -> Floats.narrow((Double) left + (Double) right));
-    GeneralAggregates.defineFold(registry, "sum(float8) float8", addDoubles);
+    GeneralAggregates.defineFold(
+        registry, "sum(float8) float8", (left, right) -> Floats.add((Double) left, (Double) right));
     GeneralAggregates.defineFold(registry, "sum(interval) interval", addIntervals);
     registry
         .define("avg(numeric) numeric")
@@ -43,14 +43,6 @@ final class NumericAggregates {
             new Average(
                 new FoldingAccumulator(addIntervals),
                 (sum, count) -> IntervalArithmetic.divide((Interval) sum, count.doubleValue())));
-    for (String type : List.of("float4", "float8")) {
-      registry
-          .define("avg(" + type + ") float8")
-          .asAggregate(_ ->
-              new Average(
-                  new FoldingAccumulator(addDoubles),
-                  (sum, count) -> ((Double) sum + 0.0) / count.doubleValue()));
-    }
   }
 
   private static Object divideNumeric(Object sum, long count) {

@@ -50,6 +50,7 @@ final class NumericFunctions {
         .define("width_bucket(numeric, numeric, numeric, int4) int4")
         .asNary((_, arguments) ->
             findBucket(arguments[0], arguments[1], arguments[2], (Long) arguments[3]));
+    registry.define("lcm" + BINARY).as(NumericFunctions::computeLcm);
     registerRounding(registry);
     registerPowers(registry);
   }
@@ -162,6 +163,18 @@ final class NumericFunctions {
           first.setScale(scale).unscaledValue().gcd(second.setScale(scale).unscaledValue()), scale);
     }
     return NonFiniteNumeric.NAN;
+  }
+
+  private static Object computeLcm(Object left, Object right) {
+    Object gcd = computeGcd(left, right);
+    return gcd instanceof BigDecimal divisor && divisor.signum() != 0
+        ? Numerics.normalize(
+            ((BigDecimal) left)
+                .divide(divisor, 0, RoundingMode.UNNECESSARY)
+                .multiply((BigDecimal) right)
+                .abs()
+                .setScale(divisor.scale()))
+        : gcd;
   }
 
   private static BigDecimal computeFactorial(FunctionContext context, long count) {

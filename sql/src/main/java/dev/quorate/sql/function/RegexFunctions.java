@@ -5,6 +5,8 @@ import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ final class RegexFunctions {
             String flags = getOptions(arguments, 2);
             Matcher matcher =
                 createMatcher(context, arguments[0], arguments[1], flags.replace("g", ""));
-            return streamMatches(context, matcher)
+            return streamMatches(context, matcher, (String) arguments[0])
                 .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
                 .map(RegexFunctions::getGroups)
                 .iterator();
@@ -58,16 +60,7 @@ final class RegexFunctions {
           .define("regexp_replace(text, text, text" + options + ") text")
           .asNary(RegexFunctions::replace);
     }
-    registry
-        .define("regexp_count(text, text) int4")
-        .asNary((context, arguments) ->
-            streamMatches(context, createMatcher(context, arguments)).count());
-    registry
-        .define("regexp_substr(text, text) text")
-        .asNary((context, arguments) -> {
-          Matcher matcher = createMatcher(context, arguments);
-          return matcher.find() ? matcher.group() : null;
-        });
+    registerPositionalSearches(registry);
     registry.define("substring(text, text) text").asBinary(RegexFunctions::findFirstGroup);
     registry
         .define("substring(text, text, text) text")
@@ -80,6 +73,71 @@ final class RegexFunctions {
         .define("similar_to_escape(text) text")
         .as((String pattern) -> translateSimilar(pattern, "\\"));
     registry.define("similar_to_escape(text, text) text").as(RegexFunctions::translateSimilar);
+  }
+
+  /** Registers the functions that take a start position, and most of them a match number too. */
+  private static void registerPositionalSearches(FunctionRegistry.Builder registry) {
+    String parameters = "(text, text, int4 = 1, ";
+    registry
+        .define("regexp_count" + parameters + "text = ) int4")
+        .asNary((context, arguments) ->
+            streamMatchesFrom(context, arguments, (String) arguments[3]).count());
+    registry
+        .define("regexp_substr" + parameters + "int4 = 1, text = , int4 = 0) text")
+        .asNary(
+            (context, arguments) -> findGroup(context, arguments, 4, Matcher::group).orElse(null));
+    registry
+        .define("regexp_instr" + parameters + "int4 = 1, int4 = 0, text = , int4 = 0) int4")
+        .asNary((context, arguments) -> {
+          long endOption = (Long) arguments[4];
+          if (endOption != 0 && endOption != 1) {
+            throw FunctionErrors.createInvalidParameter(
+                "invalid value for parameter \"endoption\": " + endOption);
+          }
+          return findGroup(
+                  context,
+                  arguments,
+                  5,
+                  (matcher, group) -> endOption == 0 ? matcher.start(group) : matcher.end(group))
+              .filter(offset -> offset >= 0)
+              .map(offset -> ((String) arguments[0]).codePointCount(0, offset) + 1L)
+              .orElse(0L);
+        });
+  }
+
+  /** Finds match number {@code arguments[3]}. The group number follows the options in arguments. */
+  private static <T> Optional<T> findGroup(
+      FunctionContext context,
+      Object[] arguments,
+      int optionsIndex,
+      BiFunction<Matcher, Integer, T> reader) {
+    int group = (int) checkMinimum("subexpr", arguments[optionsIndex + 1], 0);
+    long matchNumber = checkMinimum("n", arguments[3], 1);
+    return streamMatchesFrom(context, arguments, (String) arguments[optionsIndex])
+        .skip(matchNumber - 1)
+        .findFirst()
+        .filter(matcher -> group <= Math.max(1, matcher.groupCount()))
+        .map(matcher -> reader.apply(matcher, Math.min(group, matcher.groupCount())));
+  }
+
+  /** Streams the matches from the one-based position {@code arguments[2]}. */
+  private static Stream<Matcher> streamMatchesFrom(
+      FunctionContext context, Object[] arguments, String options) {
+    String text = (String) arguments[0];
+    long skippedCount = checkMinimum("start", arguments[2], 1) - 1;
+    Matcher matcher = createMatcher(context, text, arguments[1], options);
+    return skippedCount <= Texts.countCharacters(text)
+            && matcher.find(Texts.findOffset(text, skippedCount))
+        ? Stream.concat(Stream.of(matcher), streamMatches(context, matcher, text))
+        : Stream.empty();
+  }
+
+  private static long checkMinimum(String parameter, Object value, long minimum) {
+    if ((Long) value < minimum) {
+      throw FunctionErrors.createInvalidParameter(
+          "invalid value for parameter \"" + parameter + "\": " + value);
+    }
+    return (Long) value;
   }
 
   private static Matcher createMatcher(FunctionContext context, Object[] arguments) {
@@ -100,13 +158,18 @@ final class RegexFunctions {
   }
 
   /** Returns {@code matcher} positioned at each match in turn. */
-  private static Stream<Matcher> streamMatches(FunctionContext context, Matcher matcher) {
-    return Stream.generate(() -> matcher).takeWhile(_ -> findNext(context, matcher));
+  private static Stream<Matcher> streamMatches(
+      FunctionContext context, Matcher matcher, String text) {
+    return Stream.generate(() -> matcher).takeWhile(_ -> findNext(context, matcher, text));
   }
 
-  private static boolean findNext(FunctionContext context, Matcher matcher) {
+  /** After an empty match RE2/J advances by one UTF-16 unit, which may split a character. */
+  private static boolean findNext(FunctionContext context, Matcher matcher, String text) {
     context.chargeWork(1);
-    return matcher.find();
+    return matcher.find()
+        && (matcher.start() == text.length()
+            || !Character.isLowSurrogate(text.charAt(matcher.start()))
+            || matcher.find(matcher.start() + 1));
   }
 
   private static ArrayValue getGroups(Matcher matcher) {
@@ -128,7 +191,7 @@ final class RegexFunctions {
     Matcher matcher = createMatcher(context, arguments);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    while (findNext(context, matcher)) {
+    while (findNext(context, matcher, text)) {
       if (matcher.start() < text.length() && matcher.end() > start) {
         parts.add(text.substring(start, matcher.start()));
         ArrayValue.checkElementCount(parts.size());
@@ -146,7 +209,7 @@ final class RegexFunctions {
     StringBuilder output = new StringBuilder();
     int start = 0;
     for (boolean isEligible = true;
-        isEligible && findNext(context, matcher);
+        isEligible && findNext(context, matcher, text);
         isEligible = options.contains("g")) {
       appendReplacement(
           output.append(text, start, matcher.start()), (String) arguments[2], matcher);

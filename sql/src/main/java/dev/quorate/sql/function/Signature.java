@@ -61,7 +61,7 @@ public record Signature(
   private static List<Parameter> parseParameters(String list) {
     List<Parameter> parameters = new ArrayList<>();
     for (String item : list.isBlank() ? new String[0] : list.split(",")) {
-      String[] sides = item.split("=");
+      String[] sides = item.split("=", -1);
       String[] words = sides[0].strip().split(" ");
       DataType type = parseType(words[words.length - 1]);
       Object defaultValue =

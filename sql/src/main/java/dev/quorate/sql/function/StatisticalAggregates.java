@@ -38,6 +38,12 @@ final class StatisticalAggregates {
             });
       }
     }
+    for (String type : List.of("float4", "float8")) {
+      defineMoments(
+          registry,
+          "avg(" + type + ") float8",
+          sums -> sums.count == 0 ? null : sums.sumOfX / sums.count);
+    }
     registerRegression(registry);
     registerOrderedSets(registry);
   }

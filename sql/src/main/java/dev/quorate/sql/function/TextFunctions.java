@@ -47,6 +47,10 @@ final class TextFunctions {
         .as((String text) -> new StringBuilder(text).reverse().toString());
     registry.define("repeat(text, int4) text").as(TextFunctions::repeat);
     registry.define("translate(text, text, text) text").as(TextFunctions::translate);
+    registry
+        .define("hashtext(text) int4")
+        .as((String text) -> (long) (int) TextHash.computeHash(text, 0));
+    registry.define("hashtextextended(text, int8) int8").as(TextHash::computeHash);
     registerSubstrings(registry);
     registerSearches(registry);
     registerPadding(registry);

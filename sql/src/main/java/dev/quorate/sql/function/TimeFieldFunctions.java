@@ -11,6 +11,7 @@ import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.TimeField;
 import dev.quorate.sql.type.TimeZones;
+import dev.quorate.sql.type.ZonedTimes;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -48,12 +49,18 @@ final class TimeFieldFunctions {
                 : extractFromTime(field, (Long) value));
     defineExtraction(
         registry,
+        "timetz",
+        Volatility.IMMUTABLE,
+        (_, field, value) -> extractFromZonedTime(field, (Long) value));
+    defineExtraction(
+        registry,
         "interval",
         Volatility.IMMUTABLE,
         (_, field, value) -> extractFromInterval(field, (Interval) value));
     registry
         .define("extract(text, date) numeric")
-        .as((String field, Long date) -> extractFromDate(parseField(field), date));
+        .as((String field, Long date) ->
+            extractFromDate(requireDateField(parseField(field)), date));
     registry
         .define("date_part(text, date) float8")
         .asBinary((context, field, date) ->
@@ -127,12 +134,7 @@ final class TimeFieldFunctions {
         if (zone == null) {
           throw createUnsupportedError(field);
         }
-        yield BigDecimal.valueOf(
-            field == TimeField.TIMEZONE
-                ? offsetSeconds
-                : field == TimeField.TIMEZONE_HOUR
-                    ? offsetSeconds / 3600
-                    : offsetSeconds / 60 % 60);
+        yield extractFromOffset(field, offsetSeconds);
       }
       default -> extractFromDate(field, DateTimes.getDate(local));
     };
@@ -187,6 +189,22 @@ final class TimeFieldFunctions {
     };
   }
 
+  private static BigDecimal extractFromZonedTime(TimeField field, long time) {
+    return switch (field) {
+      case EPOCH -> BigDecimal.valueOf(ZonedTimes.getUtcTime(time), 6);
+      case TIMEZONE, TIMEZONE_HOUR, TIMEZONE_MINUTE ->
+          extractFromOffset(field, ZonedTimes.getOffsetSeconds(time));
+      default -> extractFromTime(field, ZonedTimes.getLocalTime(time));
+    };
+  }
+
+  private static BigDecimal extractFromOffset(TimeField field, int offsetSeconds) {
+    return BigDecimal.valueOf(
+        field == TimeField.TIMEZONE
+            ? offsetSeconds
+            : field == TimeField.TIMEZONE_HOUR ? offsetSeconds / 3600 : offsetSeconds / 60 % 60);
+  }
+
   private static BigDecimal extractFromInterval(TimeField field, Interval interval) {
     int months = interval.months();
     return switch (field) {
@@ -235,6 +253,13 @@ final class TimeFieldFunctions {
     TimeField field = TimeField.find(name);
     if (field == null) {
       throw createUnrecognizedError(name);
+    }
+    return field;
+  }
+
+  private static TimeField requireDateField(TimeField field) {
+    if (field.compareTo(TimeField.DAY) < 0 || field.compareTo(TimeField.TIMEZONE) >= 0) {
+      throw createUnsupportedError(field);
     }
     return field;
   }

@@ -242,6 +242,11 @@ public final class ExecutionContext implements QueryContext {
   }
 
   @Override
+  public boolean hasIsoIntervalStyle() {
+    return session.hasIsoIntervalStyle();
+  }
+
+  @Override
   public int getExtraFloatDigits() {
     return session.getExtraFloatDigits();
   }

@@ -151,6 +151,11 @@ public final class SessionState implements TypeContext {
   }
 
   @Override
+  public boolean hasIsoIntervalStyle() {
+    return settings.current().get("IntervalStyle").equals("iso_8601");
+  }
+
+  @Override
   public int getExtraFloatDigits() {
     return settings.current().getExtraFloatDigits();
   }

@@ -74,6 +74,7 @@ public final class SettingDefinitions {
         "",
         "string",
         (_, value) -> SettingValues.normalizeApplicationName(value));
+    define("IntervalStyle", "postgres", "enum", SettingValues::normalizeIntervalStyle);
     define("TimeZone", "UTC", "string", SettingValues::normalizeTimeZone);
     define(
         "search_path",
@@ -120,11 +121,7 @@ public final class SettingDefinitions {
   private static void defineSingleValuedSettings() {
     define("client_encoding", "UTF8", "string", SettingValues::normalizeEncoding);
     define("DateStyle", "ISO, MDY", "string", SettingValues::normalizeDateStyle);
-    defineSingleValued(
-        "IntervalStyle",
-        "postgres",
-        "enum",
-        choose("postgres", "postgres_verbose", "sql_standard", "iso_8601"));
+
     defineSingleValued("bytea_output", "hex", "enum", choose("hex", "escape"));
     defineSingleValued(
         "standard_conforming_strings", "on", "bool", SettingValues::normalizeBoolean);

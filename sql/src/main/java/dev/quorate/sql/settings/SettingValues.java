@@ -111,6 +111,16 @@ final class SettingValues {
     return "ISO, MDY";
   }
 
+  static String normalizeIntervalStyle(String name, String value) {
+    String style = value.toLowerCase(Locale.ROOT);
+    return switch (style) {
+      case "postgres", "iso_8601" -> style;
+      case "postgres_verbose", "sql_standard" ->
+          throw SqlException.unsupported(name + " = " + value);
+      default -> throw createInvalidValueError(name, value);
+    };
+  }
+
   /** A number is hours east of Greenwich; it is shown in POSIX form, whose sign is the opposite. */
   static String normalizeTimeZone(String name, String value) {
     try {

@@ -198,7 +198,8 @@ public final class DataType {
 
   /**
    * Returns this type with the {@code modifiers} written after its name, such as [10, 2] for {@code
-   * numeric(10, 2)}. For interval, see {@link Types#createInterval}.
+   * numeric(10, 2)}. For interval they are the bit mask of its fields and, optionally, the
+   * precision.
    */
   public DataType withModifiers(List<Integer> modifiers) {
     if (modifiers.isEmpty()) {

@@ -80,6 +80,20 @@ final class DateTimeParser {
     return time;
   }
 
+  long getZonedTime() {
+    long localTime = getTime();
+    if (zone instanceof ZoneOffset offset) {
+      return ZonedTimes.create(localTime, offset.getTotalSeconds());
+    }
+    // A named zone needs a date to have an offset.
+    return zone == null && dateNumberCount == 0
+        ? ZonedTimes.fromLocalTime(localTime, context)
+        : ZonedTimes.create(
+            localTime,
+            TimeZones.getOffsetSeconds(
+                getTimestamp(), zone != null ? zone : context.getTimeZone()));
+  }
+
   long getLocalTimestamp() {
     return DateTimes.createTimestamp(getDate(), Math.max(time, 0));
   }
@@ -117,7 +131,8 @@ final class DateTimeParser {
       } else {
         setTime(number, minute, accept(':') ? readNumber() : 0);
       }
-    } else if ((hasDate || (isTimeOnly && peek() != '-')) && (digitCount == 4 || digitCount == 6)) {
+    } else if ((hasDate || (isTimeOnly && start == 0 && peek() != '-'))
+        && (digitCount == 4 || digitCount == 6)) {
       long digits = digitCount == 4 ? number * 100 : number;
       setTime(digits / 10_000, digits / 100 % 100, digits % 100);
     } else if (hasDate) {
@@ -202,16 +217,11 @@ final class DateTimeParser {
       case "bc" -> isBeforeCommonEra = true;
       case "am", "pm" -> applyMeridiem(word.equals("pm"));
       case "infinity" -> keywordDate = DateTimes.POSITIVE_INFINITY;
-      case "epoch" ->
-          setInstant(
-              -DateTimes.UNIX_EPOCH_OFFSET_SECONDS * DateTimes.MICROSECONDS_PER_SECOND,
-              ZoneOffset.UTC);
-      case "now" ->
-          setInstant(
-              context.getTransactionTimestamp(),
-              ZoneOffset.ofTotalSeconds(
-                  TimeZones.getOffsetSeconds(
-                      context.getTransactionTimestamp(), context.getTimeZone())));
+      case "epoch" -> {
+        keywordDate = -DateTimes.UNIX_EPOCH_OFFSET_DAYS;
+        setZone(ZoneOffset.UTC);
+      }
+      case "now" -> setInstant(context.getTransactionTimestamp());
       case "today" -> keywordDate = getToday();
       case "tomorrow" -> keywordDate = getToday() + 1;
       case "yesterday" -> keywordDate = getToday() - 1;
@@ -260,7 +270,9 @@ final class DateTimeParser {
     time = time % halfDay + (isAfternoon ? halfDay : 0);
   }
 
-  private void setInstant(long timestamp, ZoneOffset offset) {
+  private void setInstant(long timestamp) {
+    ZoneOffset offset =
+        ZoneOffset.ofTotalSeconds(TimeZones.getOffsetSeconds(timestamp, context.getTimeZone()));
     long local = TimeZones.toLocal(timestamp, offset);
     keywordDate = DateTimes.getDate(local);
     time = DateTimes.getTime(local);

@@ -1,12 +1,15 @@
 package dev.quorate.sql.type;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * The type interval. Output is in the "postgres" style. The modifier holds a bit for each field of
- * the qualifier in its high half, and the precision in its low half.
+ * The type interval. Output is in the postgres or the ISO 8601 style. The modifier holds a bit for
+ * each field of the qualifier in its high half, and the precision in its low half.
  */
 final class IntervalFormat implements TypeFormat {
   private static final List<TimeField> FIELDS =
@@ -22,26 +25,6 @@ final class IntervalFormat implements TypeFormat {
   private static final int ALL_FIELDS = 0x7fff;
   private static final int FULL_PRECISION = 0xffff;
 
-  static int encodeQualifier(String qualifier, int precision) {
-    if (qualifier.isEmpty() && precision < 0) {
-      return DataType.NO_TYPMOD;
-    }
-    int mask = ALL_FIELDS;
-    if (!qualifier.isEmpty()) {
-      String[] words = qualifier.split(" ");
-      mask =
-          FIELD_BITS
-              .subList(
-                  FIELDS.indexOf(TimeField.find(words[0])),
-                  FIELDS.indexOf(TimeField.find(words[words.length - 1])) + 1)
-              .stream()
-              .mapToInt(bit -> bit)
-              .sum();
-    }
-    return mask << 16
-        | (precision < 0 ? FULL_PRECISION : Math.min(precision, DateTimes.MAX_PRECISION));
-  }
-
   @Override
   public Object parseText(String text, TypeContext context) {
     return parseText(text, DataType.NO_TYPMOD, context);
@@ -55,6 +38,9 @@ final class IntervalFormat implements TypeFormat {
   @Override
   public String formatText(Object value, TypeContext context) {
     Interval interval = (Interval) value;
+    if (context.hasIsoIntervalStyle()) {
+      return formatIso(interval);
+    }
     StringBuilder output = new StringBuilder();
     int[] counts = {interval.months() / 12, interval.months() % 12, interval.days()};
     String[] units = {" year", " mon", " day"};
@@ -100,7 +86,14 @@ final class IntervalFormat implements TypeFormat {
 
   @Override
   public int encodeTypmod(String typeName, List<Integer> modifiers) {
-    return encodeQualifier("", DateTimeFormat.TIME.encodeTypmod(typeName, modifiers));
+    int mask = modifiers.getFirst();
+    if (mask <= 0 || mask > ALL_FIELDS || listFields(mask << 16).isEmpty()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid INTERVAL type modifier");
+    }
+    return mask << 16
+        | (modifiers.size() == 1
+            ? FULL_PRECISION
+            : DateTimeFormat.TIME.encodeTypmod(typeName, modifiers.subList(1, modifiers.size())));
   }
 
   @Override
@@ -129,6 +122,29 @@ final class IntervalFormat implements TypeFormat {
         truncated.days(),
         DateTimes.roundToPrecision(
             truncated.microseconds(), Math.min(typmod & FULL_PRECISION, DateTimes.MAX_PRECISION)));
+  }
+
+  private static String formatIso(Interval interval) {
+    long time = interval.microseconds();
+    String date =
+        formatIsoField(interval.months() / 12, 0, "Y")
+            + formatIsoField(interval.months() % 12, 0, "M")
+            + formatIsoField(interval.days(), 0, "D");
+    if (time == 0) {
+      return date.isEmpty() ? "PT0S" : "P" + date;
+    }
+    return "P"
+        + date
+        + "T"
+        + formatIsoField(time / DateTimes.MICROSECONDS_PER_HOUR, 0, "H")
+        + formatIsoField(time / DateTimes.MICROSECONDS_PER_MINUTE % 60, 0, "M")
+        + formatIsoField(time % DateTimes.MICROSECONDS_PER_MINUTE, DateTimes.MAX_PRECISION, "S");
+  }
+
+  private static String formatIsoField(long unscaled, int scale, String unit) {
+    return unscaled == 0
+        ? ""
+        : BigDecimal.valueOf(unscaled, scale).stripTrailingZeros().toPlainString() + unit;
   }
 
   private static List<TimeField> listFields(int typmod) {

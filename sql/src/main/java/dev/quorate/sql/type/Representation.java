@@ -6,7 +6,8 @@ public enum Representation {
   BOOLEAN,
   /**
    * {@link Long}: integers of every width, OIDs, transaction IDs, date (days since 2000-01-01),
-   * time (microseconds since midnight) and timestamps (microseconds since 2000-01-01 UTC).
+   * time (microseconds since midnight), time with time zone (see {@link ZonedTimes}) and timestamps
+   * (microseconds since 2000-01-01 UTC).
    */
   LONG,
   /** {@link Double}. A {@code real} is widened, which is exact. */

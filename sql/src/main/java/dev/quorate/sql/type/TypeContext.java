@@ -31,6 +31,11 @@ public interface TypeContext {
     return 1;
   }
 
+  /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
+  default boolean hasIsoIntervalStyle() {
+    return false;
+  }
+
   /**
    * Returns the OID that {@code name} denotes as an {@code aliasType} such as regclass, or throws.
    */

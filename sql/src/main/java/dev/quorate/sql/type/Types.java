@@ -139,6 +139,16 @@ public final class Types {
           8,
           Representation.LONG,
           DateTimeFormat.TIME);
+  public static final DataType TIMETZ =
+      define(
+          1266,
+          1270,
+          "timetz",
+          "time with time zone",
+          TypeCategory.DATETIME,
+          12,
+          Representation.LONG,
+          new ZonedTimeFormat());
   public static final DataType TIMESTAMP =
       define(
           1114,
@@ -253,7 +263,6 @@ public final class Types {
   /** PostgreSQL's built-in types that have no implementation here. */
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          "timetz",
           "money",
           "bit",
           "varbit",
@@ -311,16 +320,6 @@ public final class Types {
   /** Returns every built-in type, array types included, in OID order. */
   public static List<DataType> listTypes() {
     return List.copyOf(BY_OID.values());
-  }
-
-  /**
-   * Returns an interval type.
-   *
-   * @param fields a lower-case qualifier such as "day to second", or the empty string
-   * @param precision the number of fractional digits of seconds, or -1
-   */
-  public static DataType createInterval(String fields, int precision) {
-    return INTERVAL.withTypmod(IntervalFormat.encodeQualifier(fields, precision));
   }
 
   /** Returns whether {@code type} is regclass or another OID that prints as a name. */

@@ -41,30 +41,45 @@ final class BuiltinFunctionsTest {
   Stream<DynamicTest> resultsMatchPostgres() throws IOException {
     List<String> lines;
     try (InputStream input = BuiltinFunctionsTest.class.getResourceAsStream("results.txt")) {
-      lines = new String(input.readAllBytes(), UTF_8).lines().filter(line -> !line.isEmpty() && !line.startsWith("#")).toList();
+      lines =
+          new String(input.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+              .toList();
     }
-    return IntStream.iterate(0, index -> index < lines.size(), index -> index + 2).mapToObj(index -> DynamicTest.dynamicTest(lines.get(index), () -> assertThat(evaluate(lines.get(index))).as(lines.get(index)).isEqualTo(lines.get(index + 1).substring(2))));
+    return IntStream.iterate(0, index -> index < lines.size(), index -> index + 2)
+        .mapToObj(index ->
+            DynamicTest.dynamicTest(
+                lines.get(index),
+                () ->
+                    assertThat(evaluate(lines.get(index)))
+                        .as(lines.get(index))
+                        .isEqualTo(lines.get(index + 1).substring(2))));
   }
 
   /** Each of these would exhaust memory or run for years without its limit or its algorithm. */
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
-      repeat('abc', 2000000000) => error 54000
-      lpad('', 2000000000) => error 54000
-      format('%999999999s', 1) => error 54000
-      replace(repeat('a', 100000), 'a', repeat('b', 100000)) => error 54000
-      array_fill(0, ARRAY[100000, 100000]) => error 54000
-      array_to_string(array_fill(repeat('a', 100000), ARRAY[100000]), '') => error 54000
-      jsonb_agg(repeat('a', 1000000)) FROM generate_series(1, 100000) => error 54000
-      factorial(1000000000) => error 22003
-      10.0 ^ 1000000000 => error 22003
-      exp(1e100) => error 22003
-      'a' ~ '((a{255}){255}){255}' => error 2201B
-      'a' ~ repeat('(', 100000) => error 2201B
-      repeat('a', 10000) ~ '^(a+)+b' => f
-      repeat('a', 10000) LIKE repeat('%a', 100) || 'b' => f
-      'aa' ~ '(a)\\1' => error 0A000
-      """)
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          repeat('abc', 2000000000) => error 54000
+          lpad('', 2000000000) => error 54000
+          format('%999999999s', 1) => error 54000
+          replace(repeat('a', 100000), 'a', repeat('b', 100000)) => error 54000
+          array_fill(0, ARRAY[100000, 100000]) => error 54000
+          array_to_string(array_fill(repeat('a', 100000), ARRAY[100000]), '') => error 54000
+          jsonb_agg(repeat('a', 1000000)) FROM generate_series(1, 100000) => error 54000
+          factorial(1000000000) => error 22003
+          10.0 ^ 1000000000 => error 22003
+          exp(1e100) => error 22003
+          'a' ~ '((a{255}){255}){255}' => error 2201B
+          'a' ~ repeat('(', 100000) => error 2201B
+          repeat('a', 10000) ~ '^(a+)+b' => f
+          repeat('a', 10000) LIKE repeat('%a', 100) || 'b' => f
+          'aa' ~ '(a)\\1' => error 0A000
+          """)
   void costlyInputIsBounded(String selectList, String expected) {
     assertThat(evaluate(selectList)).isEqualTo(expected);
   }

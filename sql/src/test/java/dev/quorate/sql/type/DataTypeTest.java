@@ -74,7 +74,7 @@ final class DataTypeTest {
                     Types.NUMERIC.withModifiers(List.of(3, -2)),
                     Types.VARCHAR.getArrayType().withModifiers(List.of(5)),
                     Types.TIMESTAMPTZ.withModifiers(List.of(3)),
-                    Types.createInterval("day to second", 2))
+                    Types.INTERVAL.withModifiers(List.of(7176, 2)))
                 .map(type -> type + " " + type.getTypmod()))
         .containsExactly(
             "numeric(10,2) 655366",

@@ -10,4 +10,23 @@
   </parent>
   <artifactId>quorate-replication</artifactId>
   <description>The replication protocol as a deterministic state machine.</description>
+
+  <build>
+    <plugins>
+      <!-- Shares the simulator with the tests of the transaction module. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import dev.quorate.replication.Configuration;
+import dev.quorate.replication.SnapshotDescriptor;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,17 @@ public record AppliedState(
     byte[] configuration) {
   /** Covers the reserved keys and the payloads of transaction events. */
   private static final int FORMAT_VERSION = 1;
+
+  /** Returns the same position in the replication protocol's terms. */
+  public SnapshotDescriptor toDescriptor() {
+    return new SnapshotDescriptor(
+        appliedLsn,
+        appliedTerm,
+        replayLsn,
+        termBeforeReplay,
+        configurationLsn,
+        configuration.length == 0 ? null : Configuration.decode(ByteBuffer.wrap(configuration)));
+  }
 
   byte[] encode() {
     return ByteBuffer.allocate(Integer.BYTES + 5 * Long.BYTES + configuration.length)

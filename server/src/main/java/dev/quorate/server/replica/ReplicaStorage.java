@@ -3,7 +3,6 @@ package dev.quorate.server.replica;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Member;
-import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.server.CloseStack;
@@ -14,7 +13,6 @@ import dev.quorate.transaction.AppliedState;
 import dev.quorate.transaction.Database;
 import dev.quorate.transaction.ReadIndex;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -59,21 +57,9 @@ record ReplicaStorage(
     }
   }
 
-  static SnapshotDescriptor describe(AppliedState state) {
-    return new SnapshotDescriptor(
-        state.appliedLsn(),
-        state.appliedTerm(),
-        state.replayLsn(),
-        state.termBeforeReplay(),
-        state.configurationLsn(),
-        state.configuration().length == 0
-            ? null
-            : Configuration.decode(ByteBuffer.wrap(state.configuration())));
-  }
-
   RecoveredLog readLog(NodeConfig config) throws IOException {
     RecoveredLog recovered =
-        new RecoveredLog(describe(database.getAppliedState()), config.replicaSettings());
+        new RecoveredLog(database.getAppliedState().toDescriptor(), config.replicaSettings());
     for (long lsn = log.getFirstLsn(); lsn <= log.getLastLsn(); ) {
       List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
       events.forEach(recovered::add);

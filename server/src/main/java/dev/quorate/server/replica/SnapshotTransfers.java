@@ -111,7 +111,7 @@ final class SnapshotTransfers {
       long startNanos = System.nanoTime();
       SnapshotArchive.extractArchive(
           input, staged, (bytes, totalBytes) -> checkProgress(senderId, bytes, totalBytes));
-      SnapshotDescriptor descriptor = ReplicaStorage.describe(Database.readCheckpointState(staged));
+      SnapshotDescriptor descriptor = Database.readCheckpointState(staged).toDescriptor();
       if (installSnapshot(staged, descriptor)) {
         LOGGER.info(
             "installed a snapshot at LSN {} from node {} in {} ms",

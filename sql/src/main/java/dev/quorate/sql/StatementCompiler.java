@@ -8,6 +8,8 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.copy.CopyFromPlan;
+import dev.quorate.sql.copy.CopyToPlan;
 import dev.quorate.sql.ddl.DdlPlan;
 import dev.quorate.sql.ddl.Maintenance;
 import dev.quorate.sql.dml.DataPlan;
@@ -44,7 +46,7 @@ final class StatementCompiler {
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
     Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
-    StatementPlan plan = plan(statement.getSyntaxTree(), binder, store);
+    StatementPlan plan = plan(statement.getSyntaxTree(), resolver, binder, store);
     boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
     return new CompiledStatement(
         context.getCatalog(),
@@ -56,7 +58,8 @@ final class StatementCompiler {
         plan);
   }
 
-  private StatementPlan plan(Statement tree, Binder binder, CatalogStore catalogs) {
+  private StatementPlan plan(
+      Statement tree, NameResolver resolver, Binder binder, CatalogStore catalogs) {
     return switch (tree) {
       case DataStatement data -> new DataPlan(binder, data);
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl);
@@ -72,7 +75,11 @@ final class StatementCompiler {
             DeferredChecks.setConstraints(execution, set);
             return CommandResult.of("SET CONSTRAINTS");
           };
-      case UtilityStatement _ -> throw SqlException.unsupported("COPY");
+      case UtilityStatement.CopyFrom copy -> new CopyFromPlan(context, resolver, catalogs, copy);
+      case UtilityStatement.CopyTableTo copy ->
+          new CopyToPlan(binder, CopyToPlan.toQuery(resolver, copy), copy.options());
+      case UtilityStatement.CopyQueryTo copy ->
+          new CopyToPlan(binder, copy.query(), copy.options());
       case SessionStatement.SetVariable set ->
           (execution, sink) -> {
             CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);

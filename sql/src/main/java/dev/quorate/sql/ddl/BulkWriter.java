@@ -1,15 +1,18 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.SideTransactions;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,18 @@ final class BulkWriter {
     batchBytes += ENTRY_OVERHEAD_BYTES + key.length + value.length;
     if (batchBytes >= BATCH_BYTES) {
       commitBatch();
+    }
+  }
+
+  void addIndexEntry(
+      IndexWriter index,
+      Object[] row,
+      byte[] rowKey,
+      Function<IndexWriter, SqlException> duplicateError) {
+    byte[] locator = TableLayout.toLocator(rowKey);
+    IndexWriter.Entry entry = index.computeEntry(context, row, locator);
+    if (entry != null) {
+      add(entry.key(), locator, entry.isUnique() ? () -> duplicateError.apply(index) : null);
     }
   }
 

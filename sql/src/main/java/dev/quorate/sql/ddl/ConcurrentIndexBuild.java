@@ -186,7 +186,7 @@ final class ConcurrentIndexBuild {
         }
         byte[] existing = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
         if (existing != null && !Arrays.equals(existing, locator)) {
-          throw StorageBuilder.createDuplicateError(execution, table, writer, row);
+          throw writer.createBuildError(execution, row);
         }
       }
       transaction.put(entry.key(), locator, ColumnMasks.ALL);

@@ -6,24 +6,18 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.ForeignKeyMapping;
 import dev.quorate.sql.dml.IndexWriter;
-import dev.quorate.sql.dml.RowKeys;
-import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
@@ -39,7 +33,8 @@ final class StorageBuilder {
         context,
         table,
         writer.getColumns(),
-        (key, row) -> addEntry(execution, output, table, writer, row, TableLayout.toLocator(key)));
+        (key, row) ->
+            output.addIndexEntry(writer, row, key, _ -> writer.createBuildError(execution, row)));
     output.finish();
   }
 
@@ -55,54 +50,21 @@ final class StorageBuilder {
     }
     BitSet columns = new BitSet();
     oldTable.getLivePositions().forEach(columns::set);
-    fillTable(
-        context,
-        assignNewStorage(context, newTable),
-        rows ->
-            scanRows(context, oldTable, columns, (_, row) -> rows.addRow(transform.apply(row))));
-    context.discardStorage(oldTable);
-  }
-
-  /**
-   * Stores {@code table}, whose storage is new, with the rows that {@code producer} supplies, and
-   * returns their count.
-   */
-  static long fillTable(DdlContext context, Table table, Consumer<RowConsumer> producer) {
-    context.editor.put(table);
     ExecutionContext execution = context.createExecutionContext();
-    TableExpressions expressions = context.createExpressions(table);
-    TableLayout layout = new TableLayout(table);
-    RowKeys keys = new RowKeys(expressions, layout);
-    List<IndexWriter> indexes =
-        table.indexes().stream()
-            .filter(index -> !index.isPrimary())
-            .map(index -> new IndexWriter(expressions, index))
-            .toList();
-    List<Integer> storageIds = new ArrayList<>(List.of(table.storageId()));
-    indexes.forEach(index -> storageIds.add(index.getIndex().storageId()));
-    Index primaryKey = table.findPrimaryKey();
-    BulkWriter output = new BulkWriter(execution, storageIds);
-    LongAdder rowCount = new LongAdder();
-    producer.accept(row -> {
-      rowCount.increment();
-      for (int position = 0; position < row.length; position++) {
-        checkNotNull(execution, table, position, row);
-      }
-      byte[] key = keys.createKey(execution, row);
-      output.add(
-          key,
-          layout.getRowCodec().encode(row),
-          primaryKey == null
-              ? null
-              : () ->
-                  createDuplicateError(
-                      execution, table, new IndexWriter(expressions, primaryKey), row));
-      for (IndexWriter index : indexes) {
-        addEntry(execution, output, table, index, row, TableLayout.toLocator(key));
-      }
-    });
-    output.finish();
-    return rowCount.sum();
+    TableFiller filler = new TableFiller(context, assignNewStorage(context, newTable));
+    scanRows(
+        context,
+        oldTable,
+        columns,
+        (_, oldRow) -> {
+          Object[] row = transform.apply(oldRow);
+          for (int position = 0; position < row.length; position++) {
+            checkNotNull(execution, newTable, position, row);
+          }
+          filler.addRow(row, index -> index.createBuildError(execution, row));
+        });
+    filler.finish();
+    context.discardStorage(oldTable);
   }
 
   /** Returns {@code table} with new, empty storage for itself and its indexes. */
@@ -165,34 +127,6 @@ final class StorageBuilder {
             throw mapping.createMissingParentError(execution, reference);
           }
         });
-  }
-
-  static SqlException createDuplicateError(
-      ExecutionContext context, Table table, IndexWriter index, Object[] row) {
-    String name = index.getIndex().name();
-    return Violations.create(
-            context,
-            SqlState.UNIQUE_VIOLATION,
-            table,
-            "could not create unique index \"" + name + "\"",
-            index.describeKey(context, row) + " is duplicated.")
-        .with(SqlException.Field.CONSTRAINT, name);
-  }
-
-  private static void addEntry(
-      ExecutionContext context,
-      BulkWriter output,
-      Table table,
-      IndexWriter index,
-      Object[] row,
-      byte[] locator) {
-    IndexWriter.Entry entry = index.computeEntry(context, row, locator);
-    if (entry != null) {
-      output.add(
-          entry.key(),
-          locator,
-          entry.isUnique() ? () -> createDuplicateError(context, table, index, row) : null);
-    }
   }
 
   private static void checkNotNull(

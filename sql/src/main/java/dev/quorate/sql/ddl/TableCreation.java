@@ -75,8 +75,12 @@ final class TableCreation {
         .getUsedTableOids()
         .forEach(oid -> context.transaction.lockTable(oid, TableLockMode.READ));
     try {
-      return new CommandResult(
-          "SELECT", StorageBuilder.fillTable(context, table, rows -> plan.run(execution, rows)));
+      TableFiller filler = new TableFiller(context, table);
+      long rowCount =
+          plan.run(
+              execution, row -> filler.addRow(row, index -> index.createViolation(execution, row)));
+      filler.finish();
+      return new CommandResult("SELECT", rowCount);
     } finally {
       execution.close();
     }

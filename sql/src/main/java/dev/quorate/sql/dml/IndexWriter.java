@@ -140,7 +140,7 @@ public final class IndexWriter {
   }
 
   /** Returns {@code Key (columns)=(values)} for {@code row}. */
-  public String describeKey(ExecutionContext context, Object[] row) {
+  private String describeKey(ExecutionContext context, Object[] row) {
     return Violations.describeKey(
         context,
         index.keys().stream()
@@ -150,7 +150,19 @@ public final class IndexWriter {
         Scalars.evaluateAll(parts, row, context));
   }
 
-  SqlException createViolation(ExecutionContext context, Object[] row) {
+  /** Returns the error of a build that found {@code row} to be a duplicate. */
+  public SqlException createBuildError(ExecutionContext context, Object[] row) {
+    return Violations.create(
+            context,
+            SqlState.UNIQUE_VIOLATION,
+            table,
+            "could not create unique index \"" + index.name() + "\"",
+            describeKey(context, row) + " is duplicated.")
+        .with(SqlException.Field.CONSTRAINT, index.name());
+  }
+
+  /** Returns the error of a write of the duplicate {@code row}. */
+  public SqlException createViolation(ExecutionContext context, Object[] row) {
     return Violations.create(
             context,
             SqlState.UNIQUE_VIOLATION,

@@ -44,7 +44,11 @@ public final class TableExpressions {
   }
 
   public Scalar compileCheck(String text) {
-    return binder.bindCondition(Parser.parseExpression(text), rowScope, Clause.CHECK);
+    return compileCondition(Parser.parseExpression(text));
+  }
+
+  public Scalar compileCondition(Expr condition) {
+    return binder.bindCondition(condition, rowScope, Clause.CHECK);
   }
 
   public Scalar compileIndexKey(Expr expression) {

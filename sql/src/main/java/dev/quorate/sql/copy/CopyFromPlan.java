@@ -1,0 +1,186 @@
+package dev.quorate.sql.copy;
+
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.ddl.BulkLoad;
+import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.dml.RowInserter;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.RowConsumer;
+import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.TransactionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** COPY FROM STDIN. */
+public final class CopyFromPlan implements StatementPlan {
+  private final CatalogStore store;
+  private final Table table;
+  private final int[] positions;
+  private final List<Column> columns;
+  private final CopyOptions options;
+  private final RowInserter inserter;
+  private final @Nullable Scalar condition;
+
+  /** By position; null for the columns that the input supplies. */
+  private final Scalar[] defaults;
+
+  public CopyFromPlan(
+      ExecutionContext context,
+      NameResolver resolver,
+      CatalogStore store,
+      UtilityStatement.CopyFrom statement) {
+    this.store = store;
+    table =
+        DmlPlanner.requireWritableTable(
+            resolver, resolver.resolveRelation(statement.table()), Privilege.INSERT);
+    List<Integer> copied = resolveColumns(table, statement.columns());
+    positions = copied.stream().mapToInt(Integer::intValue).toArray();
+    columns = copied.stream().map(table.columns()::get).toList();
+    options =
+        new CopyOptions(statement.options(), columns.stream().map(Column::name).toList(), true);
+    TableExpressions expressions = new TableExpressions(context, table);
+    inserter = new RowInserter(expressions);
+    condition = statement.where() == null ? null : expressions.compileCondition(statement.where());
+    defaults = new Scalar[table.columns().size()];
+    table.getLivePositions().stream()
+        .filter(position -> !copied.contains(position))
+        .forEach(position -> defaults[position] = expressions.compileDefault(position));
+  }
+
+  /** Returns the positions of {@code names}, or of all columns that are not generated. */
+  static List<Integer> resolveColumns(Table table, List<String> names) {
+    if (names.isEmpty()) {
+      return table.getLivePositions().stream()
+          .filter(
+              position -> table.columns().get(position).generation() != Column.Generation.STORED)
+          .toList();
+    }
+    List<Integer> positions = new ArrayList<>();
+    for (String name : names) {
+      int position = table.resolveColumn(name);
+      if (table.columns().get(position).generation() == Column.Generation.STORED) {
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name + "\" is a generated column")
+            .with(SqlException.Field.DETAIL, "Generated columns cannot be used in COPY.");
+      }
+      if (positions.contains(position)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+      positions.add(position);
+    }
+    return positions;
+  }
+
+  @Override
+  public CommandResult execute(ExecutionContext context, ResultSink sink) {
+    context.requireWritable("COPY FROM");
+    context.requireBlocking();
+    context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
+    BulkLoad bulkLoad = BulkLoad.tryStart(context, store, table);
+    context.getTransaction().forbidRerun();
+    boolean isBinary = options.format == CopyOptions.Format.BINARY;
+    InputStream input = sink.startCopyInput(isBinary, columns.size());
+    RowReader reader =
+        isBinary
+            ? new BinaryReader(input, columns, context)
+            : new DelimitedReader(input, options, columns, context);
+    try {
+      long rowCount;
+      if (bulkLoad == null) {
+        rowCount = copyRows(context, reader, row -> inserter.insert(context, row));
+      } else {
+        rowCount =
+            copyRows(
+                context,
+                reader,
+                row -> {
+                  long lineNumber = reader.getLineNumber();
+                  bulkLoad.addRow(row, error -> addLocation(error, lineNumber, ""));
+                });
+        bulkLoad.finish();
+      }
+      input.transferTo(OutputStream.nullOutputStream());
+      context.runEndActions();
+      return new CommandResult("COPY", rowCount);
+    } catch (IOException e) {
+      throw new SqlException(SqlState.IO_ERROR, "could not read COPY data: " + e.getMessage());
+    } catch (TransactionException e) {
+      throw e.getReason() == TransactionException.Reason.TOO_LARGE
+          ? createTooLargeError(e, reader)
+          : e;
+    }
+  }
+
+  private long copyRows(ExecutionContext context, RowReader reader, RowConsumer output)
+      throws IOException {
+    Object[] values = new Object[positions.length];
+    long rowCount = 0;
+    while (readRow(reader, values)) {
+      context.chargeWork(1);
+      try {
+        Object[] row = completeRow(context, values);
+        if (condition == null || condition.test(row, context)) {
+          inserter.prepare(context, row);
+          output.addRow(row);
+          rowCount++;
+        }
+      } catch (SqlException e) {
+        throw addLocation(e, reader.getLineNumber(), "");
+      }
+    }
+    return rowCount;
+  }
+
+  private boolean readRow(RowReader reader, Object[] values) throws IOException {
+    try {
+      return reader.readRow(values);
+    } catch (SqlException e) {
+      throw addLocation(e, reader.getLineNumber(), reader.describePosition());
+    }
+  }
+
+  private Object[] completeRow(ExecutionContext context, Object[] values) {
+    Object[] row = new Object[defaults.length];
+    for (int index = 0; index < positions.length; index++) {
+      row[positions[index]] = values[index];
+    }
+    for (int position = 0; position < row.length; position++) {
+      if (defaults[position] != null) {
+        row[position] = defaults[position].evaluate(row, context);
+      }
+    }
+    return row;
+  }
+
+  private SqlException addLocation(SqlException error, long lineNumber, String position) {
+    return error.with(
+        SqlException.Field.CONTEXT, "COPY " + table.name() + ", line " + lineNumber + position);
+  }
+
+  private SqlException createTooLargeError(TransactionException cause, RowReader reader) {
+    return addLocation(
+            new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, String.valueOf(cause.getMessage())),
+            reader.getLineNumber(),
+            "")
+        .with(
+            SqlException.Field.HINT,
+            "Split the input, or create or truncate the table in the same transaction (psql --single-transaction), which has no such limit.");
+  }
+}

@@ -27,7 +27,8 @@ public final class ServerTls {
 
   private ServerTls(SslContextBuilder builder, X509Certificate certificate)
       throws IOException, GeneralSecurityException {
-    context = builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3", "TLSv1.2").build();
+    context =
+        builder.sslProvider(SslProvider.OPENSSL_REFCNT).protocols("TLSv1.3", "TLSv1.2").build();
     bindingData = TlsServerEndpoint.getChannelBindingHash(certificate);
   }
 

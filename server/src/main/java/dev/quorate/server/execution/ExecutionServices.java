@@ -15,7 +15,11 @@ import java.util.function.Function;
  * @param workers runs statements that are too long for an event loop
  */
 public record ExecutionServices(
-    SqlEngine engine, Database database, WorkerPool workers, AdmissionGate admissionGate) {
+    SqlEngine engine,
+    Database database,
+    WorkerPool workers,
+    AdmissionGate admissionGate,
+    StatementMemory statementMemory) {
 
   /** Evaluates {@code query} on linearizable data, without blocking {@code eventLoop}. */
   public <T> CompletableFuture<T> readCurrentData(

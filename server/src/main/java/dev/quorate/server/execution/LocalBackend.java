@@ -181,8 +181,14 @@ public final class LocalBackend implements Backend {
       boolean commitFollows,
       Function<RunningStatement, Reply> attempt) {
     open.setLockTimeout(session.getSettings().getLockTimeoutMillis());
-    running = new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
     boolean isLong = source.text().length() > StatementSource.MAX_INLINE_LENGTH;
+    Function<RunningStatement, Reply> boundedAttempt =
+        isLong
+            ? statement ->
+                services.statementMemory().runWithin(source.text(), () -> attempt.apply(statement))
+            : attempt;
+    running =
+        new RunningStatement(open, eventLoop, services.workers(), commitFollows, boundedAttempt);
     return trackStatement(
         open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
   }

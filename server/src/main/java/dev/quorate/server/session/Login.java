@@ -28,7 +28,7 @@ final class Login implements HandshakeListener {
    * @param superuserVerifier from the node's configured password. If there is one, every role needs
    *     a password; otherwise, which is allowed only on loopback, only the roles that have one.
    */
-  record Policy(@Nullable ScramVerifier superuserVerifier, int maxConnections) {}
+  record Policy(@Nullable ScramVerifier superuserVerifier, ConnectionLimit connectionLimit) {}
 
   private static final String DATABASE_NAME = "quorate";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -101,13 +101,7 @@ final class Login implements HandshakeListener {
               + DATABASE_NAME
               + "\"");
     }
-    if (services.registry().getSessions().size() >= policy.maxConnections()) {
-      throw new SqlException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "too many clients: this node has its limit of "
-              + policy.maxConnections()
-              + " connections");
-    }
+    policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
         SessionSettings.create(user, StartupParameters.getSettings(parameters));
     SessionState state =

@@ -106,6 +106,7 @@ final class MessageHandler {
       reportedSettings = settings;
     }
     isReadyDue = false;
+    session.clearCancel();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
     return Steps.DONE;

@@ -53,6 +53,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private boolean isClosed;
 
+  /** A cancel that came too late for one statement of a pipeline or script fails the next. */
+  private @Nullable SqlException pendingCancel;
+
   Session(
       SessionServices services,
       Router router,
@@ -118,7 +121,13 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Fails the running statement, if any. It is thread-safe. */
   void requestCancel() {
-    eventLoop.execute(() -> interrupt("canceling statement due to user request"));
+    eventLoop.execute(() -> {
+      if (isBusy) {
+        pendingCancel =
+            new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        transaction.interrupt(pendingCancel);
+      }
+    });
   }
 
   /** Ends the session with 57P01. It is thread-safe. */
@@ -127,6 +136,16 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         terminate(
             new SqlException(
                 SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command")));
+  }
+
+  void checkNotCanceled() {
+    if (pendingCancel != null) {
+      throw pendingCancel;
+    }
+  }
+
+  void clearCancel() {
+    pendingCancel = null;
   }
 
   void disconnect() {
@@ -190,7 +209,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   @Override
   public void handleStatementTimeout() {
-    interrupt("canceling statement due to statement timeout");
+    transaction.interrupt(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
   }
 
   /** A node that is cut off falls silent, so that socket timeouts move its clients elsewhere. */
@@ -269,12 +289,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
           terminate(Errors.toSqlException(defect));
           return null;
         });
-  }
-
-  private void interrupt(String message) {
-    if (isBusy && !isClosed) {
-      transaction.interrupt(new SqlException(SqlState.QUERY_CANCELED, message));
-    }
   }
 
   private void terminate(SqlException reason) {

@@ -7,6 +7,7 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.StatementMemory;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;
 import dev.quorate.sql.SqlEngine;
@@ -94,13 +95,15 @@ public final class SqlServer implements AutoCloseable {
     allExtensions.add(new ActivityExtension(registry));
     SqlEngine engine =
         new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
+    long heapBytes = Runtime.getRuntime().maxMemory();
     ExecutionServices execution =
         new ExecutionServices(
             engine,
             node.getDatabase(),
             new WorkerPool(),
-            new AdmissionGate(MAX_OPEN_TRANSACTIONS, ADMISSION_TIMEOUT));
-    int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 8);
+            new AdmissionGate(MAX_OPEN_TRANSACTIONS, ADMISSION_TIMEOUT),
+            new StatementMemory(heapBytes / 4));
+    int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 8);
     return new SessionServices(
         execution, registry, temporaryDirectory, new Semaphore(largeMessageBytes));
   }
@@ -124,7 +127,7 @@ public final class SqlServer implements AutoCloseable {
     Login.Policy policy =
         new Login.Policy(
             secrets.password() == null ? null : ScramVerifier.derive(secrets.password()),
-            config.maxConnections());
+            new ConnectionLimit(config.maxConnections()));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.getEventLoopGroup())
@@ -140,6 +143,9 @@ public final class SqlServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (!policy.connectionLimit().admitSocket(channel)) {
+                      return;
+                    }
                     channel
                         .pipeline()
                         .addLast(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultEncoder;
@@ -38,9 +39,13 @@ final class StatementDispatcher {
 
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
   <T> CompletableFuture<T> parse(String sql, Supplier<T> parser) {
-    return sql.length() <= StatementSource.MAX_INLINE_LENGTH
-        ? completedFuture(parser.get())
-        : session.services.execution().workers().supply(parser, session.eventLoop);
+    if (sql.length() <= StatementSource.MAX_INLINE_LENGTH) {
+      return completedFuture(parser.get());
+    }
+    ExecutionServices services = session.services.execution();
+    return services
+        .workers()
+        .supply(() -> services.statementMemory().runWithin(sql, parser), session.eventLoop);
   }
 
   /** Parses {@code sql} without analyzing it. */
@@ -104,6 +109,7 @@ final class StatementDispatcher {
           Steps.runAfter(
               session.portals.drainRunning(),
               () -> {
+                session.checkNotCanceled();
                 session.block.startStatement(options.isInScript());
                 return dataStatements.execute(portal, options);
               });

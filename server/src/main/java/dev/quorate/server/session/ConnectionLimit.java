@@ -1,0 +1,65 @@
+package dev.quorate.server.session;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps clients from using up the process's file descriptors, without which the node could not open
+ * its next log segment. It is thread-safe.
+ */
+final class ConnectionLimit {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimit.class);
+
+  /** Sockets beyond the limit, for cancel requests and for refusals that follow the handshake. */
+  private static final int SPARE_SOCKET_COUNT = 128;
+
+  private final int maxSessionCount;
+  private final AtomicInteger socketCount = new AtomicInteger();
+
+  ConnectionLimit(int maxConnections) {
+    long fileLimit =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    maxSessionCount = (int) Math.min(maxConnections, fileLimit - fileLimit / 4);
+    if (maxSessionCount < maxConnections) {
+      LOGGER.info(
+          "accepting at most {} connections, three quarters of the open file limit of {}",
+          maxSessionCount,
+          fileLimit);
+    }
+  }
+
+  /** Counts a new socket until it closes, or refuses and closes it and returns false. */
+  boolean admitSocket(Channel channel) {
+    var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
+    if (socketCount.incrementAndGet() <= maxSessionCount + SPARE_SOCKET_COUNT) {
+      return true;
+    }
+    ByteBuf refusal = channel.alloc().buffer();
+    Errors.writeError(refusal, "FATAL", createRefusal());
+    var _ = channel.writeAndFlush(refusal).addListener(ChannelFutureListener.CLOSE);
+    return false;
+  }
+
+  /** Throws 53300 unless a session can be added to {@code sessionCount} others. */
+  void checkSessionCount(int sessionCount) {
+    if (sessionCount >= maxSessionCount) {
+      throw createRefusal();
+    }
+  }
+
+  private SqlException createRefusal() {
+    return new SqlException(
+        SqlState.TOO_MANY_CONNECTIONS,
+        "too many clients: this node has its limit of " + maxSessionCount + " connections");
+  }
+}

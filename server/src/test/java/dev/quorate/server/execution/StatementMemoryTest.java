@@ -1,0 +1,31 @@
+package dev.quorate.server.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.sql.error.SqlState;
+import org.junit.jupiter.api.Test;
+
+class StatementMemoryTest {
+  private final StatementMemory memory = new StatementMemory(1 << 20);
+
+  @Test
+  void longLiteralFitsWhereAsManyTokensDoNot() {
+    String list = "1,".repeat(20_000);
+
+    assertThat(memory.runWithin("SELECT '" + list + "'", () -> "ran")).isEqualTo("ran");
+    assertThatThrownBy(() -> memory.runWithin("SELECT " + list, () -> "ran"))
+        .extracting("state")
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void concurrentStatementsShareTheLimitAndAFailureReleasesItsShare() {
+    String sql = "1,".repeat(6_000);
+
+    assertThatThrownBy(() -> memory.runWithin(sql, () -> memory.runWithin(sql, () -> "ran")))
+        .extracting("state")
+        .isEqualTo(SqlState.OUT_OF_MEMORY);
+    assertThat(memory.runWithin(sql, () -> "ran")).isEqualTo("ran");
+  }
+}

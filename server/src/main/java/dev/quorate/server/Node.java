@@ -2,8 +2,8 @@ package dev.quorate.server;
 
 import dev.quorate.server.http.NodeMetrics;
 import dev.quorate.server.http.StatusServer;
+import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
-import dev.quorate.server.replica.DivergedRowsException;
 import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -90,6 +90,7 @@ public final class Node implements AutoCloseable {
     runtime = null;
     if (current != null) {
       current.close();
+      metrics.removeRuntimeGauges();
     }
   }
 
@@ -141,12 +142,15 @@ public final class Node implements AutoCloseable {
   }
 
   private static boolean isOutOfSpace(Throwable cause) {
-    // Only the row store qualifies: the log allocates ahead, and its failures are never retried.
-    return cause instanceof RowStoreException failure && failure.isOutOfSpace();
+    // Reopening recovers from the disk as a restart does, so no failed sync is trusted or retried.
+    return cause instanceof RowStoreException failure
+        ? failure.isOutOfSpace()
+        : cause instanceof IOException
+            && String.valueOf(cause.getMessage()).contains("No space left on device");
   }
 
   private static boolean isRowCorruption(Throwable cause) {
-    return cause instanceof DivergedRowsException
+    return cause instanceof DamagedRowsException
         || (cause instanceof RowStoreException failure && failure.isCorruption());
   }
 
@@ -170,7 +174,9 @@ public final class Node implements AutoCloseable {
     if (current != null && !reopening.get()) {
       current.leaveCoordinatorRole();
     }
-    closeRuntime();
+    if (current != null) {
+      closeRuntime(); // An opening that waits for disk space must not block the exit.
+    }
     resources.close();
   }
 }

@@ -36,17 +36,24 @@ final class InProcessCluster implements AutoCloseable {
 
   InProcessCluster(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
-    try (CloseStack sockets = new CloseStack()) {
-      for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
-        int port =
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress())).getLocalPort();
-        addresses.put(nodeId, InetSocketAddress.createUnresolved("127.0.0.1", port));
-      }
+    for (int port : findFreePorts(nodeCount)) {
+      addresses.put(addresses.size() + 1, InetSocketAddress.createUnresolved("127.0.0.1", port));
     }
     for (int nodeId : addresses.keySet()) {
       startNode(nodeId);
     }
     addresses.keySet().forEach(this::waitUntilReady);
+  }
+
+  static List<Integer> findFreePorts(int portCount) throws IOException {
+    List<Integer> ports = new ArrayList<>();
+    try (CloseStack sockets = new CloseStack()) {
+      while (ports.size() < portCount) {
+        ports.add(
+            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress())).getLocalPort());
+      }
+    }
+    return ports;
   }
 
   void startNode(int nodeId) throws IOException {

@@ -103,6 +103,11 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Throws a RowStoreException if any read has met a damaged block. */
+  public void checkIntact() {
+    store.checkIntact();
+  }
+
   /** Makes everything applied so far durable in the row store. */
   public void flush() {
     try (RowStore rows = acquireStore()) {

@@ -5,6 +5,7 @@ import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.server.NodeStatus;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +49,8 @@ class RepairIT {
       BackupIT.damageTables(rowsDirectory);
       cluster.start(3);
       cluster.waitUntilCaughtUp();
-      runSql(cluster, 1, "SELECT quorate_start_verification()");
+      assertThatThrownBy(() -> runSql(cluster, 3, "SELECT max(label) FROM item"))
+          .isInstanceOf(SQLException.class);
       waitForRebuild(cluster, "checksum mismatch");
       assertThat(runSql(cluster, 3, "SELECT count(*) FROM item WHERE label = md5(id::text)"))
           .isEqualTo("20000");

@@ -5,8 +5,8 @@ import static dev.quorate.server.admin.AdminException.awaitResult;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.peer.PeerDirectory;
+import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
-import dev.quorate.server.replica.DivergedRowsException;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.Coordinator;
@@ -34,7 +34,7 @@ public final class Administration implements AutoCloseable {
     switchover = new Switchover(nodeId, replica);
     checksums = new RowChecksums(nodeId, replica);
     verifier = new Verifier(replica, checksums, router, registry);
-    backups = new BackupStreams(directory, replica.getDatabase());
+    backups = new BackupStreams(directory, replica);
     replica.getDatabase().setChecksumListener(checksums::startScan);
     router.startAccepting();
   }
@@ -61,7 +61,9 @@ public final class Administration implements AutoCloseable {
       case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
       case AdminRequest.RebuildRows(long lsn) -> {
-        replica.reportFailure(new DivergedRowsException(lsn));
+        replica.reportFailure(
+            new DamagedRowsException(
+                "the checksum of the rows at LSN " + lsn + " differs from the majority's"));
         yield true;
       }
       case AdminRequest.ListLocks() -> awaitLocalCoordinator().listLocks().toArray(LockInfo[]::new);

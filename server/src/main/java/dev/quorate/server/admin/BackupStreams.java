@@ -2,11 +2,13 @@ package dev.quorate.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
-import dev.quorate.transaction.Database;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,14 +35,14 @@ final class BackupStreams {
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   private final DataDirectory directory;
-  private final Database database;
+  private final LocalReplica replica;
 
   /** An empty chunk ends a stream. The client learns of a failure from the incomplete archive. */
   private final Map<String, BlockingQueue<byte[]>> chunksByBackupId = new ConcurrentHashMap<>();
 
-  BackupStreams(DataDirectory directory, Database database) {
+  BackupStreams(DataDirectory directory, LocalReplica replica) {
     this.directory = directory;
-    this.database = database;
+    this.replica = replica;
   }
 
   /** Takes a checkpoint, and returns the ID under which it is read. */
@@ -77,9 +79,13 @@ final class BackupStreams {
     try {
       try {
         LOGGER.info(
-            "serving a backup at LSN {}", database.createCheckpoint(checkpoint).appliedLsn());
+            "serving a backup at LSN {}",
+            replica.getDatabase().createCheckpoint(checkpoint).appliedLsn());
         OutputStream output = new BufferedOutputStream(new ChunkOutput(chunks), CHUNK_BYTES);
         SnapshotArchive.writeArchive(checkpoint, output, (_, _) -> {});
+      } catch (CorruptDataException e) {
+        replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));
+        throw e;
       } finally {
         DurableFiles.deleteRecursively(checkpoint);
       }

@@ -4,6 +4,7 @@ import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.ProtocolException;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ public final class Errors {
       case TransactionException error ->
           new SqlException(getState(error.getReason().getSqlState()), message);
       case ProtocolException error -> new SqlException(getState(error.getSqlState()), message);
+      case RowStoreException error ->
+          new SqlException(
+              error.isCorruption() ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR, message);
       case StackOverflowError _ ->
           new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
       default -> {

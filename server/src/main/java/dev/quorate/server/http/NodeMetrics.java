@@ -2,6 +2,7 @@ package dev.quorate.server.http;
 
 import dev.quorate.server.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -24,6 +25,7 @@ public final class NodeMetrics implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final List<StatusGauge> gauges = new ArrayList<>();
+  private final Gauge diskGauge;
   private final MultiGauge lagGauge;
 
   /** A gauge that is absent while its value is null. */
@@ -37,9 +39,10 @@ public final class NodeMetrics implements AutoCloseable {
             new UptimeMetrics(),
             new FileDescriptorMetrics())
         .forEach(binder -> binder.bindTo(registry));
-    Gauge.builder("quorate.disk.usable.bytes", usableBytesSupplier)
-        .description("Free space on the data directory's file system")
-        .register(registry);
+    diskGauge =
+        Gauge.builder("quorate.disk.usable.bytes", usableBytesSupplier)
+            .description("Free space on the data directory's file system")
+            .register(registry);
     lagGauge =
         createGauge(
             "member.lag.events", "On the coordinator, committed events that a member lacks");
@@ -68,6 +71,17 @@ public final class NodeMetrics implements AutoCloseable {
 
   public MeterRegistry getRegistry() {
     return registry;
+  }
+
+  /** Removes the gauges that read a closed runtime. A scrape or the next runtime adds them back. */
+  public synchronized void removeRuntimeGauges() {
+    for (Meter meter : registry.getMeters()) {
+      if (meter instanceof Gauge
+          && meter.getId().getName().startsWith("quorate.")
+          && !meter.equals(diskGauge)) {
+        registry.remove(meter);
+      }
+    }
   }
 
   /** Returns all metrics in the Prometheus text format. */

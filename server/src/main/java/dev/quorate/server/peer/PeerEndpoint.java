@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -42,11 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class PeerEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerEndpoint.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
-  private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 2_000;
   private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
-
-  /** Ends a cut connection before TCP's backoff could delay its recovery by seconds. */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
 
   private record Acceptor(EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {}
 
@@ -117,7 +113,7 @@ public final class PeerEndpoint {
       // The reply lets the opener report the mismatch too.
       channel.writeAndFlush(reply.encode());
       failHandshake(channel, new ProtocolException(mismatch));
-    } else if (acceptor == null) {
+    } else if (acceptor == null || acceptor.eventLoops().isShuttingDown()) {
       channel.close();
     } else {
       directory.recordHello(hello);
@@ -179,7 +175,6 @@ public final class PeerEndpoint {
         .channel(EpollSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .option(ChannelOption.SO_KEEPALIVE, true)
-        .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS)
         .handler(
             new ChannelInitializer<>() {
               @Override

@@ -13,6 +13,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -30,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * The replication protocol's channels: to each peer, one of kind CONTROL and one of kind LOG. A
  * node sends only on channels that it opened. Messages are framed by a 4-byte length. All methods,
  * and all calls to the listener, run on one event loop.
+ *
+ * <p>Each side of an idle channel sends empty frames, and a silent channel is replaced. Otherwise
+ * TCP's backoff could keep a link down for minutes after a partition has healed.
  */
 // A failed write closes the channel, which is then reopened.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -65,12 +71,15 @@ public final class PeerLinks {
 
   private final PeerEndpoint endpoint;
   private final EventLoop eventLoop;
+  private final long idleTimeoutMillis;
   private final Listener listener;
   private final Map<Integer, Link> links = new HashMap<>();
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private Set<Integer> memberIds = Set.of();
 
-  public PeerLinks(PeerEndpoint endpoint, EventLoop eventLoop, Listener listener) {
+  public PeerLinks(
+      PeerEndpoint endpoint, EventLoop eventLoop, long idleTimeoutMillis, Listener listener) {
+    this.idleTimeoutMillis = idleTimeoutMillis;
     this.endpoint = endpoint;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -166,7 +175,7 @@ public final class PeerLinks {
         .config()
         .setWriteBufferWaterMark(
             hello.kind() == ChannelKind.LOG ? LOG_BUFFER_BYTES : CONTROL_BUFFER_BYTES);
-    channel.pipeline().addLast(new MessageReader(hello.senderId()));
+    addHandlers(channel, hello.senderId());
     link.outbound.put(hello.kind(), connection);
     channel.closeFuture().addListener(_ -> link.outbound.remove(hello.kind(), connection));
   }
@@ -178,12 +187,7 @@ public final class PeerLinks {
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20));
     channel.config().setMaxMessagesPerRead(1);
-    channel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(
-                MessageCodec.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-            new MessageReader(peerId));
+    addHandlers(channel, peerId);
     Connection connection = new Connection(channel, hello);
     Connection replaced = link.inbound.put(hello.kind(), connection);
     if (replaced != null) {
@@ -205,6 +209,16 @@ public final class PeerLinks {
     connectPeer(peerId, link);
   }
 
+  private void addHandlers(Channel channel, int peerId) {
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(idleTimeoutMillis, idleTimeoutMillis / 4, 0, MILLISECONDS),
+            new LengthFieldBasedFrameDecoder(
+                MessageCodec.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            new MessageReader(peerId));
+  }
+
   private final class MessageReader extends SimpleChannelInboundHandler<ByteBuf> {
     private final int peerId;
 
@@ -214,11 +228,25 @@ public final class PeerLinks {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+      if (!message.isReadable()) {
+        return;
+      }
       PeerMessage decoded = MessageCodec.decode(message.nioBuffer());
       if (decoded.senderId() != peerId) {
         throw new MalformedDataException("a message names node " + decoded.senderId());
       }
       listener.onMessage(decoded);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent idle) {
+        if (idle.state() == IdleState.READER_IDLE) {
+          context.close();
+        } else {
+          context.writeAndFlush(context.alloc().buffer(Integer.BYTES).writeInt(0));
+        }
+      }
     }
 
     @Override

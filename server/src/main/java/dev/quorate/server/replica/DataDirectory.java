@@ -87,8 +87,10 @@ public final class DataDirectory implements Closeable {
   }
 
   public void clearTemporaryDirectory() throws IOException {
-    DurableFiles.deleteRecursively(getTemporaryDirectory());
-    Files.createDirectory(getTemporaryDirectory());
+    for (Path entry :
+        DurableFiles.listDirectory(Files.createDirectories(getTemporaryDirectory()))) {
+      DurableFiles.deleteRecursively(entry);
+    }
   }
 
   /** Returns where damaged files stay until a peer has replaced them: they may be the last copy. */

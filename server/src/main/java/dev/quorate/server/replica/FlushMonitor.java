@@ -6,7 +6,8 @@ import java.time.Duration;
 
 /**
  * Tells the state machine how much of the log the flushed row store still needs. It forces a flush
- * when the store has made none for a while, which bounds the log and the replay after a crash.
+ * when the store has made none for a while, which bounds the log and the replay after a crash. It
+ * also fails the replica once a read has met a damaged block.
  */
 final class FlushMonitor {
   private static final Duration MAX_FLUSH_INTERVAL = Duration.ofSeconds(20);
@@ -22,6 +23,7 @@ final class FlushMonitor {
   }
 
   void checkFlushedState() {
+    database.checkIntact();
     AppliedState flushed = database.getFlushedState();
     if (flushed.appliedLsn() != flushedLsn) {
       flushedLsn = flushed.appliedLsn();

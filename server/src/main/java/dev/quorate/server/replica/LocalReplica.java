@@ -69,8 +69,7 @@ public final class LocalReplica {
             1,
             Thread.ofPlatform().name("peer-bulk").daemon().factory(),
             EpollIoHandler.newFactory());
-    resources.addAction(
-        () -> bulkLoop.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly());
+    resources.addAction(this::closeListener);
     endpoint =
         new PeerEndpoint(
             config, new PeerDirectory(config.cluster()), storage.metadata()::getClusterId);
@@ -78,7 +77,7 @@ public final class LocalReplica {
     snapshots = new SnapshotTransfers(directory, database, streams, protocolThread, applyThread);
     driver =
         new ReplicaDriver(
-            config.nodeId(),
+            config,
             storage,
             protocolThread,
             readRounds,
@@ -114,8 +113,13 @@ public final class LocalReplica {
 
   /** Leaves the cluster, and fails every waiting commit and read. */
   public void stopProtocol() {
+    closeListener();
     protocolThread.close();
     driver.failWaitingWork();
+  }
+
+  private void closeListener() {
+    bulkLoop.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly();
   }
 
   public Database getDatabase() {
@@ -194,6 +198,9 @@ public final class LocalReplica {
   }
 
   private @Nullable String findWaitingReason(ReplicaStatus status) {
+    if (storage.log().isWaitingForSpace()) {
+      return "waiting for disk space for the log";
+    }
     String snapshotProgress = snapshots.getReceiveProgress();
     CoordinatorView view = getTracker().getView();
     if (snapshotProgress != null || status.waitReason() != null) {

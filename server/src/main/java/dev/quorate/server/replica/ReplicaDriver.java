@@ -11,6 +11,7 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.server.CloseStack;
+import dev.quorate.server.NodeConfig;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerLinks;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Carries out the state machine's effects. Everything here runs on the protocol thread. */
 final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDriver.class);
+  private static final long MIN_IDLE_TIMEOUT_MILLIS = 3_000;
   private static final long VIEW_REFRESH_NANOS = Duration.ofMillis(10).toNanos();
 
   private final TransactionException noQuorum =
@@ -64,7 +66,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private long nextViewRefreshNanos = System.nanoTime();
 
   ReplicaDriver(
-      int nodeId,
+      NodeConfig config,
       ReplicaStorage storage,
       ProtocolThread protocolThread,
       ReadRounds readRounds,
@@ -73,7 +75,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       PeerEndpoint endpoint,
       MeterRegistry registry,
       CloseStack resources) {
-    this.nodeId = nodeId;
+    nodeId = config.nodeId();
     this.storage = storage;
     this.protocolThread = protocolThread;
     this.readRounds = readRounds;
@@ -95,7 +97,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     logWriter = resources.add(new LogWriter(storage.log(), protocolThread, syncTimer));
     metadataWriter = resources.add(BatchWorker.startTaskWorker("metadata", protocolThread::fail));
     logReader = resources.add(BatchWorker.startTaskWorker("log-reader", protocolThread::fail));
-    links = new PeerLinks(endpoint, protocolThread.getEventLoop(), this);
+    // Longer than the election timeout, because a closed channel starts an election.
+    long idleTimeoutMillis =
+        Math.max(MIN_IDLE_TIMEOUT_MILLIS, 2 * config.replicaSettings().electionTimeoutMillis());
+    links = new PeerLinks(endpoint, protocolThread.getEventLoop(), idleTimeoutMillis, this);
   }
 
   PeerLinks getLinks() {

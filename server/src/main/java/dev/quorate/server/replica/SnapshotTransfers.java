@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.peer.PeerStreams;
+import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
@@ -93,6 +94,9 @@ final class SnapshotTransfers {
       LOGGER.info("sending a snapshot at LSN {} to node {}", appliedLsn, followerId);
       RateLimiter limiter = new RateLimiter(BYTES_PER_SECOND);
       SnapshotArchive.writeArchive(checkpoint, output, (bytes, _) -> limiter.awaitTotal(bytes));
+    } catch (CorruptDataException e) {
+      protocolThread.fail(new DamagedRowsException(String.valueOf(e.getMessage())));
+      throw e;
     } finally {
       DurableFiles.deleteRecursively(checkpoint);
     }

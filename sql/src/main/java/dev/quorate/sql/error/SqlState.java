@@ -108,6 +108,7 @@ public enum SqlState {
   ADMIN_SHUTDOWN("57P01"),
   CANNOT_CONNECT_NOW("57P03"),
   IO_ERROR("58030"),
+  DATA_CORRUPTED("XX001"),
   INTERNAL_ERROR("XX000");
 
   private final String code;

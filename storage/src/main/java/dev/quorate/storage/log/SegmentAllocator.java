@@ -40,6 +40,7 @@ final class SegmentAllocator implements AutoCloseable {
   private final Deque<Path> obsoleteFiles;
   private long nextSequence;
   private boolean closed;
+  private volatile boolean failing;
 
   SegmentAllocator(Path directory, int segmentBytes, long nextSequence, List<Path> obsoleteFiles) {
     this.directory = directory;
@@ -64,6 +65,10 @@ final class SegmentAllocator implements AutoCloseable {
     return spares.removeFirst();
   }
 
+  synchronized boolean isExhausted() {
+    return failing && spares.isEmpty();
+  }
+
   /** Takes over a file that holds no needed event. Files are passed oldest first. */
   synchronized void recycleFile(Path file) {
     obsoleteFiles.addLast(file);
@@ -71,7 +76,6 @@ final class SegmentAllocator implements AutoCloseable {
   }
 
   private void prepareSpares() {
-    boolean failing = false;
     while (true) {
       try {
         Path obsoleteFile;

@@ -239,6 +239,11 @@ public final class SegmentedLog implements Closeable {
     return null;
   }
 
+  /** Returns whether the next segment cannot be allocated, so that appends wait or soon will. */
+  public boolean isWaitingForSpace() {
+    return allocator.isExhausted();
+  }
+
   /** Fails a write that waits for disk space, now or later. Any thread may call it. */
   public void stopAllocating() {
     allocator.close();

@@ -63,7 +63,7 @@ public final class RowIterator implements AutoCloseable {
       try {
         iterator.status();
       } catch (RocksDBException e) {
-        throw new RowStoreException(e);
+        throw snapshot.recordReadFailure(e);
       }
     }
     return positioned;

@@ -35,8 +35,12 @@ public final class RowSnapshot extends ReferenceCounted {
     try {
       return rocksDb.get(readOptions, key);
     } catch (RocksDBException e) {
-      throw new RowStoreException(e);
+      throw recordReadFailure(e);
     }
+  }
+
+  RowStoreException recordReadFailure(RocksDBException cause) {
+    return store.recordReadFailure(cause);
   }
 
   /** Returns an iterator over [{@code from}, {@code to}), which holds its own reference. */

@@ -21,6 +21,7 @@ public final class RowStore extends ReferenceCounted {
   private final RocksDB rocksDb;
   private final Runnable onFreed;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private volatile @Nullable RowStoreException readCorruption;
 
   private RowStore(RowStoreOptions options, RocksDB rocksDb, Runnable onFreed) {
     this.options = options;
@@ -50,6 +51,22 @@ public final class RowStore extends ReferenceCounted {
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
     }
+  }
+
+  /** Throws if any read has met a damaged block. */
+  public void checkIntact() {
+    RowStoreException corruption = readCorruption;
+    if (corruption != null) {
+      throw corruption;
+    }
+  }
+
+  RowStoreException recordReadFailure(RocksDBException cause) {
+    RowStoreException failure = new RowStoreException(cause);
+    if (failure.isCorruption()) {
+      readCorruption = failure;
+    }
+    return failure;
   }
 
   public RowSnapshot createSnapshot() {

@@ -22,6 +22,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 
 /**
  * The files of a row store checkpoint as one byte stream.
@@ -50,7 +51,11 @@ public final class SnapshotArchive {
     void onProgress(long copiedBytes, long totalBytes) throws IOException;
   }
 
-  /** Writes the files in {@code directory}, and flushes {@code target}. */
+  /**
+   * Writes the files in {@code directory}, and flushes {@code target}.
+   *
+   * @throws CorruptDataException if one of them is damaged
+   */
   public static void writeArchive(Path directory, OutputStream target, ProgressListener listener)
       throws IOException {
     List<Path> files = DurableFiles.listDirectory(directory);
@@ -65,6 +70,7 @@ public final class SnapshotArchive {
     byte[] chunk = new byte[CHUNK_BYTES];
     long copiedBytes = 0;
     for (Path file : files) {
+      verifyTable(file);
       output.writeUTF(file.getFileName().toString());
       output.writeLong(Files.size(file));
       CRC32C checksum = new CRC32C();
@@ -112,7 +118,6 @@ public final class SnapshotArchive {
       if (checksum != input.readInt()) {
         throw new CorruptDataException("checksum mismatch in snapshot file " + name);
       }
-      verifyTable(file);
       checksums.put(name, checksum);
       copiedBytes += size;
     }
@@ -143,15 +148,18 @@ public final class SnapshotArchive {
     return (int) checksum.getValue();
   }
 
-  /** Checks the block checksums, which also detect damage that happened on the sender's disk. */
-  private static void verifyTable(Path file) throws CorruptDataException {
+  /** Checks the block checksums, so that damage on this disk never spreads to a copy. */
+  private static void verifyTable(Path file) throws IOException {
     if (file.toString().endsWith(".sst")) {
       try (Options options = new Options();
           SstFileReader reader = new SstFileReader(options)) {
         reader.open(file.toString());
         reader.verifyChecksum();
       } catch (RocksDBException e) {
-        throw new CorruptDataException("damaged snapshot file " + file + ": " + e.getMessage());
+        String message = "cannot verify " + file + ": " + e.getMessage();
+        boolean damaged =
+            e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+        throw damaged ? new CorruptDataException(message) : new IOException(message, e);
       }
     }
   }

@@ -51,9 +51,11 @@ class SnapshotArchiveTest {
   }
 
   @Test
-  void detectsATableThatWasDamagedAtTheSender() throws IOException {
+  void refusesToSendADamagedTable() throws IOException {
     Files.write(source.resolve("000007.sst"), contents);
-    assertThatThrownBy(() -> extractArchive(writeArchive())).hasMessageContaining("000007.sst");
+    assertThatThrownBy(this::writeArchive)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("000007.sst");
   }
 
   private byte[] writeArchive() throws IOException {

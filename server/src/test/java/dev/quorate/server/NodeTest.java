@@ -1,0 +1,101 @@
+package dev.quorate.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.replication.ReplicaSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NodeTest {
+  @TempDir Path directory;
+  private List<Integer> ports;
+
+  @BeforeEach
+  void choosePorts() throws IOException {
+    ports = InProcessCluster.findFreePorts(3);
+  }
+
+  @Test
+  void servesStatusHealthAndMetricsAndNothingElse() throws Exception {
+    try (Node node = Node.start(createConfig(1, true))) {
+      waitUntilReady(node);
+      assertThat(sendRequest("GET", "/health").statusCode()).isEqualTo(200);
+      assertThat(sendRequest("GET", "/status").body())
+          .contains(
+              "\"node_id\":1",
+              "\"role\":\"coordinator\"",
+              "\"coordinator_id\":1",
+              "\"commit_lsn\":");
+      assertThat(sendRequest("GET", "/metrics").body())
+          .contains(
+              "quorate_ready 1.0",
+              "quorate_replica_margin 1.0",
+              "quorate_member_lag_events{member=\"1\"}");
+      assertThat(sendRequest("POST", "/status").statusCode()).isEqualTo(405);
+      assertThat(sendRequest("GET", "/other").statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void createsNoClusterWithoutBootstrap() throws Exception {
+    try (Node node = Node.start(createConfig(1, false))) {
+      Thread.sleep(Duration.ofMillis(2 * ReplicaSettings.DEFAULTS.electionTimeoutMillis()));
+      assertThat(node.getStatus().role()).isEqualTo("recovering");
+      assertThat(sendRequest("GET", "/health").statusCode()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void refusesADirectoryThatIsInUseOrBelongsToAnotherNode() throws IOException {
+    try (Node _ = Node.start(createConfig(1, true))) {
+      assertThatThrownBy(() -> Node.start(createConfig(1, true))).hasMessageContaining("in use");
+    }
+    assertThatThrownBy(() -> Node.start(createConfig(2, true)))
+        .hasMessageContaining("belongs to node 1");
+  }
+
+  private static void waitUntilReady(Node node) throws InterruptedException {
+    while (!node.getStatus().ready()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private HttpResponse<String> sendRequest(String method, String path) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      URI uri = URI.create("http://127.0.0.1:" + ports.get(2) + path);
+      return client.send(
+          HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private NodeConfig createConfig(int nodeId, boolean bootstrap) {
+    return new NodeConfig(
+        nodeId,
+        directory,
+        Map.of(nodeId, InetSocketAddress.createUnresolved("127.0.0.1", ports.get(0))),
+        InetAddress.getLoopbackAddress(),
+        ports.get(1),
+        ports.get(2),
+        bootstrap,
+        32 << 20,
+        10,
+        ReplicaSettings.DEFAULTS,
+        NodeConfig.Secrets.NONE);
+  }
+}

@@ -44,3 +44,12 @@ and soon every client waits on one of its rows. Measure failover with a million 
 | Prepared | 2,351 | 1.45 ms |
 | Pipelined (two or three round trips) | 5,857 | 0.58 ms |
 | Single hot row | 2,527 | 1.41 ms |
+
+## The demo on two cores
+
+Five cold JVMs and the client on two cores (`taskset`, on a busy shared machine, one run each) pass the
+demo, slowly: 30 writes a second, a 564 ms outage, 91 s in all. We guessed that five optimizing compilers
+were the cause. They were about a third of the CPU time in one sample, and `-XX:TieredStopAtLevel=1` gave
+62 writes a second and 81 s. That is too little to run the demo and the tests on another compiler than
+production's, so the launcher's options are the same everywhere. On 32 cores a cold cluster also needed about
+10 s to reach its steady rate, so give a benchmark at least that much warm-up.

@@ -20,6 +20,20 @@ silent node, and each would wait its own second in turn. So failures are recorde
 and an idle connection leaves a node that has just failed before it is used. HikariCP raises the
 network timeout to 5 s around its liveness check, so the wrapper caps that call.
 
+### A 1 s timeout took 2 s
+
+We expected clients of a paused node to wait about 1 s. The first failover trials showed twice that.
+pgjdbc prefers TLS, and closes the socket after a timeout; the JDK's TLS socket, on closing, reads once
+more with the same timeout. The wrapper now supplies a socket that cuts its timeout to 1 ms when its output
+is shut down. Longest wait of any client, in three trials each (`bench failover --fault pause --rate 1000
+--clients 40`, five local nodes, a busy shared machine):
+
+| Client | Longest wait, ms |
+|---|---|
+| Wrapper, before | 2,208, 2,039, 2,044 |
+| Wrapper, after | 1,201, 1,048, 1,079 |
+| Stock pgjdbc with `socketTimeout=1` | 2,254, 2,047, 2,045 |
+
 ## Learning the transaction ID
 
 The wrapper runs `pg_current_xact_id_if_assigned()` before COMMIT. It cannot share COMMIT's round

@@ -117,6 +117,7 @@ final class NodeConnector {
   private BaseConnection connect(String address, int timeoutSeconds) throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
+    attempt.setProperty("socketFactory", PromptCloseSocketFactory.class.getName());
     attempt.putAll(properties);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     BaseConnection connection =

@@ -54,7 +54,7 @@ public final class BenchCommand {
     int seconds = 30;
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before measuring.")
-    int warmupSeconds = 5;
+    int warmupSeconds = 10;
 
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write a CSV row per 100 ms.")
     @Nullable Path timelineFile;

@@ -54,7 +54,7 @@ final class FailoverCommand implements Callable<Integer> {
   int trialCount = 20;
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before each fault.")
-  int warmupSeconds = 8;
+  int warmupSeconds = 10;
 
   @Option(names = "--seconds", paramLabel = "SECONDS", description = "Load after each fault.")
   int seconds = 7;

@@ -208,11 +208,7 @@ public final class Binder {
     planner.enableMeasurement();
   }
 
-  /** Returns the lines of EXPLAIN; with {@code isAnalyzed}, {@code plan} has been executed. */
-  public List<String> explain(QueryPlan plan, boolean isAnalyzed) {
-    return createPrinter(isAnalyzed, true).printText(plan.root());
-  }
-
+  /** Returns a printer for the plans so far; with {@code isAnalyzed}, they have been executed. */
   public PlanPrinter createPrinter(boolean isAnalyzed, boolean showsCosts) {
     return new PlanPrinter(planner.getSubplans(), isAnalyzed, showsCosts);
   }

@@ -18,6 +18,8 @@ final class ColumnNames {
     return switch (expr) {
       case Expr.Cast cast -> cast.type().name().name();
       case Expr.Case _ -> "case";
+      case Expr.Subscript subscript -> deriveName(subscript.operand());
+      case Expr.Slice slice -> deriveName(slice.operand());
       case Expr.Collate collate -> deriveName(collate.operand());
       default -> "?column?";
     };

@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Coalesce;
 import dev.quorate.sql.expression.Constant;
@@ -10,9 +11,11 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.ResolvedFunction;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.TypeContext;
@@ -216,10 +219,7 @@ final class ExpressionBinder {
     Scalar container = bind(base);
     boolean isSlice = chain.stream().anyMatch(Expr.Slice.class::isInstance);
     if (container.type().is(Types.JSONB) && !isSlice) {
-      for (Expr step : chain) {
-        container = operators.applyOperator("->", container, bind(((Expr.Subscript) step).index()));
-      }
-      return container;
+      return bindJsonPath(container, chain);
     }
     if (!container.type().isArray()) {
       throw new SqlException(
@@ -240,6 +240,23 @@ final class ExpressionBinder {
       }
     }
     return isSlice ? Constructs.createSlice(operands) : Constructs.createSubscript(operands);
+  }
+
+  private Scalar bindJsonPath(Scalar container, List<Expr> chain) {
+    List<Scalar> arguments = new ArrayList<>(List.of(container));
+    for (Expr step : chain) {
+      Scalar index = coercions.resolveUnknown(bind(((Expr.Subscript) step).index()));
+      if (!index.type().isInteger() && index.type().getCategory() != TypeCategory.STRING) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "subscript type " + index.type().getDisplayName() + " is not supported");
+      }
+      arguments.add(coercions.coerce(index, Types.TEXT, CastContext.EXPLICIT));
+    }
+    ResolvedFunction function =
+        scope.statement.functions.resolveFunction(
+            "jsonb_extract_path", Scalars.getTypes(arguments));
+    return Call.create(Routine.of(function), arguments);
   }
 
   private Scalar bindSubscript(@Nullable Expr index, long defaultIndex) {

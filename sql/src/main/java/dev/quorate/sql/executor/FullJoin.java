@@ -44,7 +44,7 @@ public record FullJoin(Operator outer, int[] outerSlots, HashLookup inner, Scala
       private boolean findMatch() {
         while (matches != null && matches.next()) {
           if (condition.test(frame, context)) {
-            matchedRows.set(Math.toIntExact(matches.getRowNumber()));
+            matchedRows.set(matches.getRowNumber());
             return true;
           }
         }

@@ -68,7 +68,7 @@ public final class HashLookup implements Operator {
     if (probeKeys.length == 1) {
       return null;
     }
-    for (long rowNumber = 0; rowNumber < index.getRowCount(); rowNumber++) {
+    for (int rowNumber = 0; rowNumber < index.getRowCount(); rowNumber++) {
       context.getTransaction().countWork(1);
       layout.restoreRow(index.getRow(rowNumber), frame);
       if (equality.evaluate(frame, context) == null) {
@@ -99,7 +99,7 @@ public final class HashLookup implements Operator {
     private final Transaction transaction;
     private final Object[] key = new Object[probeKeys.length];
     private boolean hasNullKey;
-    private long rowNumber = -1;
+    private int rowNumber = -1;
 
     Matches(RowIndex index, Object[] frame, QueryContext context) {
       this.index = index;
@@ -126,7 +126,7 @@ public final class HashLookup implements Operator {
       return true;
     }
 
-    long getRowNumber() {
+    int getRowNumber() {
       return rowNumber;
     }
   }

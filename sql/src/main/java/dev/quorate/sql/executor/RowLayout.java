@@ -59,6 +59,14 @@ public final class RowLayout {
     throw new IllegalArgumentException("slot " + slot + " is not in the layout");
   }
 
+  byte[] encodeRow(Object[] row) {
+    return codec.encode(row);
+  }
+
+  Object[] decodeRow(byte[] bytes) {
+    return codec.decode(bytes);
+  }
+
   ByteBuffer encodeRows(List<Object[]> rows) {
     byte[][] encoded = new byte[rows.size()][];
     int byteCount = Integer.BYTES;

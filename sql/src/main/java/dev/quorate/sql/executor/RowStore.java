@@ -1,9 +1,6 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.type.Values;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * each reader caches one block, so sequential access stays cheap.
  */
 final class RowStore implements Spillable {
-  static final int DEFAULT_BLOCK_ROWS = 256;
+
   private static final int MAX_BLOCK_BYTES = 64 << 10;
 
   private final RowLayout layout;
   private final Workspace workspace;
   private final long memoryLimitBytes;
-  private final int maxBlockRows;
+
   private final List<Object[]> residentRows = new ArrayList<>();
   private long residentBytes;
   private long rowCount;
@@ -30,7 +27,7 @@ final class RowStore implements Spillable {
   private final List<Object[]> pendingRows = new ArrayList<>();
 
   private long pendingBytes;
-  private @Nullable FileChannel file;
+  private @Nullable TemporaryFile file;
   private int blockCount;
   private long[] blockFirstRows = new long[1];
 
@@ -38,14 +35,13 @@ final class RowStore implements Spillable {
   private long[] blockOffsets = new long[1];
 
   RowStore(RowLayout layout, Workspace workspace) {
-    this(layout, workspace, workspace.getMemoryLimitBytes(), DEFAULT_BLOCK_ROWS);
+    this(layout, workspace, workspace.getMemoryLimitBytes());
   }
 
-  RowStore(RowLayout layout, Workspace workspace, long memoryLimitBytes, int maxBlockRows) {
+  RowStore(RowLayout layout, Workspace workspace, long memoryLimitBytes) {
     this.layout = layout;
     this.workspace = workspace;
     this.memoryLimitBytes = memoryLimitBytes;
-    this.maxBlockRows = maxBlockRows;
   }
 
   void add(Object[] row) {
@@ -57,7 +53,7 @@ final class RowStore implements Spillable {
     }
     pendingRows.add(row);
     pendingBytes += Values.estimateRowBytes(row);
-    if (pendingRows.size() == maxBlockRows || pendingBytes >= MAX_BLOCK_BYTES) {
+    if (pendingBytes >= MAX_BLOCK_BYTES) {
       writeBlock();
     }
   }
@@ -75,43 +71,26 @@ final class RowStore implements Spillable {
       blockOffsets = Arrays.copyOf(blockOffsets, blockOffsets.length * 2);
       blockFirstRows = Arrays.copyOf(blockFirstRows, blockOffsets.length);
     }
-    ByteBuffer block = layout.encodeRows(pendingRows);
-    long offset = blockOffsets[blockCount];
-    try {
-      if (file == null) {
-        file = workspace.createFile();
-      }
-      while (block.hasRemaining()) {
-        offset += file.write(block, offset);
-      }
-    } catch (IOException e) {
-      throw Workspace.toSqlException(e);
+    if (file == null) {
+      file = workspace.createFile();
     }
+    file.append(layout.encodeRows(pendingRows));
     blockFirstRows[blockCount] = rowCount - pendingRows.size();
-    blockOffsets[++blockCount] = offset;
+    blockOffsets[++blockCount] = file.getSizeBytes();
     pendingRows.clear();
     pendingBytes = 0;
   }
 
   private Object[][] readBlock(int blockIndex) {
     long offset = blockOffsets[blockIndex];
-    ByteBuffer block = ByteBuffer.allocate((int) (blockOffsets[blockIndex + 1] - offset));
-    try {
-      while (block.hasRemaining()) {
-        if (Objects.requireNonNull(file).read(block, offset + block.position()) < 0) {
-          throw new IOException("the file ends before offset " + (offset + block.limit()));
-        }
-      }
-    } catch (IOException e) {
-      throw Workspace.toSqlException(e);
-    }
-    return layout.decodeRows(block.array());
+    int length = (int) (blockOffsets[blockIndex + 1] - offset);
+    return layout.decodeRows(Objects.requireNonNull(file).readBytes(offset, length));
   }
 
   @Override
   public void close() {
     if (file != null) {
-      workspace.deleteFile(file);
+      file.close();
     }
   }
 

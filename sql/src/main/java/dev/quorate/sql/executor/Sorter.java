@@ -2,7 +2,6 @@ package dev.quorate.sql.executor;
 
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ final class Sorter implements AutoCloseable {
   private record Run(RowStore rows, int level) {}
 
   private final RowLayout layout;
-  private final Comparator<Object[]> order;
+  private final RowOrder order;
   private final QueryContext context;
   private final long rowLimit;
   private final long memoryLimitBytes;
@@ -36,7 +35,7 @@ final class Sorter implements AutoCloseable {
   private @Nullable Merge merge;
 
   /** Only the first {@code rowLimit} rows will be taken, so later ones may be dropped. */
-  Sorter(RowLayout layout, Comparator<Object[]> order, long rowLimit, QueryContext context) {
+  Sorter(RowLayout layout, RowOrder order, long rowLimit, QueryContext context) {
     this.layout = layout;
     this.order = order;
     this.rowLimit = Math.max(rowLimit, 1);
@@ -62,7 +61,7 @@ final class Sorter implements AutoCloseable {
     if (!isSorted) {
       isSorted = true;
       if (runs.isEmpty()) {
-        buffer.sort(order);
+        PrefixSort.sortRows(buffer, order);
       } else {
         writeRun();
         merge = new Merge(runs);
@@ -95,7 +94,7 @@ final class Sorter implements AutoCloseable {
   }
 
   private void truncateBuffer() {
-    buffer.sort(order);
+    PrefixSort.sortRows(buffer, order);
     buffer.subList((int) rowLimit, buffer.size()).clear();
     cutoff = buffer.getLast();
     bufferBytes = 0;
@@ -105,7 +104,7 @@ final class Sorter implements AutoCloseable {
   }
 
   private void writeRun() {
-    buffer.sort(order);
+    PrefixSort.sortRows(buffer, order);
     RowStore rows = createRunStore();
     buffer.forEach(rows::add);
     buffer.clear();
@@ -130,7 +129,7 @@ final class Sorter implements AutoCloseable {
   }
 
   private RowStore createRunStore() {
-    return new RowStore(layout, context.getWorkspace(), 0, RowStore.DEFAULT_BLOCK_ROWS);
+    return new RowStore(layout, context.getWorkspace(), 0);
   }
 
   @Override

@@ -15,7 +15,9 @@ final class WindowEvaluator {
   private final WindowPartition partition;
   private final QueryContext context;
   private final RowStore.Reader reader;
+  private final RowStore.Reader removalReader;
   private final int[] argumentColumns;
+  private final Object[] arguments;
   private final int filterColumn;
   private final WindowBound start;
   private final WindowBound end;
@@ -37,6 +39,8 @@ final class WindowEvaluator {
     this.partition = partition;
     this.context = context;
     this.reader = partition.rows.createReader();
+    this.removalReader = partition.rows.createReader();
+    this.arguments = new Object[call.arguments().size()];
     this.argumentColumns = new int[call.arguments().size()];
     Arrays.setAll(argumentColumns, i -> layout.findColumn(call.arguments().get(i)));
     this.filterColumn = call.filter() == null ? -1 : layout.findColumn(call.filter());
@@ -149,31 +153,49 @@ final class WindowEvaluator {
     return null;
   }
 
-  /** Extends the previous row's aggregate if the frame has only grown, and otherwise restarts. */
+  /** Moves the ends of the previous row's aggregate if it can, and otherwise restarts. */
   private @Nullable Object aggregateFrame() {
     long frameStart = start.getPosition();
     long frameEnd = end.getPosition();
-    if (accumulator == null || frameStart != accumulatedStart || hasExclusion()) {
+    if (accumulator != null
+        && !hasExclusion()
+        && frameStart == accumulatedStart
+        && frameEnd <= accumulatedEnd) {
+      return accumulatedResult;
+    }
+    if (accumulator == null || hasExclusion() || !tryRemoveRowsBefore(frameStart, accumulator)) {
       accumulator =
           ((Implementation.Aggregate) call.routine().implementation()).createAccumulator(context);
       accumulatedStart = frameStart;
       accumulatedEnd = frameStart;
-    } else if (accumulatedEnd >= frameEnd) {
-      return accumulatedResult;
     }
-    Object[] arguments = new Object[argumentColumns.length];
     for (; accumulatedEnd < frameEnd; accumulatedEnd++) {
-      Object[] row = reader.getRow(accumulatedEnd);
-      if (isIncluded(accumulatedEnd)
-          && (filterColumn < 0 || (row[filterColumn] instanceof Boolean passes && passes))) {
-        for (int i = 0; i < arguments.length; i++) {
-          arguments[i] = row[argumentColumns[i]];
-        }
+      if (isIncluded(accumulatedEnd) && loadArguments(reader.getRow(accumulatedEnd))) {
         accumulator.add(arguments);
       }
     }
     accumulatedResult = accumulator.getResult();
     return accumulatedResult;
+  }
+
+  private boolean tryRemoveRowsBefore(long frameStart, Accumulator state) {
+    if (frameStart > accumulatedEnd) {
+      return false;
+    }
+    for (; accumulatedStart < frameStart; accumulatedStart++) {
+      if (loadArguments(removalReader.getRow(accumulatedStart)) && !state.tryRemove(arguments)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Copies the arguments of {@code row}, and returns whether it passes the FILTER. */
+  private boolean loadArguments(Object[] row) {
+    for (int i = 0; i < arguments.length; i++) {
+      arguments[i] = row[argumentColumns[i]];
+    }
+    return filterColumn < 0 || (row[filterColumn] instanceof Boolean passes && passes);
   }
 
   private boolean hasExclusion() {

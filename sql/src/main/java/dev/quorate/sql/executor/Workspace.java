@@ -2,20 +2,21 @@ package dev.quorate.sql.executor;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The memory limit and the temporary files of one execution. Closing it deletes the files. */
 public final class Workspace implements AutoCloseable {
+  /** Temporary files share a disk with the log, so they must leave it this much free space. */
+  private static final long RESERVED_DISK_BYTES = 1L << 30;
+
+  private static final long DISK_CHECK_INTERVAL_BYTES = 16L << 20;
+
   private final long memoryLimitBytes;
   private final Path temporaryDirectory;
-  private @Nullable List<FileChannel> files;
+  private final List<TemporaryFile> files = new ArrayList<>();
+  private long uncheckedBytes;
 
   /** {@code memoryLimitBytes} applies to each operator that holds rows, like {@code work_mem}. */
   public Workspace(long memoryLimitBytes, Path temporaryDirectory) {
@@ -27,38 +28,28 @@ public final class Workspace implements AutoCloseable {
     return memoryLimitBytes;
   }
 
-  FileChannel createFile() throws IOException {
-    FileChannel file =
-        FileChannel.open(
-            Files.createTempFile(Files.createDirectories(temporaryDirectory), "spill", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
-    if (files == null) {
-      files = new ArrayList<>();
-    }
-    files.add(file);
-    return file;
+  TemporaryFile createFile() {
+    files.removeIf(TemporaryFile::isClosed);
+    files.add(new TemporaryFile(temporaryDirectory, this::checkDiskSpace));
+    return files.getLast();
   }
 
-  void deleteFile(FileChannel file) {
-    if (files != null && files.remove(file)) {
-      try {
-        file.close();
-      } catch (IOException e) {
-        throw toSqlException(e);
-      }
+  private void checkDiskSpace(int writtenBytes) {
+    uncheckedBytes += writtenBytes;
+    if (uncheckedBytes < DISK_CHECK_INTERVAL_BYTES) {
+      return;
     }
-  }
-
-  static SqlException toSqlException(IOException cause) {
-    return new SqlException(SqlState.IO_ERROR, "could not access a temporary file: " + cause);
+    uncheckedBytes = 0;
+    if (temporaryDirectory.toFile().getUsableSpace() < RESERVED_DISK_BYTES) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "could not write to a temporary file: less than %d MiB of disk space is free"
+              .formatted(RESERVED_DISK_BYTES >> 20));
+    }
   }
 
   @Override
   public void close() {
-    while (files != null && !files.isEmpty()) {
-      deleteFile(files.getLast());
-    }
+    files.forEach(TemporaryFile::close);
   }
 }

@@ -7,6 +7,14 @@ public interface Accumulator {
   /** Adds one row. It handles null arguments itself, and does not retain the array. */
   void add(Object[] arguments);
 
+  /**
+   * Removes a row that was added, for a moving window frame. If it returns false, the result would
+   * not be exact, and this state must be discarded.
+   */
+  default boolean tryRemove(Object[] arguments) {
+    return false;
+  }
+
   /** Returns the result for the rows so far. More rows may be added afterwards. */
   @Nullable Object getResult();
 

@@ -105,6 +105,12 @@ final class GeneralAggregates {
     }
 
     @Override
+    public boolean tryRemove(Object[] arguments) {
+      count -= arguments.length == 0 || arguments[0] != null ? 1 : 0;
+      return true;
+    }
+
+    @Override
     public Object getResult() {
       return count;
     }

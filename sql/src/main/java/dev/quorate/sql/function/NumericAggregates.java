@@ -24,7 +24,7 @@ final class NumericAggregates {
 
     BinaryOperator<Object> addIntervals =
         (left, right) -> IntervalArithmetic.add((Interval) left, (Interval) right);
-    GeneralAggregates.defineFold(registry, "sum(numeric) numeric", NumericArithmetic::add);
+    registry.define("sum(numeric) numeric").asAggregate(_ -> new NumericSum());
     GeneralAggregates.defineFold(
         registry,
         "sum(float4) float4",
@@ -34,9 +34,7 @@ final class NumericAggregates {
     GeneralAggregates.defineFold(registry, "sum(interval) interval", addIntervals);
     registry
         .define("avg(numeric) numeric")
-        .asAggregate(_ ->
-            new Average(
-                new FoldingAccumulator(NumericArithmetic::add), NumericAggregates::divideNumeric));
+        .asAggregate(_ -> new Average(new NumericSum(), NumericAggregates::divideNumeric));
     registry
         .define("avg(interval) interval")
         .asAggregate(_ ->
@@ -52,7 +50,7 @@ final class NumericAggregates {
   /** Sums in 128 bits, so that only the result is allocated. */
   private static final class IntegerSum implements Accumulator {
     private final boolean isNumericResult;
-    private boolean hasValue;
+    private long valueCount;
     private long low;
 
     /** The sum is {@code wrapCount} * 2^64 + {@code low}. */
@@ -70,13 +68,26 @@ final class NumericAggregates {
           wrapCount += Long.signum(value);
         }
         low = sum;
-        hasValue = true;
+        valueCount++;
       }
     }
 
     @Override
+    public boolean tryRemove(Object[] arguments) {
+      if (arguments[0] instanceof Long value) {
+        long difference = low - value;
+        if (((low ^ value) & (low ^ difference)) < 0) {
+          wrapCount -= Long.signum(value);
+        }
+        low = difference;
+        valueCount--;
+      }
+      return true;
+    }
+
+    @Override
     public @Nullable Object getResult() {
-      if (!hasValue) {
+      if (valueCount == 0) {
         return null;
       }
       if (wrapCount == 0) {
@@ -86,6 +97,40 @@ final class NumericAggregates {
           new BigDecimal(
               BigInteger.valueOf(wrapCount).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
       return isNumericResult ? sum : (Object) IntegerWidth.INT8.fromNumeric(sum);
+    }
+  }
+
+  private static final class NumericSum implements Accumulator {
+    private @Nullable Object sum;
+
+    /** The number of values that have the scale of {@code sum}, which is the greatest of theirs. */
+    private long fullScaleCount;
+
+    @Override
+    public void add(Object[] arguments) {
+      Object value = arguments[0];
+      if (value instanceof BigDecimal number) {
+        int scale = sum instanceof BigDecimal total ? total.scale() : -1;
+        fullScaleCount =
+            number.scale() > scale ? 1 : fullScaleCount + (number.scale() == scale ? 1 : 0);
+      }
+      if (value != null) {
+        sum = sum == null ? value : NumericArithmetic.add(sum, value);
+      }
+    }
+
+    @Override
+    public boolean tryRemove(Object[] arguments) {
+      if (arguments[0] instanceof BigDecimal number && sum instanceof BigDecimal total) {
+        sum = total.subtract(number);
+        return number.scale() < total.scale() || --fullScaleCount > 0;
+      }
+      return arguments[0] == null;
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      return sum;
     }
   }
 
@@ -103,6 +148,12 @@ final class NumericAggregates {
     public void add(Object[] arguments) {
       count += arguments[0] == null ? 0 : 1;
       sum.add(arguments);
+    }
+
+    @Override
+    public boolean tryRemove(Object[] arguments) {
+      count -= arguments[0] == null ? 0 : 1;
+      return sum.tryRemove(arguments);
     }
 
     @Override

@@ -46,7 +46,7 @@ final class AccessPath {
   private final BitSet readSlots;
   private final boolean isCovering;
   private final Direction direction;
-  private final double rowCount;
+  private double rowCount;
   private final double totalCost;
 
   AccessPath(BoundTable table, List<IndexMatch> ranges, Request request, double tableRowCount) {
@@ -73,6 +73,14 @@ final class AccessPath {
     this.totalCost =
         cost + entryCount * (Costs.SCANNED_ROW + (index.isTable() ? 0 : secondaryCost));
     this.rowCount = entryCount * Costs.estimateSelectivity(residual);
+  }
+
+  /**
+   * All paths of a scan return the same rows, so the one with the best knowledge sets the count.
+   */
+  static void reconcileRowCounts(List<AccessPath> paths) {
+    double least = paths.stream().mapToDouble(path -> path.rowCount).min().orElseThrow();
+    paths.forEach(path -> path.rowCount = least);
   }
 
   /** Returns the estimates, with a placeholder for the operator, which is built only if chosen. */

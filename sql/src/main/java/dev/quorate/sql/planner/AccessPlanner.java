@@ -12,13 +12,13 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -48,20 +48,19 @@ final class AccessPlanner {
   Plan planScan(BoundTable table, Request request) {
     List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
-    AccessPath best = null;
-    double bestCost = Double.POSITIVE_INFINITY;
+    List<AccessPath> paths = new ArrayList<>();
     for (IndexMatch match : matchIndexes(table, conjuncts)) {
-      AccessPath path = new AccessPath(table, List.of(match), request, estimateRowCount(table));
+      paths.add(new AccessPath(table, List.of(match), request, estimateRowCount(table)));
       if (match.isSingleRow()) {
-        return planPath(path, table);
-      }
-      double cost = path.estimate().getCost(request);
-      if (best == null || cost < bestCost) {
-        best = path;
-        bestCost = cost;
+        return planPath(paths.getLast(), table);
       }
     }
-    List<AccessPath> bestUnion = List.of(Objects.requireNonNull(best));
+    AccessPath.reconcileRowCounts(paths);
+    AccessPath best =
+        Collections.min(
+            paths, Comparator.comparingDouble(path -> path.estimate().getCost(request)));
+    double bestCost = best.estimate().getCost(request);
+    List<AccessPath> bestUnion = List.of(best);
     for (Scalar conjunct : request.conjuncts()) {
       if (conjunct instanceof Junction(boolean isAnd, List<Scalar> alternatives)
           && !isAnd

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.executor.AdaptiveLookup;
 import dev.quorate.sql.executor.FullJoin;
 import dev.quorate.sql.executor.HashLookup;
 import dev.quorate.sql.executor.Operator;
@@ -12,6 +13,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,14 +38,10 @@ final class LookupPlanner {
    */
   Choice planRepeated(LogicalNode node, Request request) {
     boolean mustRunOnce = node.hasSideEffects();
-    Plan direct = null;
-    if (!mustRunOnce && !planner.isOverBudget()) {
-      direct = planner.planNode(node, request);
-      if (direct.totalCost() * request.loopCount() < Costs.MIN_TABLE_ROWS * Costs.SCANNED_ROW
-          && node instanceof LogicalNode.TableScan) {
-        return new Choice(direct, false);
-      }
-    }
+    Plan direct =
+        mustRunOnce || (planner.isOverBudget() && !(node instanceof LogicalNode.TableScan))
+            ? null
+            : planner.planNode(node, request);
     BitSet producedSlots = node.getProducedSlots();
     List<Scalar> constant = new ArrayList<>();
     List<Compare> equalities = new ArrayList<>();
@@ -65,9 +63,30 @@ final class LookupPlanner {
             equalities,
             Request.of(request.requiredSlots()).withConjuncts(constant).requiring(residual));
     Plan hashed = planner.addFilter(estimateProbe(lookup, equalities, direct, request), residual);
-    return direct != null && direct.getCost(request) <= hashed.getCost(request)
-        ? new Choice(direct, false)
-        : new Choice(hashed, !equalities.isEmpty());
+    // A row goal assumes that a match comes early. If there is none, each run scans everything.
+    Request comparison =
+        equalities.isEmpty() ? request : request.withOrder(request.order(), Request.ALL_ROWS);
+    if (direct == null || hashed.getCost(comparison) < direct.getCost(comparison)) {
+      return new Choice(hashed, !equalities.isEmpty());
+    }
+    boolean mayAdapt = !equalities.isEmpty() && (request.order().isEmpty() || !direct.isOrdered());
+    return new Choice(
+        mayAdapt && node instanceof LogicalNode.TableScan scan
+            ? addHashFallback(direct, hashed, scan.table())
+            : direct,
+        false);
+  }
+
+  private Plan addHashFallback(Plan indexed, Plan hashed, BoundTable table) {
+    double probeCost = indexed.isSingleRow() ? Costs.POINT_READ : Costs.SEEK;
+    Operator operator =
+        new AdaptiveLookup(
+            indexed.operator(),
+            hashed.operator(),
+            table.getLayout(),
+            (Costs.SCANNED_ROW + Costs.HASHED_ROW) / probeCost,
+            planner.slots.allocate(Types.VOID, "probe count").index());
+    return planner.measure(indexed.extend(operator, 1));
   }
 
   private Plan estimateProbe(

@@ -1,0 +1,145 @@
+package dev.quorate.sql.executor;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.Transaction;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * A {@link RowHashTable} in a memory-mapped temporary file. Add all rows, finish the build, then
+ * look rows up. The file holds the records (hash, length, encoded row), an entry for each record
+ * (offset, hash, link), and the buckets. A link or bucket is an entry number plus one.
+ */
+final class FileHashTable implements AutoCloseable {
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
+  private static final int RECORD_HEADER_BYTES = 8;
+  private static final int ENTRY_BYTES = 16;
+  private static final int ENTRY_HASH_OFFSET = 8;
+  private static final int ENTRY_LINK_OFFSET = 12;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int MAX_ENTRY_COUNT = 1 << 30;
+
+  private final RowLayout layout;
+  private final RowOrder keyOrder;
+  private final TemporaryFile file;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private MemorySegment records = MemorySegment.NULL;
+  private MemorySegment entries = MemorySegment.NULL;
+  private MemorySegment buckets = MemorySegment.NULL;
+  private int bucketMask;
+  private int entryCount;
+
+  /** A match is decoded to compare its key, and then read again by the caller. */
+  private int decodedEntry = RowHashTable.NONE;
+
+  private Object[] decodedRow = {};
+
+  FileHashTable(RowLayout layout, RowOrder keyOrder, Workspace workspace) {
+    this.layout = layout;
+    this.keyOrder = keyOrder;
+    this.file = workspace.createFile();
+  }
+
+  void add(Object[] row, int hash) {
+    if (entryCount++ == MAX_ENTRY_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a hash table exceeds " + MAX_ENTRY_COUNT + " rows");
+    }
+    byte[] encoded = layout.encodeRow(row);
+    if (buffer.remaining() < RECORD_HEADER_BYTES + encoded.length) {
+      flushBuffer();
+    }
+    buffer.putInt(hash).putInt(encoded.length);
+    if (buffer.remaining() >= encoded.length) {
+      buffer.put(encoded);
+    } else {
+      flushBuffer();
+      file.append(ByteBuffer.wrap(encoded));
+    }
+  }
+
+  void finishBuild(Transaction transaction) {
+    flushBuffer();
+    long recordBytes = file.getSizeBytes();
+    long entryBytes = (long) ENTRY_BYTES * entryCount;
+    bucketMask = Integer.highestOneBit(entryCount) * 2 - 1;
+    // Writing the zeros allocates the blocks, so a full disk is an error here and not a SIGBUS
+    // later.
+    byte[] zeros = new byte[BUFFER_BYTES];
+    while (file.getSizeBytes() < recordBytes + entryBytes + Integer.BYTES * (bucketMask + 1L)) {
+      file.append(ByteBuffer.wrap(zeros));
+    }
+    records = file.mapContents();
+    entries = records.asSlice(recordBytes);
+    buckets = entries.asSlice(entryBytes);
+    long offset = 0;
+    for (int entry = 0; entry < entryCount; entry++) {
+      transaction.countWork(1);
+      int hash = records.get(INT, offset);
+      long entryOffset = (long) ENTRY_BYTES * entry;
+      entries.set(LONG, entryOffset, offset);
+      entries.set(INT, entryOffset + ENTRY_HASH_OFFSET, hash);
+      entries.set(INT, entryOffset + ENTRY_LINK_OFFSET, buckets.getAtIndex(INT, hash & bucketMask));
+      buckets.setAtIndex(INT, hash & bucketMask, entry + 1);
+      offset += RECORD_HEADER_BYTES + records.get(INT, offset + Integer.BYTES);
+    }
+  }
+
+  int findFirst(Object[] key, int hash) {
+    return searchChain(buckets.getAtIndex(INT, hash & bucketMask) - 1, key, hash);
+  }
+
+  int findNext(int entry, Object[] key) {
+    return searchChain(getLink(entry), key, getHash(entry));
+  }
+
+  Object[] getRow(int entry) {
+    if (entry != decodedEntry) {
+      long offset = entries.get(LONG, (long) ENTRY_BYTES * entry);
+      byte[] encoded = new byte[records.get(INT, offset + Integer.BYTES)];
+      MemorySegment.copy(
+          records, JAVA_BYTE, offset + RECORD_HEADER_BYTES, encoded, 0, encoded.length);
+      decodedRow = layout.decodeRow(encoded);
+      decodedEntry = entry;
+    }
+    return decodedRow;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private int searchChain(int firstEntry, Object[] key, int hash) {
+    for (int entry = firstEntry; entry != RowHashTable.NONE; entry = getLink(entry)) {
+      if (getHash(entry) == hash && keyOrder.compare(getRow(entry), key) == 0) {
+        return entry;
+      }
+    }
+    return RowHashTable.NONE;
+  }
+
+  private int getHash(int entry) {
+    return entries.get(INT, (long) ENTRY_BYTES * entry + ENTRY_HASH_OFFSET);
+  }
+
+  private int getLink(int entry) {
+    return entries.get(INT, (long) ENTRY_BYTES * entry + ENTRY_LINK_OFFSET) - 1;
+  }
+
+  private void flushBuffer() {
+    file.append(buffer.flip());
+    buffer.clear();
+  }
+}

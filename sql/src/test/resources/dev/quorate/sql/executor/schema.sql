@@ -1,0 +1,15 @@
+CREATE TABLE dept (id int PRIMARY KEY, name text NOT NULL, parent_id int, budget numeric(10,2));
+CREATE TABLE emp (id bigint PRIMARY KEY, dept_id int, name varchar(20) NOT NULL, salary int, hired date, tags text[], active boolean NOT NULL);
+CREATE INDEX emp_dept ON emp (dept_id, salary DESC);
+CREATE UNIQUE INDEX emp_name ON emp (lower(name));
+CREATE INDEX emp_hired ON emp (hired) WHERE active;
+CREATE TABLE note (emp_id int, body text, score float8);
+CREATE TABLE item (a int, b int, c int, d text, PRIMARY KEY (a, b));
+CREATE INDEX item_c ON item (c NULLS FIRST);
+CREATE INDEX item_d ON item (d DESC);
+INSERT INTO dept VALUES (1, 'head', NULL, 1000), (2, 'sales', 1, 250.50), (3, 'build', 1, NULL), (4, 'test', 3, 80), (5, 'empty', 3, 80);
+INSERT INTO emp VALUES (1, 1, 'Ann', 500, '2001-01-15', '{a,b}', true), (2, 2, 'Bob', 300, '2005-06-01', '{b}', true), (3, 2, 'Cy', 300, '2005-06-20', '{}', false), (4, 3, 'Di', 450, '2010-03-01', NULL, true), (5, 3, 'Ed', NULL, NULL, '{c,a,NULL}', true), (6, 4, 'Flo', 200, '2020-12-31', '{a}', false), (7, NULL, 'Gus', 100, '2021-01-01', '{d}', true), (8, 3, 'Hal', 350, '2010-03-01', '{b,c}', true);
+INSERT INTO note VALUES (1, 'x', 1.5), (1, 'y', 2.5), (2, 'x', NULL), (NULL, 'z', 0), (9, NULL, -1), (2, 'x', NULL);
+INSERT INTO item SELECT n / 100, n % 100, nullif(n * 7919 % 1000, 0), CASE WHEN n % 50 <> 0 THEN md5(n::text) END FROM generate_series(0, 9999) n;
+CREATE VIEW staff AS SELECT e.id, e.name, d.name AS dept, e.salary * 2 AS twice FROM emp e LEFT JOIN dept d ON d.id = e.dept_id;
+CREATE VIEW totals (dept_id, total) AS SELECT dept_id, sum(salary) FROM emp GROUP BY 1;

@@ -1,7 +1,9 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Runs the transactions of one session, one after another. It is confined to the session's event
@@ -16,6 +18,17 @@ public interface Backend {
 
   /** Starts {@code request}. The result never fails; an error is a kind of reply. */
   CompletableFuture<Reply> submit(Request request);
+
+  /**
+   * Announces the requests that will follow the one just submitted, as long as each succeeds. A
+   * backend to which a request costs a round trip may start them early.
+   */
+  default void prefetch(Supplier<List<Request.Execute>> followingRequests) {}
+
+  /** Returns whether an announced request has started, so that it must be submitted next. */
+  default boolean hasPrefetched() {
+    return false;
+  }
 
   /** Makes the running statement, if any, fail with {@code reason}. It never affects a commit. */
   void interrupt(SqlException reason);

@@ -16,6 +16,7 @@ import dev.quorate.transaction.Transaction;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs transactions on this node: read-write ones on its coordinator, or read-only ones. */
 public final class LocalBackend implements Backend {
   private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
+
+  /** An unused ID must not outlast the retention of its outcome. */
+  private static final long MAX_RESERVATION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final ExecutionServices services;
   private final SqlEngine engine;
@@ -35,6 +39,8 @@ public final class LocalBackend implements Backend {
   private @Nullable SqlException admissionInterrupt;
   private @Nullable Transaction transaction;
   private long transactionId;
+  private long reservedId;
+  private long reservationNanos;
   private @Nullable RunningStatement running;
   private CompletableFuture<Reply> lastReply = COMPLETED;
 
@@ -92,6 +98,23 @@ public final class LocalBackend implements Backend {
         });
   }
 
+  /** Returns the ID that the next transaction will have if it begins soon. */
+  public long reserveNextTransactionId() {
+    if (reservedId == 0) {
+      reservedId = Objects.requireNonNull(coordinator, "coordinator").reserveTransactionIds(1);
+      reservationNanos = System.nanoTime();
+    }
+    return reservedId;
+  }
+
+  private long takeTransactionId(Coordinator source) {
+    long id = reservedId;
+    reservedId = 0;
+    return id != 0 && System.nanoTime() - reservationNanos < MAX_RESERVATION_NANOS
+        ? id
+        : source.reserveTransactionIds(1);
+  }
+
   private CompletableFuture<Reply> admitAndDispatch(Request request) {
     isBeginPending = false;
     String isolationName = Objects.requireNonNull(session.findSetting("transaction_isolation"));
@@ -109,7 +132,7 @@ public final class LocalBackend implements Backend {
         isAdmitted -> {
           pendingAdmission = null;
           if (isAdmitted && admissionInterrupt == null) {
-            transactionId = coordinator.reserveTransactionIds(1);
+            transactionId = takeTransactionId(coordinator);
             transaction = coordinator.begin(transactionId, isolation);
             return dispatch(request);
           }

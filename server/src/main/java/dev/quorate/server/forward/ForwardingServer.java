@@ -1,9 +1,8 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.server.execution.Backend;
-import dev.quorate.server.execution.Reply;
-import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.transaction.Coordinator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -20,12 +19,10 @@ final class ForwardingServer extends FrameChannel {
    */
   private static final long SILENCE_TIMEOUT_MILLIS = 700;
 
-  private record Stream(StateSynchronizer state, Backend backend) {}
-
   private final Router router;
-  private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
+  private final IntObjectMap<ForwardedSession> sessions = new IntObjectHashMap<>();
   private long requestedTerm;
-  private @Nullable Route route;
+  private @Nullable Coordinator coordinator;
 
   ForwardingServer(Channel channel, int peerId, Router router) {
     super(channel, peerId, SILENCE_TIMEOUT_MILLIS);
@@ -37,17 +34,19 @@ final class ForwardingServer extends FrameChannel {
    * stays open for the replies in flight; its peer closes it on learning of the successor.
    */
   void handleView(CoordinatorView view) {
-    if (route == null && view.term() == requestedTerm && view.localCoordinator() != null) {
-      route = router.createLocalRoute(view.localCoordinator());
+    if (coordinator == null && view.term() == requestedTerm && view.localCoordinator() != null) {
+      coordinator = view.localCoordinator();
       sendEmptyFrame(FrameType.READY, 0);
     }
   }
 
   @Override
   void handleFrame(FrameType type, int streamId, ByteBuf body) {
-    Stream stream = streams.get(streamId);
+    ForwardedSession session = sessions.get(streamId);
     switch (type) {
       case REQUEST -> handleRequest(streamId, body);
+      case PREFETCH ->
+          Objects.requireNonNull(session, "session").handlePrefetch(MessageCodec.readRequest(body));
       case HELLO -> {
         int version = body.readInt();
         if (version != FORMAT_VERSION) {
@@ -61,14 +60,14 @@ final class ForwardingServer extends FrameChannel {
         handleView(router.getView());
       }
       case INTERRUPT -> {
-        if (stream != null) {
-          stream.backend().interrupt(MessageCodec.readError(body));
+        if (session != null) {
+          session.interrupt(MessageCodec.readError(body));
         }
       }
       case CLOSE_SESSION -> {
-        if (stream != null) {
-          streams.remove(streamId);
-          stream.backend().close();
+        if (session != null) {
+          sessions.remove(streamId);
+          session.close();
         }
       }
       default -> throw new CorruptedFrameException("unexpected frame type " + type);
@@ -78,40 +77,20 @@ final class ForwardingServer extends FrameChannel {
   @Override
   void handleClose() {
     router.removeServer(this);
-    List<Stream> orphans = List.copyOf(streams.values());
-    streams.clear();
-    orphans.forEach(stream -> stream.backend().close());
+    List<ForwardedSession> orphans = List.copyOf(sessions.values());
+    sessions.clear();
+    orphans.forEach(ForwardedSession::close);
   }
 
   private void handleRequest(int streamId, ByteBuf body) {
     int flags = body.readByte();
-    if ((flags & ForwardingClient.OPENS_SESSION) != 0) {
+    if ((flags & RemoteBackend.OPENS_SESSION) != 0) {
       StateSynchronizer state = StateSynchronizer.readIdentity(body);
-      streams.put(
-          streamId,
-          new Stream(state, Objects.requireNonNull(route, "route").openBackend(state.getState())));
+      LocalBackend backend =
+          router.openLocalBackend(
+              state.getState(), Objects.requireNonNull(coordinator, "coordinator"));
+      sessions.put(streamId, new ForwardedSession(this, streamId, state, backend));
     }
-    Stream stream = Objects.requireNonNull(streams.get(streamId), "stream");
-    boolean beginsTransaction = (flags & ForwardingClient.BEGINS_TRANSACTION) != 0;
-    stream.state().readModes(body, beginsTransaction);
-    stream.state().readChanges(body);
-    Request request = MessageCodec.readRequest(body);
-    if (beginsTransaction) {
-      stream.backend().beginTransaction();
-    }
-    var _ =
-        stream.backend().submit(request).thenAccept(reply -> sendReply(streamId, stream, reply));
-  }
-
-  private void sendReply(int streamId, Stream stream, Reply reply) {
-    ByteBuf frames =
-        beginFrame(FrameType.REPLY, streamId).writeBoolean(stream.backend().holdsSessionLocks());
-    if (reply.isIntermediate()) {
-      StateSynchronizer.writeNoChanges(frames);
-    } else {
-      stream.state().writeChanges(frames);
-    }
-    MessageCodec.writeReply(frames, reply);
-    endFrame(frames);
+    Objects.requireNonNull(sessions.get(streamId), "session").handleRequest(flags, body);
   }
 }

@@ -32,6 +32,8 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     /** From the coordinator: it serves that term. */
     READY,
     REQUEST,
+    /** A request that runs only if the one before it succeeds. */
+    PREFETCH,
     REPLY,
     INTERRUPT,
     CLOSE_SESSION
@@ -125,6 +127,10 @@ abstract class FrameChannel extends ByteToMessageDecoder {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  final void fail(Throwable cause) {
     if (!(cause instanceof IOException)) {
       LOGGER.warn("Closing a forwarding channel with node {}", peerId, cause);
     }

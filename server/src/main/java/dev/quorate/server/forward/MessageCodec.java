@@ -185,11 +185,11 @@ final class MessageCodec {
     return oids;
   }
 
-  private static void writeBytes(ByteBuf output, byte[] bytes) {
+  static void writeBytes(ByteBuf output, byte[] bytes) {
     output.writeInt(bytes.length).writeBytes(bytes);
   }
 
-  private static byte[] readBytes(ByteBuf input) {
+  static byte[] readBytes(ByteBuf input) {
     return FrontendDecoder.readBytes(input, input.readInt());
   }
 }

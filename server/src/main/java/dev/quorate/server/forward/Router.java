@@ -6,6 +6,7 @@ import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Coordinator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -105,7 +106,7 @@ public final class Router {
     if (view.quorumLost()) {
       failWaiters();
     } else if (coordinator != null && route == null) {
-      publishRoute(createLocalRoute(coordinator));
+      publishRoute(state -> openLocalBackend(state, coordinator));
     } else {
       connectIfNeeded();
     }
@@ -130,8 +131,8 @@ public final class Router {
     return view;
   }
 
-  Route createLocalRoute(Coordinator coordinator) {
-    return state -> new LocalBackend(services, eventLoop, state, coordinator);
+  LocalBackend openLocalBackend(SessionState state, Coordinator coordinator) {
+    return new LocalBackend(services, eventLoop, state, coordinator);
   }
 
   void removeServer(ForwardingServer server) {

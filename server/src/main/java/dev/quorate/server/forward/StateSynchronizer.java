@@ -48,10 +48,14 @@ final class StateSynchronizer {
     writeSettings(output);
   }
 
+  boolean hasChanges() {
+    return hasNewSettings() || hasNewSequences();
+  }
+
   /** Writes what a statement may change: the settings, and the values of currval. */
   void writeChanges(ByteBuf output) {
-    boolean hasNewSettings = !state.getSessionSettings().equals(sharedSettings);
-    boolean hasNewSequences = state.getSequenceValues().getVersion() != sharedSequenceVersion;
+    boolean hasNewSettings = hasNewSettings();
+    boolean hasNewSequences = hasNewSequences();
     output.writeByte(
         (hasNewSettings ? SETTINGS_CHANGED : 0) | (hasNewSequences ? SEQUENCES_CHANGED : 0));
     if (hasNewSettings) {
@@ -105,6 +109,14 @@ final class StateSynchronizer {
     String isolationName = isFirstRequest ? readString(input) : getIsolationName();
     state.setTransactionModes(isolationName, input.readBoolean(), input.readBoolean());
     state.setStatementTimestamp(input.readLong());
+  }
+
+  private boolean hasNewSettings() {
+    return !state.getSessionSettings().equals(sharedSettings);
+  }
+
+  private boolean hasNewSequences() {
+    return state.getSequenceValues().getVersion() != sharedSequenceVersion;
   }
 
   private String getIsolationName() {

@@ -4,7 +4,7 @@
  * and all frames of one loop iteration share a system call.
  *
  * <p>Invariants: a channel serves one term; when it closes, for any reason, the coordinator rolls
- * back its open transactions; and a request is never resent, so only a commit request can be in
- * doubt.
+ * back its open transactions; and a request is never resent, so only a request that may commit can
+ * be in doubt, and the session's node knows its transaction ID beforehand.
  */
 package dev.quorate.server.forward;

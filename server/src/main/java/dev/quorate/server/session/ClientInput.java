@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -19,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientInput {
   private static final int MAX_BUFFERED_BYTES = 128 << 10;
+  private static final int MAX_REMOVED_COUNT = 64;
 
   private final Channel channel;
   private final SessionTimer timer;
   private final Semaphore largeMessageBudget;
   private final Consumer<RuntimeException> onFatalError;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-  private @Nullable FrontendMessage peeked;
+
+  /** The decoded messages; those before {@link #headIndex} have been removed. */
+  private final List<FrontendMessage> decoded = new ArrayList<>();
+
+  private int headIndex;
   private @Nullable CompletableFuture<Void> arrival;
   private int reservedBytes;
 
@@ -59,23 +66,29 @@ final class ClientInput {
 
   /** Returns the next message without removing it, or null if it has not arrived in full. */
   @Nullable FrontendMessage peek() {
-    if (peeked == null && buffer.isReadable()) {
-      try {
-        reserveMemory(FrontendDecoder.getFrameSize(buffer));
-        peeked = FrontendDecoder.decode(buffer);
-      } catch (RuntimeException error) {
-        onFatalError.accept(error);
+    return peek(0);
+  }
+
+  /** Is {@link #peek()} for the message that has {@code index} others before it. */
+  @Nullable FrontendMessage peek(int index) {
+    while (decoded.size() <= headIndex + index) {
+      FrontendMessage message = decodeNext();
+      if (message == null) {
+        return null;
       }
+      decoded.add(message);
     }
-    return peeked;
+    return decoded.get(headIndex + index);
   }
 
   /** Removes and returns the next message, or returns null if it has not arrived in full. */
   @Nullable FrontendMessage poll() {
     FrontendMessage message = peek();
-    peeked = null;
     if (message == null) {
       prepareForMore();
+    } else if (++headIndex == decoded.size() || headIndex == MAX_REMOVED_COUNT) {
+      decoded.subList(0, headIndex).clear();
+      headIndex = 0;
     }
     return message;
   }
@@ -98,8 +111,22 @@ final class ClientInput {
   void close() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
-    peeked = null;
+    decoded.clear();
+    headIndex = 0;
     releaseReservation();
+  }
+
+  private @Nullable FrontendMessage decodeNext() {
+    if (!buffer.isReadable()) {
+      return null;
+    }
+    try {
+      reserveMemory(FrontendDecoder.getFrameSize(buffer));
+      return FrontendDecoder.decode(buffer);
+    } catch (RuntimeException error) {
+      onFatalError.accept(error);
+      return null;
+    }
   }
 
   private void prepareForMore() {

@@ -14,8 +14,10 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs the statements that need a transaction, and relays their output and COPY input. */
 final class DataStatements {
@@ -25,9 +27,11 @@ final class DataStatements {
   private static final int COPY_BATCH_BYTES = 256 << 10;
 
   private final Session session;
+  private final Supplier<List<Request.Execute>> lookahead;
 
   DataStatements(Session session) {
     this.session = session;
+    lookahead = () -> PipelineLookahead.findRequests(session.input, session.statements);
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
@@ -35,17 +39,21 @@ final class DataStatements {
     if (options.isLast() && session.block.isImplicit()) {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
-    return start(portal, options.describeFlags(), 0, false)
-        .thenCompose(reply -> {
-          boolean isWhole =
-              rowLimit == 0
-                  || (!reply.isIntermediate()
-                      && BufferedResult.countRows(reply.output()) < rowLimit);
-          if (isWhole) {
-            return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
-          }
-          return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
-        });
+    // A first request may have to be repeated on another coordinator, so nothing follows it early.
+    boolean canPrefetch = session.transaction.isStarted() && options.isExtended();
+    CompletableFuture<Reply> firstReply = start(portal, options.describeFlags(), 0, false);
+    if (canPrefetch) {
+      session.transaction.prefetch(lookahead);
+    }
+    return firstReply.thenCompose(reply -> {
+      boolean isWhole =
+          rowLimit == 0
+              || (!reply.isIntermediate() && BufferedResult.countRows(reply.output()) < rowLimit);
+      if (isWhole) {
+        return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
+      }
+      return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
+    });
   }
 
   /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */
@@ -84,18 +92,9 @@ final class DataStatements {
   }
 
   private CompletableFuture<Reply> submit(Portal portal, int flags, int rowLimit, boolean isAlone) {
-    PreparedStatement prepared = portal.prepared;
-    Request request =
-        new Request.Execute(
-            prepared.getSource(),
-            portal.parameters,
-            portal.resultFormats,
-            prepared.getResultTypeOids(),
-            rowLimit,
-            flags);
     boolean isRead = getStatement(portal).getKind() == StatementKind.READ;
     return session.transaction.submitOrStart(
-        request, isRead && (isAlone || session.state.isReadOnly()));
+        portal.createRequest(flags, rowLimit), isRead && (isAlone || session.state.isReadOnly()));
   }
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */

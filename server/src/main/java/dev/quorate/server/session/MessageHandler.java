@@ -25,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The simple and extended query protocols: turns a session's input into steps, one at a time. */
 final class MessageHandler {
-  private static final int DESCRIBE_PORTAL =
+  static final int DESCRIBE_PORTAL =
       Request.Execute.DESCRIBE_ROWS | Request.Execute.DESCRIBE_NO_DATA;
 
-  private static final ExecuteOptions SINGLE_QUERY =
-      new ExecuteOptions(0, Request.Execute.DESCRIBE_ROWS, false, true);
+  private static final ExecuteOptions SINGLE_QUERY = ExecuteOptions.forSimpleQuery(false, true);
 
   private final Session session;
   private final ClientInput input;
@@ -60,9 +59,7 @@ final class MessageHandler {
       Portal portal =
           new Portal(new PreparedStatement(script.next(), null), Parameters.NONE, Formats.TEXT);
       return dispatcher.execute(
-          portal,
-          new ExecuteOptions(
-              0, Request.Execute.DESCRIBE_ROWS, isScriptMultiStatement, !script.hasNext()));
+          portal, ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext()));
     }
     if (isReadyDue) {
       return Steps.runAfter(session.block.finishImplicit(), this::writeReadyForQuery);
@@ -250,7 +247,9 @@ final class MessageHandler {
     boolean isLast = input.peek() == Signal.SYNC;
     Portal portal = session.portals.get(execute.portalName(), "portal");
     return dispatcher.execute(
-        portal, new ExecuteOptions(execute.rowLimit(), describeFlags, false, isLast));
+        portal,
+        new ExecuteOptions(
+            ExecuteOptions.Origin.EXECUTE_MESSAGE, execute.rowLimit(), describeFlags, isLast));
   }
 
   private CompletableFuture<?> close(FrontendMessage.Close close) {

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
 import org.jspecify.annotations.Nullable;
 
@@ -29,5 +30,15 @@ final class Portal {
     this.prepared = prepared;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  Request.Execute createRequest(int flags, int rowLimit) {
+    return new Request.Execute(
+        prepared.getSource(),
+        parameters,
+        resultFormats,
+        prepared.getResultTypeOids(),
+        rowLimit,
+        flags);
   }
 }

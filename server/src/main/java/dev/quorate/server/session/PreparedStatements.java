@@ -4,6 +4,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The prepared statements of a session by name. The unnamed one has the empty name. */
 final class PreparedStatements {
@@ -21,6 +22,10 @@ final class PreparedStatements {
               : "prepared statement \"" + name + "\" does not exist");
     }
     return statement;
+  }
+
+  @Nullable PreparedStatement find(String name) {
+    return statements.get(name);
   }
 
   void add(String name, PreparedStatement statement) {

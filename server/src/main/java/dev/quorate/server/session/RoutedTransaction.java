@@ -13,6 +13,7 @@ import dev.quorate.server.forward.Router;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -95,6 +96,17 @@ final class RoutedTransaction {
     }
     interruptReason = null;
     return expectsNoWrites ? startOnThisNode(request) : startOnCoordinator(request, 0);
+  }
+
+  /** See {@link Backend#prefetch}. */
+  void prefetch(Supplier<List<Request.Execute>> followingRequests) {
+    if (active != null && !isClosed) {
+      active.prefetch(followingRequests);
+    }
+  }
+
+  boolean hasPrefetched() {
+    return active != null && active.hasPrefetched();
   }
 
   /** Runs {@code request} in a read-only transaction of its own; none may be open. */

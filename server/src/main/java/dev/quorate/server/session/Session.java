@@ -139,7 +139,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   void checkNotCanceled() {
-    if (pendingCancel != null) {
+    if (pendingCancel != null && !transaction.hasPrefetched()) {
       throw pendingCancel;
     }
   }

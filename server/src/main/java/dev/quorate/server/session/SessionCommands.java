@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
-import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
@@ -114,7 +113,7 @@ final class SessionCommands {
                   .formatted(typeOids.length, execute.arguments().size()));
     }
     ExecuteOptions unlimited =
-        new ExecuteOptions(0, options.describeFlags(), options.isInScript(), options.isLast());
+        new ExecuteOptions(options.origin(), 0, options.describeFlags(), options.isLast());
     return session
         .portals
         .drainRunning()
@@ -221,8 +220,7 @@ final class SessionCommands {
       throw SqlException.unsupported("FETCH from a portal that Bind created");
     }
     // Bind chooses the formats; a simple query has none, and gets those of the cursor.
-    boolean isSimpleQuery = options.describeFlags() == Request.Execute.DESCRIBE_ROWS;
-    Portal formatSource = isSimpleQuery ? cursor : portal;
+    Portal formatSource = options.isExtended() ? portal : cursor;
     dispatcher.writeDescription(formatSource, columns, options.describeFlags());
     Consumer<ByteBuffer> sink =
         columns == null

@@ -158,14 +158,49 @@ class FailoverTest {
   }
 
   @Test
-  void autocommitWithoutRowsThatSurvivedItsChannelReturnsItsCount() throws Exception {
+  void predictedCommitThatWasLostRunsAgain() throws Exception {
+    execute(connection, INCREMENT);
+    Future<?> update = startStalledCommit(INCREMENT);
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(update.get()).isEqualTo(1);
+    assertCounter(2);
+  }
+
+  @Test
+  void predictionIsNeverReportedForAStatementThatDidNotRun() throws Exception {
+    execute(connection, INCREMENT);
+    execute(observer, "BEGIN; DELETE FROM counter");
+    Future<?> update = startInBackground(() -> execute(connection, INCREMENT));
+    assertWaiting(update);
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    assertWaiting(update);
+    execute(observer, "COMMIT");
+
+    assertThat(update.get()).isEqualTo(0);
+  }
+
+  @Test
+  void mispredictedCommitThatSurvivedItsChannelReturnsItsRealCount() throws Exception {
+    execute(connection, "INSERT INTO counter VALUES (2, 0)");
+    Future<?> update = startStalledCommit("UPDATE counter SET n = n + 1");
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    cluster.database.setStalled(false);
+
+    assertThat(update.get()).isEqualTo(2);
+    assertThat(queryColumn(observer, "SELECT n FROM counter")).containsExactly("1", "1");
+  }
+
+  @Test
+  void predictedCommitThatSurvivedItsChannelReturnsItsCount() throws Exception {
+    execute(connection, INCREMENT);
     Future<?> update = startStalledCommit(INCREMENT);
     cluster.getNode(FOLLOWER).closeForwardingChannels();
     assertWaiting(update);
     cluster.database.setStalled(false);
 
     assertThat(update.get()).isEqualTo(1);
-    assertCounter(1);
+    assertCounter(2);
   }
 
   @Test

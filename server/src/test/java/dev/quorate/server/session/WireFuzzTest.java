@@ -143,6 +143,15 @@ class WireFuzzTest {
     switch (random.nextInt(16)) {
       case 0, 1, 2, 3 -> client.add('Q', sql);
       case 4, 5 -> client.parse("", sql).bind(name, "").execute(name, random.nextInt(3));
+      case 13 ->
+          client
+              .parse("", sql)
+              .bind("", "")
+              .execute("", 0)
+              .bind("", name)
+              .execute("", random.nextInt(3))
+              .bind("", "")
+              .execute("", 0);
       case 6 -> client.parse(name, sql);
       case 7 ->
           client.add(

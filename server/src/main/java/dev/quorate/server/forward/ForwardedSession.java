@@ -1,0 +1,136 @@
+package dev.quorate.server.forward;
+
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.forward.FrameChannel.FrameType;
+import dev.quorate.sql.error.SqlException;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the coordinator keeps of a session on another node; the counterpart of a remote backend. */
+final class ForwardedSession {
+  /** Bounds the replies that the session's node buffers ahead of its client. */
+  private static final int MAX_PREFETCH_OUTPUT_BYTES = 4 << 10;
+
+  private final FrameChannel channel;
+  private final int streamId;
+  private final StateSynchronizer state;
+  private final LocalBackend backend;
+  private final Queue<Request> prefetchedRequests = new ArrayDeque<>(1);
+  private boolean isRunning;
+  private boolean isPrefetchAllowed;
+  private boolean isClosed;
+
+  /** Whether the transaction began with a request that could have had a commit prediction. */
+  private boolean isAutocommit;
+
+  ForwardedSession(
+      FrameChannel channel, int streamId, StateSynchronizer state, LocalBackend backend) {
+    this.channel = channel;
+    this.streamId = streamId;
+    this.state = state;
+    this.backend = backend;
+  }
+
+  /**
+   * Returns whether the requests prefetched behind {@code reply} run; both ends drop them if not.
+   */
+  static boolean allowsPrefetch(Reply reply) {
+    return reply.status() == Reply.Status.COMPLETE
+        && reply.output().length <= MAX_PREFETCH_OUTPUT_BYTES;
+  }
+
+  void handleRequest(int flags, ByteBuf body) {
+    boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
+    state.readModes(body, beginsTransaction);
+    state.readChanges(body);
+    Request request = MessageCodec.readRequest(body);
+    if (beginsTransaction) {
+      backend.beginTransaction();
+      isAutocommit =
+          request instanceof Request.Execute execute
+              && execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
+    }
+    run(request, (flags & RemoteBackend.PREDICTS_COMMIT) != 0 ? CommitPrediction.read(body) : null);
+  }
+
+  void handlePrefetch(Request request) {
+    if (isRunning) {
+      prefetchedRequests.add(request);
+    } else if (isPrefetchAllowed) {
+      run(request, null);
+    }
+  }
+
+  void interrupt(SqlException reason) {
+    backend.interrupt(reason);
+  }
+
+  void close() {
+    isClosed = true;
+    backend.close();
+  }
+
+  private void run(Request request, @Nullable CommitPrediction prediction) {
+    isRunning = true;
+    awaitReply(
+        backend.submit(request),
+        reply -> {
+          if (prediction != null && prediction.matches(reply) && !state.hasChanges()) {
+            awaitReply(
+                backend.submit(Request.Step.COMMIT),
+                commitReply -> finishRequest(reply, commitReply));
+          } else {
+            finishRequest(reply, null);
+          }
+        });
+  }
+
+  /** A defect in {@code handler} would leave the session waiting, so it closes the channel. */
+  private void awaitReply(CompletableFuture<Reply> pendingReply, Consumer<Reply> handler) {
+    var _ =
+        pendingReply
+            .thenAccept(reply -> {
+              if (!isClosed) {
+                handler.accept(reply);
+              }
+            })
+            .exceptionally(defect -> {
+              channel.fail(defect);
+              return null;
+            });
+  }
+
+  private void finishRequest(Reply reply, @Nullable Reply commitReply) {
+    sendReply(reply, commitReply);
+    isRunning = false;
+    isPrefetchAllowed = allowsPrefetch(reply);
+    if (!isPrefetchAllowed) {
+      prefetchedRequests.clear();
+    } else if (!prefetchedRequests.isEmpty()) {
+      run(prefetchedRequests.remove(), null);
+    }
+  }
+
+  private void sendReply(Reply reply, @Nullable Reply commitReply) {
+    ByteBuf frames = channel.beginFrame(FrameType.REPLY, streamId);
+    frames.writeBoolean(backend.holdsSessionLocks());
+    frames.writeLong(isAutocommit ? backend.reserveNextTransactionId() : 0);
+    if (reply.isIntermediate()) {
+      StateSynchronizer.writeNoChanges(frames);
+    } else {
+      state.writeChanges(frames);
+    }
+    MessageCodec.writeReply(frames, reply);
+    frames.writeBoolean(commitReply != null);
+    if (commitReply != null) {
+      MessageCodec.writeReply(frames, commitReply);
+    }
+    channel.endFrame(frames);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.assertSqlState;
+import static dev.quorate.server.session.TestCluster.execute;
+import static dev.quorate.server.session.TestCluster.queryColumn;
+import static dev.quorate.server.session.TestCluster.queryValue;
+import static dev.quorate.server.session.TestCluster.startInBackground;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Cancellation, timeouts and disconnection, on the coordinator and on a follower. */
+@ParameterizedClass
+@ValueSource(ints = {TestCluster.COORDINATOR, TestCluster.FOLLOWER})
+@Timeout(60)
+class InterruptionTest {
+  private static final String UPDATE = "UPDATE t SET v = v + 1 WHERE k = 1";
+
+  @Parameter int nodeId;
+  private TestCluster cluster;
+  private Connection connection;
+  private Connection other;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory);
+    connection = cluster.connect(nodeId);
+    other = cluster.connect(nodeId);
+    execute(connection, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)");
+  }
+
+  @AfterEach
+  void stopCluster() throws SQLException {
+    connection.close();
+    other.close();
+    cluster.close();
+  }
+
+  private int getProcessId() throws SQLException {
+    return connection.unwrap(PGConnection.class).getBackendPID();
+  }
+
+  private Future<?> startBlockedUpdate() throws Exception {
+    execute(other, "BEGIN; " + UPDATE);
+    Future<?> update = startInBackground(() -> execute(connection, UPDATE));
+    waitUntil(() ->
+        cluster.database.getCoordinator().listLocks().stream().anyMatch(lock -> !lock.granted()));
+    return update;
+  }
+
+  @Test
+  void cancelRequestEndsALockWait() throws Exception {
+    Future<?> update = startBlockedUpdate();
+    connection.unwrap(PGConnection.class).cancelQuery();
+
+    assertSqlState("57014", update::get);
+    execute(other, "COMMIT");
+    assertThat(queryValue(connection, "SELECT v FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void cancelRequestEndsAScriptOfShortStatements() throws Exception {
+    try (Connection simple = cluster.connect(nodeId, "user=quorate&preferQueryMode=simple")) {
+      Future<?> script =
+          startInBackground(
+              () -> execute(simple, UPDATE + "; SELECT pg_sleep(0.001)".repeat(100_000)));
+      waitUntil(() -> !cluster.database.getCoordinator().listLocks().isEmpty());
+      simple.unwrap(PGConnection.class).cancelQuery();
+
+      assertSqlState("57014", script::get);
+      assertThat(queryValue(simple, "SELECT v FROM t")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void cancelNeverInterruptsACommit() throws Exception {
+    execute(connection, "SET statement_timeout = 200");
+    execute(connection, "BEGIN; " + UPDATE);
+    cluster.database.setStalled(true);
+    Future<?> commit = startInBackground(() -> execute(connection, "COMMIT"));
+    Thread.sleep(400);
+    connection.unwrap(PGConnection.class).cancelQuery();
+    assertThat(commit).isNotDone();
+    cluster.database.setStalled(false);
+
+    commit.get();
+    assertThat(queryValue(other, "SELECT v FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void statementTimeoutEndsALongScan() throws SQLException {
+    execute(connection, "SET statement_timeout = 100");
+    String endlessQuery = "SELECT count(*) FROM generate_series(1, 100000000000)";
+
+    assertSqlState("57014", () -> execute(connection, endlessQuery));
+    assertSqlState("57014", () -> execute(connection, "UPDATE t SET v = (" + endlessQuery + ")"));
+  }
+
+  @Test
+  void lockTimeoutEndsALockWait() throws SQLException {
+    execute(other, "BEGIN; " + UPDATE);
+    execute(connection, "SET lock_timeout = 50");
+
+    assertSqlState("55P03", () -> execute(connection, UPDATE));
+  }
+
+  @Test
+  void idleTransactionIsEndedAndFreesItsLocks() throws Exception {
+    try (WireClient idle = new WireClient(cluster.getPort(nodeId))) {
+      idle.query("SET idle_in_transaction_session_timeout = 100; BEGIN; " + UPDATE);
+
+      assertThat(idle.readUntil('Z')).isEqualTo("E(25P03) EOF");
+      assertThat(queryValue(connection, UPDATE + " RETURNING v")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void clientThatStopsReadingIsEndedAndFreesItsLocks() throws Exception {
+    try (WireClient stalled = new WireClient(cluster.getPort(nodeId))) {
+      stalled.query("SET idle_in_transaction_session_timeout = 500; BEGIN; " + UPDATE);
+      stalled.add('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 100000000000)").flush();
+
+      assertThat(queryValue(connection, UPDATE + " RETURNING v")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void disconnectionInTheMiddleOfCopyFreesItsLocks() throws Exception {
+    try (WireClient loader = new WireClient(cluster.getPort(nodeId))) {
+      loader.add('Q', "BEGIN; " + UPDATE + "; COPY t FROM STDIN").readUntil('G');
+    }
+    assertThat(queryValue(connection, UPDATE + " RETURNING v")).isEqualTo("1");
+  }
+
+  @Test
+  void waitingStatementSendsKeepAlives() throws Exception {
+    execute(other, "BEGIN; " + UPDATE);
+    try (WireClient waiting = new WireClient(cluster.getPort(nodeId))) {
+      assertThat(waiting.add('Q', UPDATE).readUntil('S')).isEqualTo("S(in_hot_standby=off)");
+      assertThat(waiting.readUntil('S')).isEqualTo("S(in_hot_standby=off)");
+      execute(other, "ROLLBACK");
+      assertThat(waiting.readUntil('Z')).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+  }
+
+  @Test
+  void administratorSeesAndTerminatesASession() throws Exception {
+    execute(connection, "BEGIN; " + UPDATE);
+    String filter = " FROM pg_stat_activity WHERE pid = " + getProcessId();
+
+    assertThat(queryValue(other, "SELECT state || ': ' || trim(query)" + filter))
+        .isEqualTo("idle in transaction: " + UPDATE);
+    assertThat(queryValue(other, "SELECT pg_terminate_backend(pid)" + filter)).isEqualTo("t");
+    assertThat(queryValue(other, UPDATE + " RETURNING v")).isEqualTo("1");
+    assertThat(queryColumn(other, "SELECT pid" + filter)).isEqualTo(List.of());
+  }
+}

@@ -1,0 +1,92 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.assertSqlState;
+import static dev.quorate.server.session.TestCluster.execute;
+import static dev.quorate.server.session.TestCluster.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoginTest {
+  private static final String SUPERUSER = "user=quorate&password=secret";
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, new NodeConfig.Secrets("secret", null, null, null), 2);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private String queryAs(String properties, String sql) throws SQLException {
+    try (Connection connection = cluster.connect(FOLLOWER, properties)) {
+      return queryValue(connection, sql);
+    }
+  }
+
+  @Test
+  void scramWorksWithoutTlsAndWithChannelBinding() throws SQLException {
+    assertThat(queryAs(SUPERUSER + "&sslmode=disable", "SELECT current_user")).isEqualTo("quorate");
+    assertThat(
+            queryAs(SUPERUSER + "&sslmode=require&channelBinding=require", "SELECT current_user"))
+        .isEqualTo("quorate");
+  }
+
+  @Test
+  void wrongPasswordAndUnknownUserFailAlike() {
+    assertSqlState("28P01", () -> queryAs("user=quorate&password=wrong", "SELECT 1"));
+    assertSqlState("28P01", () -> queryAs("user=nobody&password=secret", "SELECT 1"));
+  }
+
+  @Test
+  void roleNeedsItsOwnPasswordAndPermissionToLogIn() throws SQLException {
+    try (Connection connection = cluster.connect(TestCluster.COORDINATOR, SUPERUSER)) {
+      execute(
+          connection,
+          "CREATE USER app PASSWORD 'app'; CREATE USER blank; CREATE ROLE team PASSWORD 'team'");
+    }
+    assertThat(queryAs("user=app&password=app", "SELECT current_user")).isEqualTo("app");
+    assertSqlState("28P01", () -> queryAs("user=blank&password=secret", "SELECT 1"));
+    assertSqlState("28000", () -> queryAs("user=team&password=team", "SELECT 1"));
+  }
+
+  @Test
+  void startupOptionsSetParameters() throws SQLException {
+    assertThat(
+            queryAs(
+                SUPERUSER + "&options=-c%20lock_timeout=5s%20--search-path=a,%5C%20b",
+                "SHOW search_path"))
+        .isEqualTo("a, b");
+    assertSqlState("42704", () -> queryAs(SUPERUSER + "&options=-c%20unknown=1", "SELECT 1"));
+  }
+
+  @Test
+  void otherDatabaseIsRefused() {
+    String url = "jdbc:postgresql://127.0.0.1:" + cluster.getPort(FOLLOWER) + "/other?" + SUPERUSER;
+
+    assertSqlState("3D000", () -> DriverManager.getConnection(url).close());
+  }
+
+  @Test
+  void connectionBeyondTheLimitIsRefused() throws SQLException {
+    try (Connection first = cluster.connect(FOLLOWER, SUPERUSER);
+        Connection second = cluster.connect(FOLLOWER, SUPERUSER)) {
+      assertSqlState("53300", () -> queryAs(SUPERUSER, "SELECT 1"));
+      assertThat(first.isValid(5) && second.isValid(5)).isTrue();
+    }
+  }
+}

@@ -9,7 +9,6 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ObjectNames;
 import dev.quorate.sql.system.SystemCatalogs;
 import dev.quorate.sql.system.SystemObjectNames;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +24,7 @@ final class BuiltInExtensions {
     all.add(new SequenceFunctions());
     all.add(new TransactionFunctions());
     all.add(new AdvisoryLockFunctions());
-    all.add(new IdempotencyKeys(InstantSource.system()));
+    all.add(new IdempotencyKeys());
     all.add(new SystemCatalogs());
     all.addAll(extensions);
     return all;

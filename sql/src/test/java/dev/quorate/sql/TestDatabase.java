@@ -1,9 +1,12 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.EmbeddedDatabase;
 import dev.quorate.transaction.Isolation;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /** An engine over a single-node database. */
@@ -11,6 +14,7 @@ public final class TestDatabase implements AutoCloseable {
   private final EmbeddedDatabase storage;
   private final Path directory;
   private SqlEngine engine;
+  private Duration clockOffset = Duration.ZERO;
 
   public TestDatabase(Path directory) {
     this.directory = directory;
@@ -34,9 +38,23 @@ public final class TestDatabase implements AutoCloseable {
     return engine;
   }
 
+  /** Shifts the timestamps of later transactions. */
+  public void setClockOffset(Duration offset) {
+    clockOffset = offset;
+  }
+
+  long readClock() {
+    return DateTimes.fromInstant(Instant.now().plus(clockOffset));
+  }
+
   /** Ends the term and drops every cache, as a failover to another node does. */
   public void failOver() {
     storage.restartTerm();
+    replaceEngine();
+  }
+
+  /** Drops the cached catalogs and plans. */
+  public void replaceEngine() {
     engine = createEngine();
   }
 

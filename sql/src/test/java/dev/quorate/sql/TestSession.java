@@ -8,7 +8,6 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
-import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
@@ -35,6 +34,16 @@ public final class TestSession implements AutoCloseable {
     public String tag = "";
     private byte[] copyInput = {};
     private TypeContext context;
+
+    /** Returns each row as its values joined by "|", with NULL for a null. */
+    public List<String> formatRows() {
+      return rows.stream()
+          .map(row ->
+              row.stream()
+                  .map(value -> value == null ? "NULL" : value)
+                  .collect(Collectors.joining("|")))
+          .toList();
+    }
 
     @Override
     public void startRows(List<ResultColumn> newColumns, TypeContext newContext) {
@@ -105,14 +114,9 @@ public final class TestSession implements AutoCloseable {
     return execute(statement, parameters, new byte[0]);
   }
 
-  /** Returns each row of the result as its values joined by "|", with NULL for a null. */
+  /** Returns the {@link Result#formatRows formatted rows} of the last statement. */
   public List<String> query(String script) {
-    return execute(script).rows.stream()
-        .map(row ->
-            row.stream()
-                .map(value -> value == null ? "NULL" : value)
-                .collect(Collectors.joining("|")))
-        .toList();
+    return execute(script).formatRows();
   }
 
   /** Executes {@code script} and returns its SQLSTATE, which is 00000 if it succeeds. */
@@ -197,7 +201,7 @@ public final class TestSession implements AutoCloseable {
 
   private void begin(Transaction newTransaction, boolean isReadOnly, boolean isBlock) {
     transaction = newTransaction;
-    state.beginTransaction(DateTimes.readClock());
+    state.beginTransaction(database.readClock());
     state.setTransactionModes("serializable", isReadOnly, isBlock);
   }
 

@@ -2,18 +2,18 @@ package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Idempotency keys: at most one transaction commits with a given key during the retention period.
  *
  * <p>A key is an ordinary write of its transaction, so it is present exactly if that transaction
- * committed. Keys are stored under their epoch, a week of the coordinator's clock, and expire a
+ * committed. Keys are stored under their epoch, a week of the statement's timestamp, and expire a
  * whole epoch at a time. A lookup covers the previous epoch, which gives a retention of 7 to 14
- * days, and the next one, in case an earlier coordinator's clock was ahead.
+ * days, and the next one, in case another node's clock was ahead.
  */
 public final class IdempotencyKeys implements Extension {
-  private static final long EPOCH_MILLIS = Duration.ofDays(7).toMillis();
+  private static final long EPOCH_MICROSECONDS = 7 * DateTimes.MICROSECONDS_PER_DAY;
   private static final int MAX_KEY_BYTES = 255;
 
-  private final InstantSource clock;
   private volatile int purgedEpoch;
-
-  public IdempotencyKeys(InstantSource clock) {
-    this.clock = clock;
-  }
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
@@ -48,7 +43,10 @@ public final class IdempotencyKeys implements Extension {
         .define("quorate_idempotency_status(text) text")
         .markVolatile()
         .asUnary((context, key) ->
-            getStatus(ExecutionContext.from(context).getTransaction(), encodeKey((String) key)));
+            getStatus(
+                ExecutionContext.from(context).getTransaction(),
+                encodeKey((String) key),
+                getEpoch(context)));
     builder
         .define("quorate_idempotency_xact_id(text) xid8")
         .markVolatile()
@@ -56,7 +54,7 @@ public final class IdempotencyKeys implements Extension {
             findOwner(
                 ExecutionContext.from(context).getTransaction(),
                 encodeKey((String) key),
-                getEpoch(),
+                getEpoch(context),
                 LockMode.SHARE));
   }
 
@@ -71,7 +69,7 @@ public final class IdempotencyKeys implements Extension {
     context.requireWritable("quorate_set_idempotency_key()");
     Transaction transaction = context.getTransaction();
     byte[] key = encodeKey(text);
-    int epoch = getEpoch();
+    int epoch = getEpoch(context);
     Long ownerId = findOwner(transaction, key, epoch, LockMode.UPDATE);
     long transactionId = transaction.revealId();
     if (ownerId != null && ownerId != transactionId) {
@@ -85,9 +83,9 @@ public final class IdempotencyKeys implements Extension {
         toStoredKey(epoch, key),
         ByteBuffer.allocate(Long.BYTES).putLong(transactionId).array(),
         ColumnMasks.ALL);
-    if (purgedEpoch != epoch) {
+    if (purgedEpoch < epoch) {
       // If this transaction aborts, the next epoch's purge covers the same range. One unused epoch
-      // is kept, so that a coordinator whose clock is behind reads nothing that was discarded.
+      // is kept, so that a node whose clock is behind reads nothing that was discarded.
       transaction.discardRange(
           KeySpace.IDEMPOTENCY.getPrefix(0), KeySpace.IDEMPOTENCY.getPrefix(epoch - 2));
       purgedEpoch = epoch;
@@ -95,8 +93,7 @@ public final class IdempotencyKeys implements Extension {
     return transactionId;
   }
 
-  private String getStatus(Transaction transaction, byte[] key) {
-    int epoch = getEpoch();
+  private static String getStatus(Transaction transaction, byte[] key, int epoch) {
     for (int candidate = epoch - 1; candidate <= epoch + 1; candidate++) {
       if (!transaction.tryLock(toStoredKey(candidate, key), LockMode.SHARE)) {
         return "in progress";
@@ -123,8 +120,8 @@ public final class IdempotencyKeys implements Extension {
     return null;
   }
 
-  private int getEpoch() {
-    return (int) (clock.millis() / EPOCH_MILLIS);
+  private static int getEpoch(FunctionContext context) {
+    return (int) (context.getStatementTimestamp() / EPOCH_MICROSECONDS);
   }
 
   private static byte[] toStoredKey(int epoch, byte[] key) {

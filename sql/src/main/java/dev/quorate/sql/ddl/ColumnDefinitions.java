@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
@@ -180,6 +181,10 @@ final class ColumnDefinitions {
   }
 
   static Table setDefault(DdlContext context, Table table, int position, @Nullable Expr value) {
+    if (value != null && Trees.anyMatch(value, Expr.ColumnRef.class::isInstance)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
+    }
     boolean isNull =
         value == null
             || (value instanceof Expr.Literal literal && literal.kind() == Expr.LiteralKind.NULL);

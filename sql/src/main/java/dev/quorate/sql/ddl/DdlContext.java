@@ -35,6 +35,7 @@ final class DdlContext {
     this.statementContext = statementContext;
     this.transaction = transaction;
     editor = store.startEditing(transaction);
+    BulkWriter.discardAbandonedStorage(this);
   }
 
   Catalog getCatalog() {

@@ -27,7 +27,6 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       return CommandResult.of(command);
     }
     DdlContext context = new DdlContext(execution, execution.getTransaction(), store);
-    BulkWriter.discardAbandonedStorage(context);
     CommandResult result = CommandResult.of(command);
     switch (statement) {
       case DdlStatement.CreateTable create -> TableCreation.create(context, create);

@@ -1,0 +1,60 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test an empty database and two sessions. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+public abstract class DatabaseTest {
+  protected TestDatabase database;
+  protected TestSession session;
+  protected TestSession other;
+
+  @BeforeEach
+  final void openDatabase(@TempDir Path directory) {
+    database = new TestDatabase(directory);
+    session = database.connect();
+    other = database.connect();
+  }
+
+  @AfterEach
+  final void closeDatabase() {
+    session.close();
+    other.close();
+    database.close();
+  }
+
+  protected static <T> CompletableFuture<T> runInBackground(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  /**
+   * Starts {@code sql} in {@link #other}, waits until it waits for a lock, and gives its SQLSTATE.
+   */
+  protected CompletableFuture<String> startBlocked(String sql) {
+    CompletableFuture<String> sqlState = runInBackground(() -> other.getSqlState(sql));
+    waitUntil(() ->
+        sqlState.isDone()
+            || database.getStorage().getCoordinator().listLocks().stream()
+                .anyMatch(lock -> !lock.granted()));
+    assertThat(sqlState).isNotDone();
+    return sqlState;
+  }
+
+  protected static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.interrupted()).isFalse();
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+}

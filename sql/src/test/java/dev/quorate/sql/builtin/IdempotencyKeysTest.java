@@ -1,0 +1,60 @@
+package dev.quorate.sql.builtin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class IdempotencyKeysTest extends DatabaseTest {
+  private static final String CLAIM = "SELECT quorate_set_idempotency_key('order-1')";
+  private static final String STATUS = "SELECT quorate_idempotency_status('order-1')";
+
+  @Test
+  void committedKeyIsRefusedAndFoundAfterAFailover() {
+    String transactionId = session.query("BEGIN;" + CLAIM).getFirst();
+    assertThat(other.query(STATUS)).containsExactly("in progress");
+    CompletableFuture<String> duplicate = startBlocked(CLAIM);
+    session.execute("COMMIT");
+    assertThat(duplicate.join()).isEqualTo("23505");
+
+    database.failOver();
+    assertThat(other.query(STATUS + ", quorate_idempotency_xact_id('order-1')"))
+        .containsExactly("committed|" + transactionId);
+    assertThat(other.getSqlState(CLAIM)).isEqualTo("23505");
+  }
+
+  @Test
+  void keyOfAnUndoneTransactionIsFree() {
+    session.execute("BEGIN;" + CLAIM);
+    database.failOver();
+    assertThat(other.query(STATUS)).containsExactly("not committed");
+    assertThat(other.getSqlState(CLAIM)).isEqualTo("00000");
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void keyLastsSevenDaysAndIsThenDiscarded() {
+    session.execute(CLAIM);
+    for (int offsetDays : new int[] {-7, 7}) {
+      database.setClockOffset(Duration.ofDays(offsetDays));
+      session.execute("SELECT quorate_set_idempotency_key('purge" + offsetDays + "')");
+      assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
+    }
+    database.setClockOffset(Duration.ofDays(21));
+    session.execute("SELECT quorate_set_idempotency_key('purge')");
+    database.getStorage().waitUntilApplied();
+    database.failOver();
+
+    database.setClockOffset(Duration.ZERO);
+    assertThat(session.query(STATUS)).containsExactly("not committed");
+  }
+
+  @Test
+  void refusesAMissingOrOverlongKey() {
+    assertThat(session.getSqlState("SELECT quorate_set_idempotency_key(NULL)")).isEqualTo("22004");
+    assertThat(session.getSqlState("SELECT quorate_set_idempotency_key(repeat('k', 256))"))
+        .isEqualTo("22023");
+  }
+}

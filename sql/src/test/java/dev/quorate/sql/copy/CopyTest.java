@@ -1,0 +1,138 @@
+package dev.quorate.sql.copy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.error.SqlException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CopyTest extends DatabaseTest {
+  private static final String AWKWARD_ROWS =
+      "INSERT INTO t VALUES (1, NULL), (2, ''), (3, E'a\\tb\\\\c\\r\\nd'), (4, '\"q\",é;'''), (5, '\\N'), (6, '\\.')";
+
+  @BeforeEach
+  void createTable() {
+    session.execute("CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), note text DEFAULT 'none')");
+  }
+
+  static List<Arguments> listValidInputs() {
+    return List.of(
+        arguments(
+            "", "1\ta\\tb\n2\t\\N\n3\t\\101\\x42\\\\N", List.of("1|a\tb", "2|NULL", "3|AB\\N")),
+        arguments("", "1\ta\r\n\\.\r\nignored", List.of("1|a")),
+        arguments(
+            "CSV HEADER",
+            "\uFEFFid,note\r\n1,\"a,\"\"b\"\"\nc\"\r\n2,\r\n3,\"\"\r\n",
+            List.of("1|a,\"b\"\nc", "2|NULL", "3|")),
+        arguments(
+            "(FORMAT csv, DELIMITER ';', NULL 'NA', HEADER match)",
+            "id;note\r1;NA\r2;\"NA\"",
+            List.of("1|NULL", "2|NA")),
+        arguments("(FORMAT csv, ESCAPE '\\')", "1,\"a\\\"b\\\\\"\n", List.of("1|a\"b\\")),
+        arguments(
+            "(FORMAT csv, FORCE_NOT_NULL (note), FORCE_NULL (note))",
+            "1,\n2,\"\"\n",
+            List.of("1|", "2|NULL")),
+        arguments("WHERE id > 1", "1\ta\n2\tb\n", List.of("2|b")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listValidInputs")
+  void loadsValidInput(String options, String data, List<String> expectedRows) {
+    assertThat(session.copyIn("COPY t FROM STDIN " + options, data.getBytes(UTF_8)).tag)
+        .isEqualTo("COPY " + expectedRows.size());
+    assertThat(session.query("SELECT * FROM t ORDER BY id")).isEqualTo(expectedRows);
+  }
+
+  static List<Arguments> listInvalidInputs() {
+    return List.of(
+        arguments("", "1\ta\nx\tb\n", "22P02", "line 2, column id: \"x\""),
+        arguments("", "1\ta\n2\n", "22P04", "line 2: \"2\""),
+        arguments("", "1\ta\tb\n", "22P04", "line 1: \"1\ta\tb\""),
+        arguments("", "1\ta\n2\tb\r\n", "22P04", "line 2"),
+        arguments("", "1\ta\n1\tb\n", "23505", "line 2"),
+        arguments("", "1\ta\n0\tb\n", "23514", "line 2"),
+        arguments("", "1\t\\0\n", "22021", "line 1: \"1\t\\0\""),
+        arguments("CSV HEADER", "id,note\n1,\"a\nb\"\nx,c\n", "22P02", "line 4, column id: \"x\""),
+        arguments("CSV", "1,\"open", "22P04", "line 1: \"1,\"open\""),
+        arguments("(FORMAT csv, HEADER match)", "note,id\n", "22P04", "line 1: \"note,id\""),
+        arguments("BINARY", "1\ta\n", "22P04", "line 1"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidInputs")
+  void namesTheBadLineAndLoadsNothing(
+      String options, String data, String sqlState, String location) {
+    // After TRUNCATE in the same transaction, COPY replaces the table's storage instead.
+    for (String prefix : List.of("", "BEGIN; TRUNCATE t;")) {
+      SqlException error =
+          catchThrowableOfType(
+              SqlException.class,
+              () -> session.copyIn(prefix + "COPY t FROM STDIN " + options, data.getBytes(UTF_8)));
+      assertThat(error.getState().getCode()).isEqualTo(sqlState);
+      assertThat(error.getFields())
+          .containsEntry(SqlException.Field.CONTEXT, "COPY t, " + location);
+      assertThat(session.query("SELECT * FROM t")).isEmpty();
+    }
+  }
+
+  @Test
+  void convertsAnEncodingAndFillsDefaults() {
+    session.copyIn("COPY t FROM STDIN (ENCODING 'WIN1252')", "1\té\n".getBytes(ISO_8859_1));
+    session.copyIn("COPY t (id) FROM STDIN", "2\n".getBytes(UTF_8));
+    assertThat(session.query("SELECT * FROM t ORDER BY id")).containsExactly("1|é", "2|none");
+  }
+
+  @Test
+  void writesTextAndCsv() {
+    session.execute(AWKWARD_ROWS);
+    assertThat(session.execute("COPY t TO STDOUT").copyOutput.toString(UTF_8))
+        .isEqualTo("1\t\\N\n2\t\n3\ta\\tb\\\\c\\r\\nd\n4\t\"q\",é;'\n5\t\\\\N\n6\t\\\\.\n");
+    assertThat(
+            session
+                .execute("COPY (SELECT note FROM t ORDER BY id) TO STDOUT CSV HEADER")
+                .copyOutput
+                .toString(UTF_8))
+        .isEqualTo("note\n\n\"\"\n\"a\tb\\c\r\nd\"\n\"\"\"q\"\",é;'\"\n\\N\n\"\\.\"\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "CSV HEADER",
+        "BINARY",
+        "(FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL '-')"
+      })
+  void roundTripsAndRefusesCorruptionCleanly(String options) {
+    session.execute(AWKWARD_ROWS);
+    List<String> rows = session.query("SELECT * FROM t ORDER BY id");
+    byte[] data = session.execute("COPY t TO STDOUT " + options).copyOutput.toByteArray();
+    session.copyIn("DELETE FROM t; COPY t FROM STDIN " + options, data);
+    assertThat(session.query("SELECT * FROM t ORDER BY id")).isEqualTo(rows);
+
+    Random random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      byte[] corrupt = Arrays.copyOf(data, 1 + random.nextInt(data.length));
+      corrupt[random.nextInt(corrupt.length)] = (byte) random.nextInt(256);
+      try {
+        session.copyIn("BEGIN; DELETE FROM t; COPY t FROM STDIN " + options, corrupt);
+      } catch (SqlException e) {
+        assertThat(e.getFields().get(SqlException.Field.CONTEXT)).startsWith("COPY t, line ");
+      }
+      session.execute("ROLLBACK");
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Transaction;
+import java.nio.charset.StandardCharsets;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Schema changes on a table that is large enough to be written by side transactions. */
+class LargeTableTest extends DatabaseTest {
+  private static final int ROW_COUNT = 40_000;
+
+  @BeforeEach
+  void createTable() {
+    session.execute(
+        "CREATE TABLE big AS SELECT n AS id, n * 7 AS value FROM generate_series(1, "
+            + ROW_COUNT
+            + ") n");
+  }
+
+  @Test
+  void addedPrimaryKeyAndIndexSurviveAFailover() {
+    session.execute(
+        "BEGIN; DELETE FROM big WHERE id = 5; CREATE UNIQUE INDEX ON big (value); ALTER TABLE big ADD PRIMARY KEY (id)");
+    assertThat(session.query("SELECT id FROM big WHERE value IN (28, 35)")).containsExactly("4");
+    session.execute("COMMIT");
+    database.failOver();
+
+    assertThat(session.query("SELECT value FROM big WHERE id = " + ROW_COUNT))
+        .containsExactly("280000");
+    assertThat(session.getSqlState("INSERT INTO big VALUES (0, 7)")).isEqualTo("23505");
+    assertThat(countDataKeys()).isEqualTo(2 * (ROW_COUNT - 1));
+  }
+
+  @Test
+  void buildThatDoesNotCommitIsInvisibleAndItsStorageIsFreed() {
+    session.execute("INSERT INTO big VALUES (1, 0)");
+    assertThat(session.getSqlState("ALTER TABLE big ADD PRIMARY KEY (id)")).isEqualTo("23505");
+    session.execute("BEGIN; CREATE INDEX unfinished ON big (value)");
+    database.failOver();
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("40001");
+
+    assertThat(session.getSqlState("DROP INDEX unfinished")).isEqualTo("42704");
+    assertThat(countDataKeys()).isGreaterThan(ROW_COUNT + 1);
+    session.execute("COMMENT ON TABLE big IS 'any schema change frees abandoned storage'");
+    assertThat(countDataKeys()).isEqualTo(ROW_COUNT + 1);
+    session.execute("DROP TABLE big");
+    assertThat(countDataKeys()).isZero();
+  }
+
+  @Test
+  void addingAColumnWithAConstantDefaultWritesNoRow() {
+    int storageId = read(catalog -> catalog.list(Table.class).getFirst().storageId());
+    session.execute("ALTER TABLE big ADD extra int NOT NULL DEFAULT 2, ALTER value TYPE bigint");
+
+    assertThat(session.query("SELECT sum(extra) FROM big")).containsExactly("80000");
+    assertThat(countKeys(storageId, storageId + 1)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void copyAfterTruncateIsUndoneBySavepoint() {
+    byte[] data =
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> id + "\t1\n")
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8);
+    session.execute("BEGIN; TRUNCATE big; ALTER TABLE big ADD PRIMARY KEY (id); SAVEPOINT empty");
+    assertThat(session.copyIn("COPY big FROM STDIN", data).tag).isEqualTo("COPY " + ROW_COUNT);
+    session.execute("ROLLBACK TO empty");
+    assertThat(session.query("SELECT count(*) FROM big")).containsExactly("0");
+    session.copyIn("COPY big FROM STDIN", data);
+    session.execute("UPDATE big SET value = 2 WHERE id = 0; COMMIT");
+
+    assertThat(session.query("SELECT sum(value) FROM big")).containsExactly("40001");
+    assertThat(countDataKeys()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void concurrentBuildIndexesExactlyTheRowsThatWritersLeave() {
+    session.execute("ALTER TABLE big ADD PRIMARY KEY (id)");
+    CompletableFuture<String> build =
+        runInBackground(
+            () -> other.getSqlState("CREATE UNIQUE INDEX CONCURRENTLY by_value ON big (value)"));
+    Random random = new Random(1);
+    for (int step = 1; !build.isDone(); step++) {
+      int id = 1 + random.nextInt(ROW_COUNT);
+      session.execute(
+          switch (step % 4) {
+            case 0 -> "DELETE FROM big WHERE id = " + id;
+            case 1 -> "INSERT INTO big VALUES (%d, %d)".formatted(ROW_COUNT + step, -step);
+            case 2 -> "UPDATE big SET id = %d WHERE id = %d".formatted(-step, id);
+            default -> "UPDATE big SET value = %d WHERE id = %d".formatted(-step, id);
+          });
+    }
+
+    assertThat(build.join()).isEqualTo("00000");
+    Index index =
+        read(catalog -> (Index) catalog.findRelation(Catalog.PUBLIC_SCHEMA_OID, "by_value"));
+    String rowCount = session.query("SELECT count(*) FROM big").getFirst();
+    assertThat(index.valid()).isTrue();
+    assertThat(countKeys(index.storageId(), index.storageId() + 1))
+        .isEqualTo(Long.parseLong(rowCount));
+    String lookUpEachRow =
+        "SELECT count(*) FROM big a WHERE id = (SELECT id FROM big b WHERE b.value = a.value)";
+    assertThat(session.query("EXPLAIN " + lookUpEachRow))
+        .anyMatch(line -> line.contains("by_value"));
+    assertThat(session.query(lookUpEachRow)).containsExactly(rowCount);
+  }
+
+  @Test
+  void concurrentBuildThatWaitsForAWriterLetsOtherWritersPass() {
+    session.execute("BEGIN; INSERT INTO big VALUES (-1, 7)");
+    CompletableFuture<String> build =
+        startBlocked("CREATE UNIQUE INDEX CONCURRENTLY by_value ON big (value)");
+    try (TestSession third = database.connect()) {
+      assertThat(third.execute("INSERT INTO big VALUES (-2, -2)").tag).isEqualTo("INSERT 0 1");
+    }
+    session.execute("COMMIT");
+
+    assertThat(build.join()).isEqualTo("23505");
+    assertThat(session.query("SELECT id FROM big WHERE value = 7 ORDER BY id"))
+        .containsExactly("-1", "1");
+  }
+
+  private <T> T read(Function<Catalog, T> reader) {
+    return readInTransaction(
+        transaction -> reader.apply(database.getEngine().getCatalog(transaction)));
+  }
+
+  private long countDataKeys() {
+    return countKeys(0, -1);
+  }
+
+  private long countKeys(int firstStorageId, int endStorageId) {
+    return readInTransaction(transaction -> {
+      long count = 0;
+      try (KeyCursor cursor =
+          transaction.scanWithoutValidation(
+              KeySpace.DATA.getPrefix(firstStorageId),
+              KeySpace.DATA.getPrefix(endStorageId),
+              false)) {
+        while (cursor.next()) {
+          count++;
+        }
+      }
+      return count;
+    });
+  }
+
+  private <T> T readInTransaction(Function<Transaction, T> reader) {
+    Transaction transaction = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
+    try {
+      return transaction.runStatement(() -> reader.apply(transaction));
+    } finally {
+      transaction.rollback().join();
+    }
+  }
+}

@@ -35,16 +35,16 @@ final class Applier {
   }
 
   /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
-  private static final int BATCH_TARGET_BYTES = 512 << 10;
+  private static final int BATCH_TARGET_BYTES = 4 << 20;
 
   private final RowStore store;
-  private final RowBatch batch = new RowBatch();
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
   private final Consumer<Change> changeWriter = this::writeChange;
 
   /** In order of first LSN. */
   private final Map<Long, Buffer> buffers = new LinkedHashMap<>();
 
+  private RowBatch batch = new RowBatch();
   private AppliedSnapshot snapshot;
   private long lastLsn;
   private long lastTerm;
@@ -109,8 +109,9 @@ final class Applier {
     return requestsChecksum;
   }
 
+  /** A range deletion ends its batch, so that it applies at the same LSN on every replica. */
   boolean isBatchFull() {
-    return batch.getSizeBytes() >= BATCH_TARGET_BYTES;
+    return batch.hasRangeDeletion() || batch.getSizeBytes() >= BATCH_TARGET_BYTES;
   }
 
   /** Writes the batch with its outcomes and applied state; returns false if nothing is new. */
@@ -130,7 +131,7 @@ final class Applier {
     outcomes.drainTo(batch);
     batch.put(ReservedKeys.APPLIED_STATE, state.encode());
     store.write(batch);
-    batch.clear();
+    batch = new RowBatch();
     snapshot = new AppliedSnapshot(store.createSnapshot(), state, schemaVersion, commitCount);
     return true;
   }

@@ -2,72 +2,114 @@ package dev.quorate.storage.rows;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Changes that are written atomically. They are collected in the serialized form of RocksDB's
- * WriteBatch (db/write_batch.cc), so that a batch costs one JNI call instead of one for each key.
+ * Changes that are written atomically. The last change of a key wins, and range deletions apply
+ * after all other changes.
+ *
+ * <p>Keys are written in order, because each memtable insertion then follows a path that the
+ * previous one left in the CPU cache. See journal/row-store.md.
  */
 public final class RowBatch {
+  // The serialized form of RocksDB's WriteBatch (db/write_batch.cc), which makes a batch cost one
+  // JNI call instead of one for each key.
   private static final int COUNT_OFFSET = 8;
   private static final int HEADER_BYTES = 12;
-  private static final int MAX_RECORD_OVERHEAD_BYTES = 11;
-  private static final int INITIAL_BYTES = 1 << 20;
   private static final byte DELETE = 0x0;
   private static final byte PUT = 0x1;
   private static final byte DELETE_RANGE = 0xF;
 
-  private ByteBuffer buffer = allocate(INITIAL_BYTES);
-  private int recordCount;
+  /** Holds the key's first 16 bytes inline, so that most comparisons follow no pointer. */
+  private record Write(long high, long low, byte[] key, byte @Nullable [] value)
+      implements Comparable<Write> {
+    @Override
+    public int compareTo(Write other) {
+      if (high != other.high) {
+        return Long.compareUnsigned(high, other.high);
+      }
+      return low != other.low
+          ? Long.compareUnsigned(low, other.low)
+          : Arrays.compareUnsigned(key, other.key);
+    }
+  }
 
+  private record Range(byte[] from, byte[] to) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Range> deletedRanges = new ArrayList<>();
+  private int sizeBytes = HEADER_BYTES;
+
+  /** The caller must not modify {@code key} or {@code value} until the batch is written. */
   public void put(byte[] key, byte[] value) {
-    startRecord(PUT, key.length + value.length);
-    putString(key);
-    putString(value);
+    add(key, value);
   }
 
   public void delete(byte[] key) {
-    startRecord(DELETE, key.length);
-    putString(key);
+    add(key, null);
   }
 
   /** Deletes [{@code from}, {@code to}). */
   public void deleteRange(byte[] from, byte[] to) {
-    startRecord(DELETE_RANGE, from.length + to.length);
-    putString(from);
-    putString(to);
+    deletedRanges.add(new Range(from, to));
+    addSize(from, to);
+  }
+
+  public boolean hasRangeDeletion() {
+    return !deletedRanges.isEmpty();
   }
 
   public int getSizeBytes() {
-    return buffer.position();
-  }
-
-  public void clear() {
-    buffer =
-        buffer.capacity() > INITIAL_BYTES ? allocate(INITIAL_BYTES) : buffer.position(HEADER_BYTES);
-    recordCount = 0;
+    return sizeBytes;
   }
 
   byte[] serialize() {
-    buffer.putInt(COUNT_OFFSET, recordCount);
-    return Arrays.copyOf(buffer.array(), buffer.position());
-  }
-
-  private void startRecord(byte type, int dataBytes) {
-    int requiredBytes = Math.addExact(buffer.position(), dataBytes + MAX_RECORD_OVERHEAD_BYTES);
-    if (requiredBytes > buffer.capacity()) {
-      long doubledBytes = Math.min(2L * buffer.capacity(), Integer.MAX_VALUE - 16);
-      buffer = allocate((int) Math.max(requiredBytes, doubledBytes)).clear().put(buffer.flip());
+    writes.sort(null);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN).position(HEADER_BYTES);
+    int recordCount = deletedRanges.size();
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      // The sort is stable, so the last of equal keys is the newest.
+      if (index + 1 == writes.size() || write.compareTo(writes.get(index + 1)) != 0) {
+        putRecord(buffer, write.value() == null ? DELETE : PUT, write.key(), write.value());
+        recordCount++;
+      }
     }
-    buffer.put(type);
-    recordCount++;
+    for (Range range : deletedRanges) {
+      putRecord(buffer, DELETE_RANGE, range.from(), range.to());
+    }
+    buffer.putInt(COUNT_OFFSET, recordCount);
+    return buffer.hasRemaining()
+        ? Arrays.copyOf(buffer.array(), buffer.position())
+        : buffer.array();
   }
 
-  private void putString(byte[] bytes) {
-    ByteStrings.write(buffer, bytes);
+  private void add(byte[] key, byte @Nullable [] value) {
+    writes.add(new Write(readPadded(key, 0), readPadded(key, Long.BYTES), key, value));
+    addSize(key, value);
   }
 
-  private static ByteBuffer allocate(int capacity) {
-    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).position(HEADER_BYTES);
+  private void addSize(byte[] key, byte @Nullable [] value) {
+    int valueBytes = value == null ? 0 : ByteStrings.getEncodedSize(value);
+    sizeBytes = Math.addExact(sizeBytes, 1 + ByteStrings.getEncodedSize(key) + valueBytes);
+  }
+
+  private static void putRecord(ByteBuffer buffer, byte type, byte[] key, byte @Nullable [] value) {
+    ByteStrings.write(buffer.put(type), key);
+    if (value != null) {
+      ByteStrings.write(buffer, value);
+    }
+  }
+
+  private static long readPadded(byte[] key, int offset) {
+    long word = 0;
+    for (int index = offset; index < offset + Long.BYTES; index++) {
+      word = word << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+    }
+    return word;
   }
 }

@@ -39,7 +39,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     CLOSING
   }
 
-  private final ServerTls tls;
+  private final @Nullable ServerTls tls;
   private final HandshakeListener listener;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private State state = State.STARTUP;
@@ -48,7 +48,8 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   private @Nullable ScramExchange exchange;
   private @Nullable Future<?> timeout;
 
-  public HandshakeHandler(ServerTls tls, HandshakeListener listener) {
+  /** With a null {@code tls}, requests for TLS are declined. */
+  public HandshakeHandler(@Nullable ServerTls tls, HandshakeListener listener) {
     this.tls = tls;
     this.listener = listener;
   }
@@ -115,8 +116,10 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
         throw ProtocolException.violation("received unencrypted data after SSL request");
       }
       isSslRequested = true;
-      context.writeAndFlush(context.alloc().buffer(1).writeByte('S'));
-      context.pipeline().addFirst(tls.createHandler(context.alloc()));
+      context.writeAndFlush(context.alloc().buffer(1).writeByte(tls == null ? 'N' : 'S'));
+      if (tls != null) {
+        context.pipeline().addFirst(tls.createHandler(context.alloc()));
+      }
     } else if (code == GSS_REQUEST_CODE && !isGssRequested) {
       isGssRequested = true;
       context.writeAndFlush(context.alloc().buffer(1).writeByte('N'));
@@ -188,7 +191,8 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     }
     boolean usesTls = context.pipeline().get(SslHandler.class) != null;
     exchange =
-        new ScramExchange(user, authentication.verifier(), usesTls ? tls.getBindingData() : null);
+        new ScramExchange(
+            user, authentication.verifier(), tls != null && usesTls ? tls.getBindingData() : null);
     state = State.CLIENT_FIRST;
     writeAuthentication(
         context, AUTHENTICATION_SASL, String.join("\0", exchange.getMechanisms()) + "\0\0");

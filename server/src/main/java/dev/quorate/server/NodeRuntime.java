@@ -43,11 +43,21 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
         resources.add(new Administration(config.nodeId(), directory, replica, registry));
     sqlLoops =
         new MultiThreadIoEventLoopGroup(
-            Integer.getInteger("quorate.sqlThreads", Runtime.getRuntime().availableProcessors()),
+            Integer.getInteger("quorate.sqlThreads", getDefaultSqlThreadCount()),
             new DefaultThreadFactory("sql", true),
             EpollIoHandler.newFactory());
     resources.addAction(
         () -> sqlLoops.shutdownGracefully(0, 2_000, MILLISECONDS).syncUninterruptibly());
+  }
+
+  /**
+   * One event loop for each core, and past eight cores one for every three more. A loop that is
+   * busy finds several requests on each wake-up, and keeps its code in the core's cache. See
+   * journal/throughput.md.
+   */
+  private static int getDefaultSqlThreadCount() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return Math.min(coreCount, 8 + (coreCount - 8) / 3);
   }
 
   static NodeRuntime start(

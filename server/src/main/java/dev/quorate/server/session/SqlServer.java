@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
@@ -117,13 +118,21 @@ public final class SqlServer implements AutoCloseable {
     return coordinator.begin(Isolation.READ_COMMITTED);
   }
 
+  /**
+   * A node with neither a certificate nor a password listens on loopback, where TLS protects
+   * nothing. Clients take TLS whenever it is offered; see journal/throughput.md for its cost.
+   */
+  private static @Nullable ServerTls createTls(NodeConfig.Secrets secrets) {
+    if (secrets.tlsCertificateFile() != null && secrets.tlsKeyFile() != null) {
+      return ServerTls.load(secrets.tlsCertificateFile(), secrets.tlsKeyFile());
+    }
+    return secrets.password() == null ? null : ServerTls.createSelfSigned();
+  }
+
   private Channel bindListener(NodeContext node) throws IOException {
     NodeConfig config = node.getConfig();
     NodeConfig.Secrets secrets = config.secrets();
-    ServerTls tls =
-        secrets.tlsCertificateFile() == null || secrets.tlsKeyFile() == null
-            ? ServerTls.createSelfSigned()
-            : ServerTls.load(secrets.tlsCertificateFile(), secrets.tlsKeyFile());
+    ServerTls tls = createTls(secrets);
     Login.Policy policy =
         new Login.Policy(
             secrets.password() == null ? null : ScramVerifier.derive(secrets.password()),

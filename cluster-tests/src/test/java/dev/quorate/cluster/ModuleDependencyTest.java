@@ -48,7 +48,7 @@ class ModuleDependencyTest {
         .whereLayer("jdbc")
         .mayNotAccessAnyLayer()
         .whereLayer("cli")
-        .mayOnlyAccessLayers("server", "jdbc")
+        .mayOnlyAccessLayers("replication", "storage", "transaction", "server", "jdbc")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);

@@ -73,12 +73,12 @@ public final class PeerEndpoint {
     acceptors.put(kind, new Acceptor(eventLoops, initializer));
   }
 
-  /** Listens until {@code handshakeLoop} shuts down. Unauthenticated channels stay on that loop. */
-  public void startListening(EventLoop handshakeLoop) throws IOException {
+  /** Listens until {@code handshakeLoops} shut down. Unauthenticated channels stay on them. */
+  public void startListening(EventLoopGroup handshakeLoops) throws IOException {
     InetSocketAddress address = new InetSocketAddress(config.listenAddress(), config.getPeerPort());
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(handshakeLoop)
+            .group(handshakeLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -5,20 +5,30 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.PublicKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECParameterSpec;
+import java.security.spec.ECPrivateKeySpec;
+import java.security.spec.ECPublicKeySpec;
 import java.time.Instant;
+import java.util.Arrays;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.asn1.x9.ECNamedCurveTable;
+import org.bouncycastle.asn1.x9.X9ECParameters;
+import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
 
 /**
- * Mutual TLS 1.3 with no certificate to distribute. Every node derives the same Ed25519 key from
- * the cluster secret, and trusts only certificates that this key signed. The provider is the JDK,
- * because the OpenSSL binding does not sign with Ed25519.
+ * Mutual TLS 1.3 with no certificate to distribute. Every node derives the same P-256 key from the
+ * cluster secret, and accepts only a peer that proves that it has this key. See
+ * journal/peer-security.md.
  */
 record PeerTls(SslContext clientContext, SslContext serverContext) {
   // The derivation is part of the peer format. It is slow because any client sees the public key,
@@ -30,29 +40,19 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
 
   static PeerTls deriveFrom(String clusterSecret) {
     try {
-      // The validity is unbounded, so that a wrong clock cannot partition the cluster.
-      X509Bundle bundle =
-          new CertificateBuilder()
-              .subject("CN=quorate-peer")
-              .algorithm(CertificateBuilder.Algorithm.ed25519)
-              .secureRandom(deriveKeySource(clusterSecret))
-              .serial(BigInteger.ONE)
-              .notBefore(Instant.EPOCH)
-              .notAfter(Instant.parse("9999-12-31T00:00:00Z"))
-              .setIsCertificateAuthority(true)
-              .buildSelfSigned();
+      KeyPair keyPair = deriveKeyPair(clusterSecret);
+      X509Certificate certificate = createCertificate(keyPair.getPublic());
+      X509TrustManager trustManager = new PinnedKeyTrustManager(keyPair.getPublic());
       return new PeerTls(
           SslContextBuilder.forClient()
-              .keyManager(bundle.getKeyPair().getPrivate(), bundle.getCertificate())
-              .trustManager(bundle.getCertificate())
+              .keyManager(keyPair.getPrivate(), certificate)
+              .trustManager(trustManager)
               .endpointIdentificationAlgorithm(null)
-              .sslProvider(SslProvider.JDK)
               .protocols(PROTOCOL)
               .build(),
-          SslContextBuilder.forServer(bundle.getKeyPair().getPrivate(), bundle.getCertificate())
-              .trustManager(bundle.getCertificate())
+          SslContextBuilder.forServer(keyPair.getPrivate(), certificate)
+              .trustManager(trustManager)
               .clientAuth(ClientAuth.REQUIRE)
-              .sslProvider(SslProvider.JDK)
               .protocols(PROTOCOL)
               .build());
     } catch (Exception e) {
@@ -60,19 +60,56 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
     }
   }
 
-  /** An Ed25519 private key is 32 arbitrary bytes, which its generator takes from this source. */
-  private static SecureRandom deriveKeySource(String clusterSecret)
-      throws GeneralSecurityException {
-    byte[] privateKey =
+  private static KeyPair deriveKeyPair(String clusterSecret) throws GeneralSecurityException {
+    byte[] keyBytes =
         SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
             .generateSecret(
                 new PBEKeySpec(clusterSecret.toCharArray(), SALT, ITERATION_COUNT, KEY_BITS))
             .getEncoded();
-    return new SecureRandom() {
-      @Override
-      public void nextBytes(byte[] bytes) {
-        System.arraycopy(privateKey, 0, bytes, 0, bytes.length);
+    X9ECParameters curve = ECNamedCurveTable.getByName("secp256r1");
+    BigInteger scalar =
+        new BigInteger(1, keyBytes).mod(curve.getN().subtract(BigInteger.ONE)).add(BigInteger.ONE);
+    ECParameterSpec parameters = EC5Util.convertToSpec(curve);
+    KeyFactory factory = KeyFactory.getInstance("EC");
+    return new KeyPair(
+        factory.generatePublic(
+            new ECPublicKeySpec(EC5Util.convertPoint(curve.getG().multiply(scalar)), parameters)),
+        factory.generatePrivate(new ECPrivateKeySpec(scalar, parameters)));
+  }
+
+  /** TLS carries a key only inside a certificate. Its issuer and its dates are never checked. */
+  private static X509Certificate createCertificate(PublicKey publicKey) throws Exception {
+    CertificateBuilder builder =
+        new CertificateBuilder()
+            .subject("CN=quorate-peer")
+            .notBefore(Instant.EPOCH)
+            .notAfter(Instant.parse("9999-12-31T00:00:00Z"));
+    return builder
+        .copy()
+        .publicKey(publicKey)
+        .buildIssuedBy(builder.setIsCertificateAuthority(true).buildSelfSigned())
+        .getCertificate();
+  }
+
+  /** The handshake proves that the peer has the private key of its first certificate. */
+  private record PinnedKeyTrustManager(PublicKey expectedKey) implements X509TrustManager {
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      if (!Arrays.equals(chain[0].getPublicKey().getEncoded(), expectedKey.getEncoded())) {
+        throw new CertificateException("the peer has a different key");
       }
-    };
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      checkClientTrusted(chain, authType);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return new X509Certificate[0];
+    }
   }
 }

@@ -36,7 +36,7 @@ public final class LocalReplica {
   private final NodeConfig config;
   private final ProtocolThread protocolThread;
   private final ReplicaStorage storage;
-  private final EventLoopGroup bulkLoop;
+  private final EventLoopGroup bulkLoops;
   private final PeerEndpoint endpoint;
   private final PeerStreams streams;
   private final SnapshotTransfers snapshots;
@@ -64,16 +64,18 @@ public final class LocalReplica {
     resources.add(
         new BatchWorker<Void>(
             "flush-monitor", _ -> flushMonitor.checkFlushedState(), protocolThread::fail));
-    bulkLoop =
+    bulkLoops =
         new MultiThreadIoEventLoopGroup(
-            1,
-            Thread.ofPlatform().name("peer-bulk").daemon().factory(),
+            // After a failover, every SQL event loop of every follower starts a TLS handshake at
+            // once.
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
+            Thread.ofPlatform().name("peer-bulk-", 0).daemon().factory(),
             EpollIoHandler.newFactory());
     resources.addAction(this::closeListener);
     endpoint =
         new PeerEndpoint(
             config, new PeerDirectory(config.cluster()), storage.metadata()::getClusterId);
-    streams = new PeerStreams(endpoint, bulkLoop.next());
+    streams = new PeerStreams(endpoint, bulkLoops.next());
     snapshots = new SnapshotTransfers(directory, database, streams, protocolThread, applyThread);
     driver =
         new ReplicaDriver(
@@ -92,7 +94,7 @@ public final class LocalReplica {
 
   /** Recovers the state machine from the log, and joins the cluster. */
   public void start() throws IOException {
-    endpoint.startListening(bulkLoop.next());
+    endpoint.startListening(bulkLoops);
     RecoveredLog log = storage.readLog(config);
     Startup startup = storage.createStartup(config);
     protocolThread.start(
@@ -119,7 +121,7 @@ public final class LocalReplica {
   }
 
   private void closeListener() {
-    bulkLoop.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly();
+    bulkLoops.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly();
   }
 
   public Database getDatabase() {

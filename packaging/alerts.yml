@@ -1,0 +1,65 @@
+# Prometheus alerting rules for one cluster, whose nodes are scraped as job "quorate".
+# docs/operations.md describes the metrics.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateNoCoordinator
+        expr: absent(quorate_coordinator == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No node coordinates, so the cluster serves nothing. See waiting_reason in /status.
+
+      - alert: QuorateNoMargin
+        expr: quorate_replica_margin <= 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value }} of five voters are current. One more failure stops the cluster.
+
+      - alert: QuorateReplicasDiffer
+        expr: increase(quorate_verifications_total{result="mismatch"}[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The replicas' rows differ. The coordinator's log names the nodes.
+
+      - alert: QuorateNodeUnavailable
+        expr: up{job="quorate"} == 0 or quorate_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves no sessions."
+
+      - alert: QuorateMemberLagging
+        expr: quorate_member_lag_events > 1000000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.member }} lacks {{ $value }} committed events.
+
+      - alert: QuorateFrequentElections
+        expr: max(changes(quorate_term[1h])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The coordinator keeps changing. Each node's log gives the reason for each election.
+
+      - alert: QuorateSlowDisk
+        expr: rate(quorate_log_sync_seconds_sum[5m]) / rate(quorate_log_sync_seconds_count[5m]) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A log sync on {{ $labels.instance }} takes over 10 ms on average.
+
+      - alert: QuorateDiskFilling
+        expr: predict_linear(quorate_disk_usable_bytes[6h], 86400) < 0 or quorate_disk_usable_bytes < 20e9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is nearly full, or will be within a day.
+
+      - alert: QuorateNotVerified
+        expr: sum(increase(quorate_verifications_total{result="passed"}[3d])) == 0
+        for: 3d
+        labels: {severity: warning}
+        annotations:
+          summary: No comparison of all replicas has passed for three days.

@@ -22,7 +22,9 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. */
@@ -121,10 +123,14 @@ final class ExpressionBinder {
       case Expr.Between between -> operators.bindBetween(between);
       case Expr.InList in -> operators.bindInList(in);
       case Expr.QuantifiedArray quantified -> operators.bindQuantifiedArray(quantified);
-      case Expr.QuantifiedSubquery quantified -> operators.bindQuantifiedSubquery(quantified);
-      case Expr.ScalarSubquery subquery -> Subqueries.bindScalar(subquery.query(), scope);
-      case Expr.Exists exists -> Subqueries.bindExists(exists.query(), scope);
-      case Expr.ArraySubquery subquery -> Subqueries.bindArray(subquery.query(), scope);
+      case Expr.QuantifiedSubquery quantified ->
+          bindSubquery(expr, () -> operators.bindQuantifiedSubquery(quantified));
+      case Expr.ScalarSubquery subquery ->
+          bindSubquery(expr, () -> Subqueries.bindScalar(subquery.query(), scope));
+      case Expr.Exists exists ->
+          bindSubquery(expr, () -> Subqueries.bindExists(exists.query(), scope));
+      case Expr.ArraySubquery subquery ->
+          bindSubquery(expr, () -> Subqueries.bindArray(subquery.query(), scope));
       case Expr.ArrayConstructor array -> bindArray(array, null);
       case Expr.Row row -> createRow(bindFields(row));
       case Expr.Cast cast -> bindCast(cast);
@@ -138,6 +144,22 @@ final class ExpressionBinder {
       case Expr.Default _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
     };
+  }
+
+  /**
+   * A bound subquery equals only itself, so GROUP BY and ORDER BY reuse that of the select list.
+   */
+  private Scalar bindSubquery(Expr expr, Supplier<Scalar> binding) {
+    Map<Expr, Scalar> selected = scope.level.selectedSubqueries;
+    boolean isKey = scope.clause == Clause.GROUP_BY || scope.clause == Clause.ORDER_BY;
+    Scalar bound = isKey ? selected.get(expr) : null;
+    if (bound == null) {
+      bound = binding.get();
+      if (scope.clause == Clause.SELECT) {
+        selected.putIfAbsent(expr, bound);
+      }
+    }
+    return bound;
   }
 
   private List<Scalar> bindConditions(List<Expr> operands, String construct) {

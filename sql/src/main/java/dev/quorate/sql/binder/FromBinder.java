@@ -158,10 +158,20 @@ final class FromBinder {
   }
 
   private Result bindFunctions(FromItem.Functions item, Scope lateralScope) {
-    if (!item.columnTypes().isEmpty()) {
-      throw SqlException.unsupported("a column definition list");
-    }
     Scope callScope = lateralScope.withClause(Clause.FROM_FUNCTION);
+    BoundQuery rows =
+        QueryBinder.materializeColumns(
+            item.columnTypes().isEmpty()
+                ? bindCalls(item, callScope)
+                : JsonRecords.bindFunction(item, callScope),
+            scope);
+    String name = ColumnNames.deriveName(item.calls().getFirst());
+    boolean isScalar = rows.columns().size() == 1 && item.columnTypes().isEmpty();
+    Source source = new Source(name, null, rows.columns(), Lockable.NONE, false, isScalar, null);
+    return new Result(rows.node(), source.withAlias(item.alias()));
+  }
+
+  private BoundQuery bindCalls(FromItem.Functions item, Scope callScope) {
     FunctionBinder functions = new FunctionBinder(callScope, new ExpressionBinder(callScope));
     List<SetCall> calls = new ArrayList<>();
     List<Slot> slots = new ArrayList<>();
@@ -188,12 +198,7 @@ final class FromBinder {
     }
     LogicalNode node =
         new LogicalNode.ProjectSet(LogicalNode.createSingleRow(), calls, slots, ordinality);
-    BoundQuery rows =
-        QueryBinder.materializeColumns(new BoundQuery(node, columns, Lockable.NONE), scope);
-    String name = ColumnNames.deriveName(item.calls().getFirst());
-    Source source =
-        new Source(name, null, rows.columns(), Lockable.NONE, false, columns.size() == 1, null);
-    return new Result(rows.node(), source.withAlias(item.alias()));
+    return new BoundQuery(node, columns, Lockable.NONE);
   }
 
   private Result bindJoin(FromItem.Join join, Scope lateralScope) {

@@ -14,6 +14,7 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.function.Implementation;
@@ -232,8 +233,13 @@ final class FunctionBinder {
     AggregateCall call = new AggregateCall(routine, arguments, expr.distinct(), order, filter);
     Scope owner = findOwner(call);
     checkAggregate(call, owner);
-    return owner.level.aggregates.computeIfAbsent(
-        call, _ -> statement.slots.allocate(routine.resultType(), call.toString()));
+    Slot result = owner.level.reusableAggregates.get(call);
+    if (result == null || call.getInputs().stream().anyMatch(Scalars::isVolatile)) {
+      result = statement.slots.allocate(routine.resultType(), call.toString());
+      owner.level.aggregates.put(result, call);
+      owner.level.reusableAggregates.put(call, result);
+    }
+    return result;
   }
 
   /** An aggregate belongs to the innermost query whose columns it reads. */
@@ -255,7 +261,7 @@ final class FunctionBinder {
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + owner.clause);
     }
     List<Scalar> inputs = call.getInputs();
-    if (QueryLevel.readsAny(inputs, owner.level.aggregates.values())) {
+    if (QueryLevel.readsAny(inputs, owner.level.aggregates.keySet())) {
       throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
     if (QueryLevel.readsAny(inputs, owner.level.windows.values())) {

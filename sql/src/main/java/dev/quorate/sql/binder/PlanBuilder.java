@@ -95,8 +95,8 @@ final class PlanBuilder {
             node,
             List.copyOf(keySlots.values()),
             dependentSlots,
-            List.copyOf(level.aggregates.keySet()),
-            List.copyOf(level.aggregates.values()));
+            List.copyOf(level.aggregates.values()),
+            List.copyOf(level.aggregates.keySet()));
     return toGrouped;
   }
 

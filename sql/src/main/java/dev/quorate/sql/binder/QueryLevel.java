@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.executor.AggregateCall;
 import dev.quorate.sql.executor.SetCall;
@@ -24,7 +25,12 @@ final class QueryLevel {
 
   final Map<String, CteBinding> ctes = new HashMap<>();
   final Map<String, Window> namedWindows = new HashMap<>();
-  final Map<AggregateCall, Slot> aggregates = new LinkedHashMap<>();
+  final Map<Slot, AggregateCall> aggregates = new LinkedHashMap<>();
+  final Map<AggregateCall, Slot> reusableAggregates = new HashMap<>();
+
+  /** The subqueries of the select list, which later clauses may repeat. */
+  final Map<Expr, Scalar> selectedSubqueries = new HashMap<>();
+
   final Map<WindowUse, Slot> windows = new LinkedHashMap<>();
 
   /** A call follows those whose results it reads. */

@@ -145,12 +145,10 @@ final class SelectBinder {
 
   private List<Scalar> bindGroupBy(List<Expr> groupBy) {
     List<Scalar> keys = new ArrayList<>();
-    for (Expr expr : groupBy) {
-      for (Expr key : expr instanceof Expr.Row row ? row.fields() : List.of(expr)) {
-        keys.add(bindKey(key, Clause.GROUP_BY, "GROUP BY"));
-      }
+    for (Expr key : groupBy) {
+      keys.add(bindKey(key, Clause.GROUP_BY, "GROUP BY"));
     }
-    if (QueryLevel.readsAny(keys, scope.level.aggregates.values())) {
+    if (QueryLevel.readsAny(keys, scope.level.aggregates.keySet())) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }

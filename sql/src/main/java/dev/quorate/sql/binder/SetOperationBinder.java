@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
@@ -32,7 +33,14 @@ final class SetOperationBinder {
     List<Slot> slots = allocateColumns(operation, left, right);
     LogicalNode node;
     if (operation.operator() == Query.SetOperator.UNION) {
-      node = new LogicalNode.Append(List.of(project(left, slots), project(right, slots)));
+      List<LogicalNode> inputs = new ArrayList<>(findUnionInputs(operation, left));
+      if (!inputs.isEmpty() && Scalars.getTypes(slots).equals(Scalars.getTypes(left.getValues()))) {
+        slots = left.getValues().stream().map(Slot.class::cast).toList();
+      } else {
+        inputs = new ArrayList<>(List.of(project(left, slots)));
+      }
+      inputs.add(project(right, slots));
+      node = new LogicalNode.Append(inputs);
       if (!operation.all()) {
         node = LogicalNode.createDistinct(node, slots);
       }
@@ -40,6 +48,20 @@ final class SetOperationBinder {
       node = compareCounts(operation, project(left, slots), project(right, slots), slots);
     }
     return createResult(node, left, slots);
+  }
+
+  /**
+   * Returns the inputs of {@code left} if it is a union that {@code union} can extend; else none.
+   */
+  private static List<LogicalNode> findUnionInputs(Query.SetOperation union, BoundQuery left) {
+    if (!(union.left().body() instanceof Query.SetOperation)) {
+      return List.of();
+    }
+    LogicalNode node =
+        !union.all() && left.node() instanceof LogicalNode.Aggregate distinct
+            ? distinct.input()
+            : left.node();
+    return node instanceof LogicalNode.Append append ? append.inputs() : List.of();
   }
 
   BoundQuery combineRecursively(

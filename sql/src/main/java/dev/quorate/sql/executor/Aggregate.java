@@ -25,8 +25,6 @@ public final class Aggregate implements Operator {
   public record Grouping(
       RowOrder keys, RowLayout groupLayout, RowLayout inputLayout, boolean isInputSorted) {}
 
-  private static final int ACCUMULATOR_OVERHEAD_BYTES = 16;
-
   private final Operator input;
   private final Grouping grouping;
   private final List<AggregateCall> calls;
@@ -113,7 +111,7 @@ public final class Aggregate implements Operator {
     long estimateStateBytes(Object[] group) {
       long bytes = 0;
       for (int i = firstAccumulator; i < group.length; i++) {
-        bytes += ((Accumulator) group[i]).estimateBytes() - ACCUMULATOR_OVERHEAD_BYTES;
+        bytes += ((Accumulator) group[i]).estimateBytes();
       }
       return bytes;
     }
@@ -175,11 +173,13 @@ public final class Aggregate implements Operator {
   private final class HashedCursor extends PipelineCursor {
     private final Groups groups;
     private final RowHashTable table = new RowHashTable(grouping.keys());
+    private final Workspace.Reservation memory;
     private @Nullable Cursor overflowGroups;
     private int nextEntry = -1;
 
     HashedCursor(Cursor source, Groups groups) {
       super(source);
+      this.memory = groups.context.getWorkspace().createReservation();
       this.groups = groups;
     }
 
@@ -198,7 +198,7 @@ public final class Aggregate implements Operator {
 
     private void readInput() {
       RowOrder keys = grouping.keys();
-      long memoryLimitBytes = groups.context.getWorkspace().getMemoryLimitBytes();
+
       long stateBytes = 0;
       Sorter overflow = null;
       Object[] key = new Object[keys.getKeyCount()];
@@ -208,7 +208,7 @@ public final class Aggregate implements Operator {
         int entry = table.findFirst(key, hash);
         if (entry != RowHashTable.NONE) {
           groups.accumulateRow(table.getRow(entry));
-        } else if (table.getSizeBytes() + stateBytes < memoryLimitBytes) {
+        } else if (memory.tryCover(table.getSizeBytes() + stateBytes)) {
           Object[] group = groups.createGroup();
           groups.accumulateRow(group);
           table.add(group, hash);
@@ -225,6 +225,7 @@ public final class Aggregate implements Operator {
 
     @Override
     public void close() {
+      memory.release();
       if (overflowGroups != null) {
         overflowGroups.close();
       }

@@ -1,23 +1,23 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Locks the current row of one table for each input row, and decodes its newest version. Rows that
  * were deleted meanwhile, or that the statement has written, are skipped.
- *
- * @param recheck the conditions that a row must still satisfy if it changed since it was scanned
- * @param recheckReader decodes the columns of {@code recheck}
  */
-public record LockRows(
-    Operator input, Lock lock, TableReader reader, Scalar recheck, TableReader recheckReader)
+public record LockRows(Operator input, Lock lock, TableReader reader, Recheck recheck)
     implements Operator {
   /** See {@link Transaction#getForUpdate} for {@code revealedMask}. */
   public record Lock(
@@ -26,6 +26,15 @@ public record LockRows(
       LockMode mode,
       Query.WaitPolicy waitPolicy,
       long revealedMask) {}
+
+  /**
+   * What a row that changed since it was scanned must still satisfy.
+   *
+   * @param reader decodes the columns of {@code condition}
+   * @param fixedColumns the columns of conditions that cannot be evaluated again; they must be
+   *     unchanged
+   */
+  public record Recheck(Scalar condition, TableReader reader, List<Slot> fixedColumns) {}
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -61,8 +70,19 @@ public record LockRows(
     if (Arrays.equals(value, scannedValue)) {
       return true;
     }
-    recheckReader.loadRow(key, value, frame);
-    return recheck.test(frame, context);
+    RowCodec codec = reader.layout().getRowCodec();
+    for (Slot column : recheck.fixedColumns) {
+      int position = column.index() - reader.firstSlot();
+      if (Values.compareNullsLast(
+              column.type(),
+              codec.decodeColumn(value, position),
+              codec.decodeColumn(scannedValue, position))
+          != 0) {
+        return false;
+      }
+    }
+    recheck.reader.loadRow(key, value, frame);
+    return recheck.condition.test(frame, context);
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {

@@ -18,13 +18,11 @@ public record RecursiveUnion(
     int workTableSlot,
     @Nullable RowOrder distinctKeys)
     implements Operator {
-  /** The rows seen cannot spill, so they may take this multiple of the memory limit. */
-  private static final int SEEN_ROWS_MEMORY_FACTOR = 32;
-
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     Workspace workspace = context.getWorkspace();
     RowHashTable seenRows = distinctKeys == null ? null : new RowHashTable(distinctKeys);
+    Workspace.Reservation memory = workspace.createUnlimitedReservation();
     return new Cursor() {
       private Cursor source = anchor.open(frame, context);
       private RowStore workTable = new RowStore(layout, workspace);
@@ -35,7 +33,7 @@ public record RecursiveUnion(
         while (true) {
           while (source.next()) {
             Object[] row = layout.captureRow(frame);
-            if (seenRows == null || addIfAbsent(seenRows, row, workspace)) {
+            if (seenRows == null || addIfAbsent(seenRows, row, memory)) {
               newRows.add(row);
               return true;
             }
@@ -54,6 +52,7 @@ public record RecursiveUnion(
 
       @Override
       public void close() {
+        memory.release();
         source.close();
         workTable.close();
         newRows.close();
@@ -61,18 +60,18 @@ public record RecursiveUnion(
     };
   }
 
-  private boolean addIfAbsent(RowHashTable seenRows, Object[] row, Workspace workspace) {
+  private boolean addIfAbsent(RowHashTable seenRows, Object[] row, Workspace.Reservation memory) {
     int hash = Objects.requireNonNull(distinctKeys).computeHash(row);
     if (seenRows.findFirst(row, hash) != RowHashTable.NONE) {
       return false;
     }
-    if (seenRows.getSizeBytes() / SEEN_ROWS_MEMORY_FACTOR > workspace.getMemoryLimitBytes()) {
+    if (!memory.tryCover(seenRows.getSizeBytes())) {
       throw new SqlException(
               SqlState.OUT_OF_MEMORY,
-              "the distinct rows of a recursive UNION exceed "
-                  + SEEN_ROWS_MEMORY_FACTOR
-                  + " times work_mem")
-          .with(SqlException.Field.HINT, "Use UNION ALL, or increase work_mem.");
+              "out of memory for the distinct rows of a recursive UNION, after "
+                  + seenRows.getEntryCount()
+                  + " rows")
+          .with(SqlException.Field.HINT, "UNION ALL needs no memory for earlier rows.");
     }
     seenRows.add(row, hash);
     return true;

@@ -11,7 +11,7 @@ final class RowIndex implements Spillable {
   private final RowOrder keyOrder;
   private final QueryContext context;
   private final RowHashTable table;
-  private final long memoryLimitBytes;
+  private final Workspace.Reservation memory;
   private boolean hasNullKey;
   private @Nullable FileHashTable overflow;
 
@@ -20,14 +20,14 @@ final class RowIndex implements Spillable {
     this.keyOrder = keyOrder;
     this.context = context;
     this.table = new RowHashTable(keyOrder);
-    this.memoryLimitBytes = context.getWorkspace().getMemoryLimitBytes();
+    this.memory = context.getWorkspace().createReservation();
   }
 
   void add(Object[] row) {
     for (int i = 0; i < keyOrder.getKeyCount(); i++) {
       hasNullKey |= row[i] == null;
     }
-    if (table.getSizeBytes() < memoryLimitBytes) {
+    if (memory.tryCover(table.getSizeBytes())) {
       table.add(row, keyOrder.computeHash(row));
       return;
     }
@@ -88,6 +88,7 @@ final class RowIndex implements Spillable {
 
   @Override
   public void close() {
+    memory.release();
     if (overflow != null) {
       overflow.close();
     }

@@ -17,7 +17,9 @@ final class RowStore implements Spillable {
 
   private final RowLayout layout;
   private final Workspace workspace;
-  private final long memoryLimitBytes;
+
+  /** Null if no row stays in memory. */
+  private final Workspace.@Nullable Reservation memory;
 
   private final List<Object[]> residentRows = new ArrayList<>();
   private long residentBytes;
@@ -35,18 +37,22 @@ final class RowStore implements Spillable {
   private long[] blockOffsets = new long[1];
 
   RowStore(RowLayout layout, Workspace workspace) {
-    this(layout, workspace, workspace.getMemoryLimitBytes());
+    this(layout, workspace, workspace.createReservation());
   }
 
-  RowStore(RowLayout layout, Workspace workspace, long memoryLimitBytes) {
+  private RowStore(RowLayout layout, Workspace workspace, Workspace.@Nullable Reservation memory) {
     this.layout = layout;
     this.workspace = workspace;
-    this.memoryLimitBytes = memoryLimitBytes;
+    this.memory = memory;
+  }
+
+  static RowStore createOnDisk(RowLayout layout, Workspace workspace) {
+    return new RowStore(layout, workspace, null);
   }
 
   void add(Object[] row) {
     rowCount++;
-    if (residentBytes < memoryLimitBytes) {
+    if (memory != null && memory.tryCover(residentBytes)) {
       residentBytes += Values.estimateRowBytes(row);
       residentRows.add(row);
       return;
@@ -89,6 +95,9 @@ final class RowStore implements Spillable {
 
   @Override
   public void close() {
+    if (memory != null) {
+      memory.release();
+    }
     if (file != null) {
       file.close();
     }

@@ -22,7 +22,7 @@ final class Sorter implements AutoCloseable {
   private final RowOrder order;
   private final QueryContext context;
   private final long rowLimit;
-  private final long memoryLimitBytes;
+  private final Workspace.Reservation memory;
   private final List<Object[]> buffer = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
   private long bufferBytes;
@@ -40,7 +40,7 @@ final class Sorter implements AutoCloseable {
     this.order = order;
     this.rowLimit = Math.max(rowLimit, 1);
     this.context = context;
-    this.memoryLimitBytes = context.getWorkspace().getMemoryLimitBytes();
+    this.memory = context.getWorkspace().createReservation();
   }
 
   void add(Object[] row) {
@@ -51,7 +51,7 @@ final class Sorter implements AutoCloseable {
     bufferBytes += Values.estimateRowBytes(row);
     if (buffer.size() >= MIN_TRUNCATED_ROWS && buffer.size() / 2 >= rowLimit) {
       truncateBuffer();
-    } else if (bufferBytes >= memoryLimitBytes) {
+    } else if (!memory.tryCover(bufferBytes)) {
       writeRun();
     }
   }
@@ -129,11 +129,12 @@ final class Sorter implements AutoCloseable {
   }
 
   private RowStore createRunStore() {
-    return new RowStore(layout, context.getWorkspace(), 0);
+    return RowStore.createOnDisk(layout, context.getWorkspace());
   }
 
   @Override
   public void close() {
+    memory.release();
     for (Run run : runs) {
       run.rows().close();
     }

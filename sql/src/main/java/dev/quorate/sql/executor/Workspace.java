@@ -6,26 +6,37 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The memory limit and the temporary files of one execution. Closing it deletes the files. */
+/** The memory and the temporary files of one execution. Closing it frees both. */
 public final class Workspace implements AutoCloseable {
   /** Temporary files share a disk with the log, so they must leave it this much free space. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
 
   private static final long DISK_CHECK_INTERVAL_BYTES = 16L << 20;
 
+  /** What each operator may hold without the pool, and the unit in which it takes more. */
+  private static final long MEMORY_UNIT_BYTES = 256 << 10;
+
   private final long memoryLimitBytes;
+  private final MemoryPool pool;
   private final Path temporaryDirectory;
   private final List<TemporaryFile> files = new ArrayList<>();
   private long uncheckedBytes;
+  private long pooledBytes;
 
   /** {@code memoryLimitBytes} applies to each operator that holds rows, like {@code work_mem}. */
-  public Workspace(long memoryLimitBytes, Path temporaryDirectory) {
+  public Workspace(long memoryLimitBytes, MemoryPool pool, Path temporaryDirectory) {
+    this.pool = pool;
     this.memoryLimitBytes = memoryLimitBytes;
     this.temporaryDirectory = temporaryDirectory;
   }
 
-  long getMemoryLimitBytes() {
-    return memoryLimitBytes;
+  Reservation createReservation() {
+    return new Reservation(memoryLimitBytes);
+  }
+
+  /** Returns a reservation for state that cannot spill, and so is limited only by the pool. */
+  Reservation createUnlimitedReservation() {
+    return new Reservation(Long.MAX_VALUE);
   }
 
   TemporaryFile createFile() {
@@ -50,6 +61,42 @@ public final class Workspace implements AutoCloseable {
 
   @Override
   public void close() {
+    if (pooledBytes > 0) {
+      pool.release(pooledBytes);
+      pooledBytes = 0;
+    }
     files.forEach(TemporaryFile::close);
+  }
+
+  /** The memory of one operator. */
+  final class Reservation {
+    private long limitBytes;
+    private long acquiredBytes;
+
+    private Reservation(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+
+    /** Returns whether the operator may hold {@code bytes}. After a refusal it gets no more. */
+    boolean tryCover(long bytes) {
+      while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + acquiredBytes) {
+        if (pool.tryAcquire(MEMORY_UNIT_BYTES)) {
+          acquiredBytes += MEMORY_UNIT_BYTES;
+          pooledBytes += MEMORY_UNIT_BYTES;
+        } else {
+          limitBytes = MEMORY_UNIT_BYTES + acquiredBytes;
+        }
+      }
+      return bytes < limitBytes;
+    }
+
+    void release() {
+      // Closing the workspace has already released everything.
+      if (acquiredBytes > 0 && pooledBytes > 0) {
+        pool.release(acquiredBytes);
+        pooledBytes -= acquiredBytes;
+        acquiredBytes = 0;
+      }
+    }
   }
 }

@@ -12,7 +12,7 @@
  * <ul>
  *   <li>All mutable state is in cursors and in the frame.
  *   <li>An operator has at most one open cursor for each frame.
- *   <li>An operator that holds rows keeps at most the workspace's memory limit of them in memory.
+ *   <li>An operator that holds rows keeps in memory only those that its reservation covers.
  *   <li>A loop that does not read the transaction calls {@code countWork}, so it can be cancelled.
  * </ul>
  */

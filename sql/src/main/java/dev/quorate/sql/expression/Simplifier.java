@@ -6,7 +6,10 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Rewrites an expression to the form that the planner analyzes: constants are folded, relabels are
@@ -72,9 +75,11 @@ public final class Simplifier {
 
   /** Turns {@code (a AND b) OR (a AND c)} into {@code a AND (b OR c)}, to expose join keys. */
   private static Scalar factorOr(List<Scalar> alternatives) {
-    List<Scalar> common = new ArrayList<>(Junction.getConjuncts(alternatives.getFirst()));
+    Set<Scalar> common = new LinkedHashSet<>(Junction.getConjuncts(alternatives.getFirst()));
     for (Scalar alternative : alternatives) {
-      common.retainAll(Junction.getConjuncts(alternative));
+      if (!common.isEmpty()) {
+        common.retainAll(new HashSet<>(Junction.getConjuncts(alternative)));
+      }
     }
     common.removeIf(Scalars::isVolatile);
     if (common.isEmpty()) {
@@ -86,8 +91,9 @@ public final class Simplifier {
       remainder.removeAll(common);
       remainders.add(Junction.and(remainder));
     }
-    common.add(simplifyJunction(false, remainders));
-    return simplifyJunction(true, common);
+    List<Scalar> factors = new ArrayList<>(common);
+    factors.add(simplifyJunction(false, remainders));
+    return simplifyJunction(true, factors);
   }
 
   private static Scalar negate(Scalar condition) {

@@ -27,6 +27,9 @@ final class AccessPlanner {
   /** The assumed size of the only table of a statement, whose size does not affect the choice. */
   private static final double SINGLE_TABLE_ROWS = 100_000;
 
+  /** The number of OR conditions of one scan that are tried as unions of index ranges. */
+  private static final int MAX_DISJUNCTIONS = 4;
+
   private final Planner planner;
   private final QueryContext context;
   private final Planner.IndexBinder indexBinder;
@@ -61,19 +64,21 @@ final class AccessPlanner {
             paths, Comparator.comparingDouble(path -> path.estimate().getCost(request)));
     double bestCost = best.estimate().getCost(request);
     List<AccessPath> bestUnion = List.of(best);
-    for (Scalar conjunct : request.conjuncts()) {
-      if (conjunct instanceof Junction(boolean isAnd, List<Scalar> alternatives)
-          && !isAnd
-          && !Scalars.isVolatile(conjunct)) {
-        List<AccessPath> union = matchAlternatives(table, alternatives, request);
-        double cost =
-            union.isEmpty()
-                ? bestCost
-                : appendPlans(union.stream().map(AccessPath::estimate).toList()).getCost(request);
-        if (cost < bestCost) {
-          bestUnion = union;
-          bestCost = cost;
-        }
+    List<Scalar> disjunctions =
+        request.conjuncts().stream()
+            .filter(conjunct ->
+                conjunct instanceof Junction or && !or.isAnd() && !Scalars.isVolatile(or))
+            .limit(MAX_DISJUNCTIONS)
+            .toList();
+    for (Scalar disjunction : disjunctions) {
+      List<AccessPath> union = matchAlternatives(table, disjunction.getChildren(), request);
+      double cost =
+          union.isEmpty()
+              ? bestCost
+              : appendPlans(union.stream().map(AccessPath::estimate).toList()).getCost(request);
+      if (cost < bestCost) {
+        bestUnion = union;
+        bestCost = cost;
       }
     }
     return appendPlans(bestUnion.stream().map(path -> planPath(path, table)).toList());
@@ -105,6 +110,7 @@ final class AccessPlanner {
     Map<BoundIndex, List<IndexMatch>> rangesByIndex = new LinkedHashMap<>();
     Map<BoundIndex, List<Scalar>> alternativesByIndex = new HashMap<>();
     for (Scalar alternative : alternatives) {
+      context.chargeWork(request.conjuncts().size());
       List<Scalar> conjuncts = new ArrayList<>(Junction.getConjuncts(alternative));
       conjuncts.addAll(request.conjuncts());
       Optional<IndexMatch> best =

@@ -138,7 +138,7 @@ final class JoinPlanner {
       eligible.set(
           i, SlotSets.containsAll(joined, prerequisites.get(i)) && (prefix != null || !isOuter));
     }
-    if (prefix != null && eligible.cardinality() > MAX_FIRST_MEMBERS) {
+    if (prefix != null && (eligible.cardinality() > MAX_FIRST_MEMBERS || planner.isOverBudget())) {
       BitSet connected = new BitSet();
       edges.stream()
           .filter(edge -> edge.members().intersects(joined))
@@ -148,7 +148,11 @@ final class JoinPlanner {
       }
     }
     List<Prefix> extensions = new ArrayList<>();
-    eligible.stream().forEach(memberIndex -> extensions.add(extendPrefix(prefix, memberIndex)));
+    for (int memberIndex : eligible.stream().toArray()) {
+      if (extensions.isEmpty() || !planner.isOverBudget()) {
+        extensions.add(extendPrefix(prefix, memberIndex));
+      }
+    }
     return extensions;
   }
 

@@ -56,13 +56,29 @@ final class LockPlanner {
         && rowLock.waitPolicy() == Query.WaitPolicy.WAIT) {
       return input.extend(lookup.withLock(lock, reader), 1);
     }
-    Scalar recheck = planner.compile(Junction.and(conditions));
     return input.extend(
-        new LockRows(input.operator(), lock, reader, recheck, table.createReader(conditionSlots)),
-        1);
+        new LockRows(input.operator(), lock, reader, createRecheck(table, conditions)), 1);
   }
 
-  /** Collects the repeatable conditions that every row of {@code node} satisfies. */
+  /** A subquery that may be running as a member of the join cannot run a second time. */
+  private LockRows.Recheck createRecheck(BoundTable table, List<Scalar> conditions) {
+    List<Scalar> repeatable = new ArrayList<>();
+    BitSet fixedSlots = new BitSet();
+    for (Scalar condition : conditions) {
+      if (condition instanceof Subquery || Scalars.isVolatile(condition)) {
+        condition.collectSlots(fixedSlots);
+      } else {
+        repeatable.add(condition);
+      }
+    }
+    fixedSlots.and(Scalars.getSlots(table.getColumns()));
+    return new LockRows.Recheck(
+        planner.compiler.compileConjuncts(repeatable),
+        table.createReader(Scalars.getSlots(repeatable)),
+        planner.slots.getSlots(fixedSlots));
+  }
+
+  /** Collects the conditions that every row of {@code node} satisfies. */
   private static void collectConditions(LogicalNode node, List<Scalar> conditions) {
     switch (node) {
       case LogicalNode.Filter filter -> {
@@ -82,12 +98,7 @@ final class LockPlanner {
     }
   }
 
-  /** A subquery is left out: it may be running as a member of the join, and cannot run twice. */
   private static void addConjuncts(Scalar condition, List<Scalar> conditions) {
-    for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(condition))) {
-      if (!Scalars.isVolatile(conjunct) && !(conjunct instanceof Subquery)) {
-        conditions.add(conjunct);
-      }
-    }
+    conditions.addAll(Junction.getConjuncts(Simplifier.simplify(condition)));
   }
 }

@@ -49,9 +49,13 @@ public final class Planner {
     Scalar bindExpression(BoundTable table, String text);
   }
 
-  /** After this many nodes, the planner stops comparing alternatives for nested queries. */
-  private static final int SEARCH_BUDGET = 20_000;
+  /**
+   * Comparing alternatives takes time exponential in the nesting of queries. After this many nodes
+   * other than scans, joins keep their written order and nested queries are hashed.
+   */
+  private static final int SEARCH_BUDGET = 4000;
 
+  private static final int WORK_PER_NODE = 4;
   private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
   private static final double PLANNED_ROW_COUNT = 1000;
   private static final double RECURSION_DEPTH = 10;
@@ -100,9 +104,8 @@ public final class Planner {
   }
 
   Plan planNode(LogicalNode node, Request request) {
-    if (++plannedNodeCount % 64 == 0) {
-      context.chargeWork(64);
-    }
+    context.chargeWork(WORK_PER_NODE + request.conjuncts().size());
+    plannedNodeCount += node instanceof LogicalNode.TableScan ? 0 : 1;
     return measure(
         switch (node) {
           case LogicalNode.TableScan scan -> access.planScan(scan.table(), request);

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.MemoryPool;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
@@ -108,7 +109,9 @@ public final class ExecutionContext implements QueryContext {
     if (workspace == null) {
       workspace =
           new Workspace(
-              session.getSettings().getWorkMemoryBytes(), environment.temporaryDirectory());
+              session.getSettings().getWorkMemoryBytes(),
+              MemoryPool.PROCESS,
+              environment.temporaryDirectory());
     }
     return workspace;
   }

@@ -1,7 +1,7 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.ByteStrings;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /** A key for hash maps. It is comparable, so that colliding keys cost logarithmic time. */
 final class Key implements Comparable<Key> {
@@ -10,10 +10,7 @@ final class Key implements Comparable<Key> {
 
   Key(byte[] bytes) {
     this.bytes = bytes;
-    // Arrays.hashCode collides heavily on big-endian integers.
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, bytes.length);
-    hash = (int) crc.getValue();
+    hash = ByteStrings.hash(bytes);
   }
 
   @Override

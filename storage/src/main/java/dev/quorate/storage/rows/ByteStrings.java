@@ -2,10 +2,18 @@ package dev.quorate.storage.rows;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
-/** Byte strings prefixed with their length as an unsigned LEB128 number. */
+/** Hashes byte strings, and encodes them after their length as an unsigned LEB128 number. */
 public final class ByteStrings {
   private ByteStrings() {}
+
+  /** Returns a hash for tables in memory. Arrays.hashCode collides on big-endian integers. */
+  public static int hash(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, bytes.length);
+    return (int) crc.getValue();
+  }
 
   public static int getEncodedSize(byte[] bytes) {
     return (38 - Integer.numberOfLeadingZeros(bytes.length | 1)) / 7 + bytes.length;

@@ -52,7 +52,7 @@ public final class RowBatch {
     add(key, null);
   }
 
-  /** Deletes [{@code from}, {@code to}). */
+  /** Deletes [{@code from}, {@code to}), whose keys must never be read again: they stay cached. */
   public void deleteRange(byte[] from, byte[] to) {
     deletedRanges.add(new Range(from, to));
     addSize(from, to);
@@ -64,6 +64,12 @@ public final class RowBatch {
 
   public int getSizeBytes() {
     return sizeBytes;
+  }
+
+  void updateCache(RowCache cache, long batchNumber) {
+    for (Write write : writes) {
+      cache.update(write.key(), write.value(), batchNumber);
+    }
   }
 
   byte[] serialize() {

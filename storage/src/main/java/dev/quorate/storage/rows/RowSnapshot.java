@@ -20,23 +20,35 @@ public final class RowSnapshot extends ReferenceCounted {
 
   private final RowStore store;
   private final RocksDB rocksDb;
+  private final RowCache cache;
+  private final long batchNumber;
   private final Snapshot snapshot;
   private final ReadOptions readOptions;
 
-  RowSnapshot(RowStore store, RocksDB rocksDb) {
+  RowSnapshot(RowStore store, RocksDB rocksDb, RowCache cache, long batchNumber) {
     store.retain();
     this.store = store;
     this.rocksDb = rocksDb;
+    this.cache = cache;
+    this.batchNumber = batchNumber;
     snapshot = rocksDb.getSnapshot();
     readOptions = new ReadOptions().setSnapshot(snapshot);
   }
 
   public byte @Nullable [] get(byte[] key) {
+    byte[] value = cache.get(key, batchNumber);
+    if (value != null) {
+      return value;
+    }
     try {
-      return rocksDb.get(readOptions, key);
+      value = rocksDb.get(readOptions, key);
     } catch (RocksDBException e) {
       throw recordReadFailure(e);
     }
+    if (value != null) {
+      cache.offer(key, value, batchNumber);
+    }
+    return value;
   }
 
   RowStoreException recordReadFailure(RocksDBException cause) {

@@ -19,11 +19,15 @@ public final class RowStore extends ReferenceCounted {
 
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
+  private final RowCache cache;
   private final Runnable onFreed;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private volatile @Nullable RowStoreException readCorruption;
 
-  private RowStore(RowStoreOptions options, RocksDB rocksDb, Runnable onFreed) {
+  private long lastBatchNumber;
+
+  private RowStore(RowStoreOptions options, RocksDB rocksDb, long cacheBytes, Runnable onFreed) {
+    cache = new RowCache(cacheBytes);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -35,9 +39,11 @@ public final class RowStore extends ReferenceCounted {
   }
 
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
-    RowStoreOptions options = new RowStoreOptions(memoryBytes);
+    long cacheBytes = memoryBytes / 4;
+    RowStoreOptions options = new RowStoreOptions(memoryBytes - cacheBytes);
     try {
-      return new RowStore(options, RocksDB.open(options.get(), directory.toString()), onFreed);
+      RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
+      return new RowStore(options, rocksDb, cacheBytes, onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);
@@ -46,6 +52,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */
   public void write(RowBatch batch) {
+    batch.updateCache(cache, ++lastBatchNumber);
     try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
       rocksDb.write(writeOptions, writeBatch);
     } catch (RocksDBException e) {
@@ -69,8 +76,9 @@ public final class RowStore extends ReferenceCounted {
     return failure;
   }
 
+  /** Only the thread that writes may call this, so that the snapshot's batch number is exact. */
   public RowSnapshot createSnapshot() {
-    return new RowSnapshot(this, rocksDb);
+    return new RowSnapshot(this, rocksDb, cache, lastBatchNumber);
   }
 
   /** Returns the value of {@code key} that would survive a power loss. */
@@ -113,6 +121,7 @@ public final class RowStore extends ReferenceCounted {
   @Override
   protected void free() {
     rocksDb.close();
+    cache.close();
     writeOptions.close();
     options.close();
     onFreed.run();

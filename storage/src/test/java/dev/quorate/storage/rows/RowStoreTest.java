@@ -1,0 +1,84 @@
+package dev.quorate.storage.rows;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowStoreTest {
+  private record Expectation(RowSnapshot snapshot, Map<Integer, byte[]> rows) {}
+
+  @TempDir Path directory;
+
+  /** Keys share their first 16 bytes, which are all that a batch compares inline. */
+  private static byte[] encodeKey(int id) {
+    return ("0123456789abcdef" + id).getBytes(US_ASCII);
+  }
+
+  @Test
+  void givesEachSnapshotItsOwnValuesWhileTheCacheWraps() {
+    Random random = new Random(1);
+    Map<Integer, byte[]> rows = new HashMap<>();
+    List<Expectation> open = new ArrayList<>();
+    try (RowStore store = RowStore.open(directory, 8 << 20)) {
+      for (int round = 0; round < 600; round++) {
+        RowBatch batch = new RowBatch();
+        for (int count = 0; count < 100; count++) {
+          int id = random.nextInt(1 + random.nextInt(3_000));
+          byte[] value = new byte[random.nextInt(10) == 0 ? 0 : random.nextInt(2_400)];
+          random.nextBytes(value);
+          if (random.nextInt(8) == 0) {
+            batch.delete(encodeKey(id));
+            rows.remove(id);
+          } else {
+            batch.put(encodeKey(id), value);
+            rows.put(id, value);
+          }
+        }
+        store.write(batch);
+        open.add(new Expectation(store.createSnapshot(), Map.copyOf(rows)));
+        for (int count = 0; count < 300; count++) {
+          Expectation expected = open.get(random.nextInt(open.size()));
+          int id = random.nextInt(1 + random.nextInt(3_000));
+          assertThat(expected.snapshot().get(encodeKey(id))).isEqualTo(expected.rows().get(id));
+        }
+        if (open.size() > 5) {
+          open.remove(random.nextInt(open.size())).snapshot().close();
+        }
+      }
+      open.forEach(expectation -> expectation.snapshot().close());
+    }
+  }
+
+  @Test
+  void cachesValueOnlyForSnapshotsThatHoldIt() {
+    try (RowCache cache = new RowCache(1 << 20)) {
+      byte[] key = encodeKey(1);
+      cache.update(key, new byte[] {5}, 5);
+      assertThat(cache.get(key, 4)).isNull();
+      assertThat(cache.get(key, 6)).containsExactly(5);
+      cache.update(key, null, 7);
+      cache.offer(key, new byte[] {5}, 6);
+      assertThat(cache.get(key, 7)).isNull();
+    }
+  }
+
+  @Test
+  void reportsOnlyFlushedValuesAsDurable() {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      RowBatch batch = new RowBatch();
+      batch.put(encodeKey(1), new byte[] {1});
+      store.write(batch);
+      assertThat(store.getFlushed(encodeKey(1))).isNull();
+      store.flush();
+      assertThat(store.getFlushed(encodeKey(1))).containsExactly(1);
+    }
+  }
+}

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,7 @@ final class LockOwner {
         }
         if (isNew && (granted || enqueue)) {
           entries.add(entry);
-          memory.add(ENTRY_OVERHEAD_BYTES + key.bytes.length);
+          memory.add(getHeapSize(key));
         }
         return granted ? entry : null;
       }
@@ -151,6 +152,27 @@ final class LockOwner {
     acquire(getTableKey(tableId), mode);
   }
 
+  int getLockCount() {
+    return entries.size();
+  }
+
+  /** Releases the row locks first taken at or after {@code firstIndex}. Table locks are kept. */
+  void releaseRowLocksFrom(int firstIndex, Consumer<Key> onReleased) {
+    List<RowEntry> later = entries.subList(firstIndex, entries.size());
+    List<RowEntry> kept = new ArrayList<>();
+    for (RowEntry entry : later) {
+      if (ReservedKeys.isReserved(entry.key.bytes)) {
+        kept.add(entry);
+      } else {
+        onReleased.accept(entry.key);
+        rows.release(entry, this);
+        memory.add(-getHeapSize(entry.key));
+      }
+    }
+    later.clear();
+    entries.addAll(kept);
+  }
+
   void releaseAll() {
     cancelRequest();
     for (RowEntry entry : entries) {
@@ -197,6 +219,10 @@ final class LockOwner {
       }
     }
     return false;
+  }
+
+  private static int getHeapSize(Key key) {
+    return ENTRY_OVERHEAD_BYTES + key.bytes.length;
   }
 
   private static Key getTableKey(long tableId) {

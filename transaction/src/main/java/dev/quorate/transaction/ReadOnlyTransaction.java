@@ -204,6 +204,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    throw refuseWrite();
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     throw refuseWrite();
   }

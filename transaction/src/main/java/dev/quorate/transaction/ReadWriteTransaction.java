@@ -21,6 +21,8 @@ final class ReadWriteTransaction extends BaseTransaction {
     }
   }
 
+  private record Savepoint(int writeCount, int lockCount) {}
+
   private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
   private static final AtomicLong LAST_PRIVATE_SCHEMA_VERSION = new AtomicLong();
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
@@ -36,6 +38,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   private final MemoryAccount memory;
   private final WriteSet writes;
   private final SequenceDraws draws = new SequenceDraws();
+  private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> alteredTableIds = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
 
@@ -295,6 +298,15 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    if (isolation == Isolation.SERIALIZABLE) {
+      return getForUpdate(key, mode, revealedMask);
+    }
+    byte[] value = get(key, ColumnMasks.NONE);
+    return value == null ? null : lockAndReread(key, value, mode, revealedMask);
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     startOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));
@@ -432,12 +444,24 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public int createSavepoint() {
-    return writes.size();
+    Savepoint savepoint = new Savepoint(writes.size(), locks.getLockCount());
+    if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
+      savepoints.add(savepoint);
+    }
+    return savepoints.size();
   }
 
   @Override
   public void rollbackToSavepoint(int savepoint) {
-    undoTo(savepoint);
+    Savepoint target = savepoint == 0 ? new Savepoint(0, 0) : savepoints.get(savepoint - 1);
+    savepoints.subList(savepoint, savepoints.size()).clear();
+    undoTo(target.writeCount());
+    // What was read under a lock needs validation once the lock is gone.
+    locks.releaseRowLocksFrom(
+        target.lockCount(), key -> getSnapshot().recordKey(key, ColumnMasks.ALL));
+    if (snapshot != null) {
+      snapshot.endAttempt(true);
+    }
   }
 
   private void undoTo(int keptCount) {

@@ -10,6 +10,10 @@ final class ReservedKeys {
 
   private ReservedKeys() {}
 
+  static boolean isReserved(byte[] key) {
+    return key[0] == 0;
+  }
+
   static byte[] forOutcomeChunk(long chunkIndex) {
     return encode('O', chunkIndex);
   }

@@ -105,6 +105,12 @@ public interface Transaction {
   byte @Nullable [] lockAndReread(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask);
 
+  /**
+   * Is {@link #getForUpdate} for the target of a statement, rather than for a constraint: at READ
+   * COMMITTED, a key that the snapshot lacks is neither locked nor waited for.
+   */
+  byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask);
+
   /** Locks {@code key} if that needs no wait, for NOWAIT and SKIP LOCKED. */
   boolean tryLock(byte[] key, LockMode mode);
 
@@ -182,10 +188,10 @@ public interface Transaction {
 
   // Between statements
 
-  /** Returns a position for {@link #rollbackToSavepoint}. A savepoint needs no release. */
+  /** Returns a savepoint, which needs no release. Savepoint 0 is the transaction's start. */
   int createSavepoint();
 
-  /** Undoes the writes since {@code savepoint}. Locks are kept. */
+  /** Undoes the writes since {@code savepoint}, and releases the row locks first taken since. */
   void rollbackToSavepoint(int savepoint);
 
   /**

@@ -55,6 +55,31 @@ class LockingTest extends TransactionFixture {
   }
 
   @Test
+  void releasesLocksAtSavepointAndValidatesWhatTheyProtected() {
+    commitValue(1, 10);
+    Transaction transaction = begin();
+    put(transaction, 2, 0);
+    int savepoint = transaction.createSavepoint();
+    lock(transaction, 1, LockMode.EXCLUSIVE);
+    transaction.rollbackToSavepoint(savepoint);
+    assertThat(database.getCoordinator().listLocks()).hasSize(1);
+    commitValue(1, 11);
+    assertFails(Reason.SERIALIZATION_FAILURE, () -> transaction.commit().join());
+  }
+
+  @Test
+  void doesNotWaitForUncommittedInsertionAtReadCommitted() {
+    Transaction inserter = begin();
+    Transaction updater = database.begin(Isolation.READ_COMMITTED);
+    put(inserter, 1, 0);
+    updater.setBlocking(false);
+    assertThat(updater.runStatement(() -> updater.findForUpdate(encodeKey(1), LockMode.UPDATE, 0)))
+        .isNull();
+    inserter.rollback();
+    updater.rollback();
+  }
+
+  @Test
   void detectsDeadlockOfThree() {
     Transaction[] transactions = {begin(), begin(), begin()};
     for (int index = 0; index < 3; index++) {

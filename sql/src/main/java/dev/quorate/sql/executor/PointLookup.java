@@ -54,7 +54,7 @@ public record PointLookup(
       value =
           transaction.isWrittenByStatement(key)
               ? null
-              : transaction.getForUpdate(key, lock.mode(), lock.revealedMask());
+              : transaction.findForUpdate(key, lock.mode(), lock.revealedMask());
     }
     if (value == null) {
       return false;

@@ -27,7 +27,7 @@ async def run_application(connection):
     print(await connection.fetch("SELECT * FROM parcel WHERE id = ANY($1) ORDER BY id", [1, 3]))
     print(await connection.fetchval("SELECT count(*) FROM parcel WHERE state = ANY($1)", ["booked"]))
     statement = await connection.prepare("SELECT label, weight FROM parcel WHERE id = $1 AND sent_at < $2")
-    print(statement.get_parameters(), statement.get_attributes())
+    print(statement.get_parameters(), statement.get_attributes(), await statement.fetch(1, sent_at))
     async with connection.transaction(isolation="serializable"):
         try:
             async with connection.transaction():

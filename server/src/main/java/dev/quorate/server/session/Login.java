@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.Channel;
@@ -30,7 +31,7 @@ final class Login implements HandshakeListener {
    */
   record Policy(@Nullable ScramVerifier superuserVerifier, ConnectionLimit connectionLimit) {}
 
-  private static final String DATABASE_NAME = "quorate";
+  private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Policy policy;

@@ -193,4 +193,21 @@ public sealed interface Expr {
 
   /** {@code DEFAULT}. It parses anywhere, and is valid only as a value that is assigned. */
   record Default(Position position) implements Expr {}
+
+  enum GroupingKind {
+    ROLLUP,
+    CUBE,
+    SETS
+  }
+
+  /**
+   * An element of {@code GROUP BY}. {@code GROUP BY ()} is {@code GROUPING SETS (())}.
+   *
+   * @param elements expressions, parenthesized lists as {@link Row}s, and, within {@code SETS},
+   *     empty rows and further grouping sets
+   */
+  record GroupingSet(GroupingKind kind, List<Expr> elements, Position position) implements Expr {}
+
+  /** {@code GROUPING(arguments)}. */
+  record Grouping(List<Expr> arguments, Position position) implements Expr {}
 }

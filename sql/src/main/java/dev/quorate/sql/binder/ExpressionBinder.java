@@ -1,6 +1,9 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Call;
@@ -138,6 +141,7 @@ final class ExpressionBinder {
       case Expr.Case caseExpr -> bindCase(caseExpr);
       case Expr.Conditional conditional -> bindConditional(conditional);
       case Expr.ValueFunction function -> new FunctionBinder(scope, this).bindKeyword(function);
+      case Expr.GroupingSet _, Expr.Grouping _ -> throw SqlException.unsupported("GROUPING SETS");
       case Expr.FunctionCall call -> new FunctionBinder(scope, this).bindCall(call);
       case Expr.NamedArgument _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "a named argument is not allowed here");
@@ -242,6 +246,17 @@ final class ExpressionBinder {
     boolean isSlice = chain.stream().anyMatch(Expr.Slice.class::isInstance);
     if (container.type().is(Types.JSONB) && !isSlice) {
       return bindJsonPath(container, chain);
+    }
+    if (container.type().is(Types.NAME)
+        && expr instanceof Expr.Subscript(Expr.ColumnRef column, Expr index, Position position)) {
+      // A name is also a zero-based array of "char", which pg_dump relies on.
+      Expr one = new Expr.Literal(Expr.LiteralKind.INTEGER, "1", position);
+      List<Expr> arguments = List.of(column, new Expr.Binary("+", index, one, position), one);
+      return bind(
+          new Expr.Cast(
+              Expr.FunctionCall.of(QualifiedName.of("substr"), arguments),
+              TypeName.ofBuiltin("char"),
+              position));
     }
     if (!container.type().isArray()) {
       throw new SqlException(

@@ -1,13 +1,16 @@
 package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.QualifiedName;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Prints expressions. */
 final class ExpressionPrinter {
+  /** Unreserved keywords that begin other syntax when a parenthesis follows them. */
+  private static final Set<String> CALL_LIKE_KEYWORDS = Set.of("operator", "rollup", "cube");
+
   private ExpressionPrinter() {}
 
   static void printExpression(SqlWriter out, Expr expression) {
@@ -201,6 +204,8 @@ final class ExpressionPrinter {
       case Expr.NamedArgument argument ->
           printClause(out, Identifiers.quote(argument.name()) + " => ", argument.value());
       case Expr.Default _ -> out.write("DEFAULT");
+      case Expr.Grouping grouping -> printEnclosed(out, "GROUPING(", grouping.arguments(), ")");
+      case Expr.GroupingSet set -> printGroupingSet(out, set);
       default -> throw new IllegalArgumentException("not a primary expression: " + expression);
     }
   }
@@ -214,6 +219,22 @@ final class ExpressionPrinter {
     out.write(opening);
     printList(out, "", elements, "");
     out.write(closing);
+  }
+
+  private static void printGroupingSet(SqlWriter out, Expr.GroupingSet set) {
+    boolean isSets = set.kind() == Expr.GroupingKind.SETS;
+    out.writeList(
+        isSets ? "GROUPING SETS (" : set.kind() + " (",
+        set.elements(),
+        element -> {
+          if (element instanceof Expr.Row(List<Expr> fields, _)
+              && (fields.size() > 1 || (isSets && fields.isEmpty()))) {
+            printEnclosed(out, "(", fields, ")");
+          } else {
+            printExpression(out, element);
+          }
+        },
+        ")");
   }
 
   private static void printArrayOperand(SqlWriter out, Expr operand) {
@@ -237,8 +258,8 @@ final class ExpressionPrinter {
 
   private static void printCall(SqlWriter out, Expr.FunctionCall call) {
     out.write(
-        call.name().equals(QualifiedName.of("operator"))
-            ? "\"operator\""
+        call.name().schema() == null && CALL_LIKE_KEYWORDS.contains(call.name().name())
+            ? '"' + call.name().name() + '"'
             : Identifiers.quote(call.name()),
         "(");
     out.writeIf(call.star(), "*");

@@ -105,6 +105,7 @@ final class FromParser {
   }
 
   private static Expr parseCall(TokenStream tokens) {
+    tokens.require(!tokens.isAt("grouping", "("));
     Expr special = FunctionParser.parseSpecialForm(tokens);
     if (special != null) {
       return special;

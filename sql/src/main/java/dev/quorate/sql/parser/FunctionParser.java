@@ -100,8 +100,9 @@ final class FunctionParser {
       case "substring" -> parseIfCalled(tokens, () -> parseSubstring(tokens, position));
       case "overlay" -> parseIfCalled(tokens, () -> parseOverlay(tokens, position));
       case "trim" -> parseIfCalled(tokens, () -> parseTrim(tokens, position));
-      case "grouping",
-          "normalize",
+      case "grouping" ->
+          parseIfCalled(tokens, () -> new Expr.Grouping(parseExpressions(tokens), position));
+      case "normalize",
           "treat",
           "xmlconcat",
           "xmlelement",

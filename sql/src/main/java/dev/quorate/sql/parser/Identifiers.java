@@ -13,6 +13,9 @@ public final class Identifiers {
   /** The longest identifier, in UTF-8 bytes. A longer one is truncated, as in PostgreSQL. */
   public static final int MAX_BYTES = 63;
 
+  /** The name of a cluster's only database, which a qualified name may start with. */
+  public static final String DATABASE_NAME = "quorate";
+
   private Identifiers() {}
 
   /** Returns {@code name} in double quotes if it would not otherwise parse as itself. */
@@ -118,9 +121,17 @@ public final class Identifiers {
     return switch (parts.size()) {
       case 1 -> new QualifiedName(null, parts.getFirst(), position);
       case 2 -> new QualifiedName(parts.getFirst(), parts.getLast(), position);
-      case 3 ->
+      case 3 -> {
+        if (!parts.getFirst().equals(DATABASE_NAME)) {
           throw position.attachTo(
-              SqlException.unsupported("the database-qualified name " + String.join(".", parts)));
+              new SqlException(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "cross-database references are not implemented: \""
+                      + String.join(".", parts)
+                      + "\""));
+        }
+        yield new QualifiedName(parts.get(1), parts.getLast(), position);
+      }
       default ->
           throw position.attachTo(
               new SqlException(

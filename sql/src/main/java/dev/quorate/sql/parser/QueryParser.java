@@ -215,23 +215,43 @@ final class QueryParser {
 
   private static List<Expr> parseGroupBy(TokenStream tokens) {
     tokens.expect("by");
-    tokens.acceptEither("distinct", "all");
+    boolean distinct = tokens.acceptEither("distinct", "all");
     List<Expr> keys = new ArrayList<>();
     do {
-      if (tokens.isAt("rollup", "(")
-          || tokens.isAt("cube", "(")
-          || tokens.isAt("grouping", "sets")
-          || tokens.isAt("(", ")")) {
-        throw tokens.createUnsupportedError("grouping by ROLLUP, CUBE or GROUPING SETS");
-      }
       boolean isParenthesized = tokens.isAt("(");
-      Expr key = parseExpression(tokens);
-      keys.addAll(
-          isParenthesized && key instanceof Expr.Row row && !row.fields().isEmpty()
-              ? row.fields()
-              : List.of(key));
+      Expr key = parseGroupingElement(tokens);
+      if (distinct && key instanceof Expr.GroupingSet) {
+        throw tokens.createUnsupportedError("GROUP BY DISTINCT with grouping sets");
+      }
+      if (!isParenthesized || !(key instanceof Expr.Row row)) {
+        keys.add(key);
+      } else if (row.fields().isEmpty()) {
+        keys.add(new Expr.GroupingSet(Expr.GroupingKind.SETS, List.of(row), row.position()));
+      } else {
+        keys.addAll(row.fields());
+      }
     } while (tokens.accept(","));
     return List.copyOf(keys);
+  }
+
+  private static Expr parseGroupingElement(TokenStream tokens) {
+    Position position = tokens.getPosition();
+    if (tokens.accept("(", ")")) {
+      return new Expr.Row(List.of(), position);
+    }
+    if (tokens.isAt("rollup", "(") || tokens.isAt("cube", "(")) {
+      return new Expr.GroupingSet(
+          tokens.expectKeywords(Expr.GroupingKind.values()),
+          tokens.parseParenthesized(() -> parseExpressions(tokens)),
+          position);
+    }
+    if (!tokens.accept("grouping", "sets")) {
+      return parseExpression(tokens);
+    }
+    int outerHeight = tokens.enterRule();
+    List<Expr> elements = tokens.parseParenthesizedList(() -> parseGroupingElement(tokens));
+    tokens.leaveRule(outerHeight);
+    return new Expr.GroupingSet(Expr.GroupingKind.SETS, elements, position);
   }
 
   private static Query.NamedWindow parseNamedWindow(TokenStream tokens) {

@@ -1,11 +1,17 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.SessionStatement.SetVariable;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Interval;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +87,9 @@ final class SettingParser {
       if (tokens.accept("local")) {
         return new SetVariable("timezone", List.of(), local);
       }
-      tokens.refuse("interval", "SET TIME ZONE INTERVAL");
+      if (tokens.isAt("interval")) {
+        return new SetVariable("timezone", List.of(parseOffsetHours(tokens)), local);
+      }
       tokens.require(!tokens.peek().isName() || tokens.peek().isFunctionName());
       return parseSingleValue(tokens, "timezone", local);
     }
@@ -99,6 +107,23 @@ final class SettingParser {
         name,
         tokens.accept("default") ? List.of() : List.of(OptionParser.parseValue(tokens)),
         local);
+  }
+
+  /** Parses an interval literal, and returns it in the equivalent form of a number of hours. */
+  private static String parseOffsetHours(TokenStream tokens) {
+    Expr.Cast literal = TypeParser.parseKeywordLiteral(tokens);
+    String text = ((Expr.Literal) literal.operand()).text();
+    Interval offset =
+        (Interval)
+            Types.INTERVAL
+                .withModifiers(literal.type().modifiers())
+                .parseText(text, TypeContext.DEFAULT);
+    if (offset.months() != 0 || offset.days() != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "time zone interval \"" + text + "\" must have no months or days");
+    }
+    return Double.toString(offset.microseconds() / 3.6e9);
   }
 
   private static String parseSettingName(TokenStream tokens) {

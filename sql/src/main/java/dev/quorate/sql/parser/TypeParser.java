@@ -68,7 +68,7 @@ final class TypeParser {
   }
 
   /** Parses a literal for which {@link #isAtKeywordLiteral} holds. */
-  static Expr parseKeywordLiteral(TokenStream tokens) {
+  static Expr.Cast parseKeywordLiteral(TokenStream tokens) {
     Position position = tokens.getPosition();
     boolean hasFieldsAfter = tokens.isAt("interval") && !tokens.peek(1).is("(");
     TypeName type = parseElementType(tokens, true);

@@ -12,7 +12,9 @@ import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -76,6 +78,12 @@ final class DefinitionFunctions {
                           .collect(Collectors.joining(", ")))
                   .orElse(null));
     }
+    functions.define(
+        "oidvectortypes(oidvector) text",
+        call ->
+            Arrays.stream(((ArrayValue) call.arguments()[0]).elements())
+                .map(oid -> formatType(new Call(call.context(), new Object[] {oid, null})))
+                .collect(Collectors.joining(", ")));
     ABSENT_OBJECT_PRINTERS.forEach(declaration -> functions.define(declaration, _ -> null));
   }
 

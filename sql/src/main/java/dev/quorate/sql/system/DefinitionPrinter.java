@@ -12,8 +12,8 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.parser.Identifiers;
@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 final class DefinitionPrinter {
   private final ExecutionContext context;
   private final Catalog catalog;
+  private final NameResolver storedNames;
 
   /** Whether to omit the parentheses and schema names that are not needed. */
   private final boolean pretty;
@@ -37,6 +38,7 @@ final class DefinitionPrinter {
   DefinitionPrinter(ExecutionContext context, boolean pretty) {
     this.context = context;
     this.catalog = context.getCatalog();
+    this.storedNames = NameResolver.forStoredExpressions(catalog);
     this.pretty = pretty;
   }
 
@@ -45,7 +47,7 @@ final class DefinitionPrinter {
     Expr expression = Parser.parseExpression(stored);
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
-        .map(element -> Trees.rewrite(element, this::shortenNames))
+        .map(element -> Trees.rewrite(element, this::translateName))
         .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)
         .collect(Collectors.joining(", "));
   }
@@ -108,7 +110,7 @@ final class DefinitionPrinter {
             node ->
                 node instanceof FromItem.Relation item
                     ? renameRelation(view, item)
-                    : shortenNames(node));
+                    : translateName(node));
     return " " + SqlPrinter.print(query) + ";";
   }
 
@@ -154,24 +156,28 @@ final class DefinitionPrinter {
     return isRenamed ? names : List.of();
   }
 
-  /** Rewrites the stored name of a sequence or an enum as the search path requires. */
-  private Object shortenNames(Object node) {
-    if (node instanceof Expr.Cast(Expr.Literal literal, TypeName type, Position position)
-        && type.name().name().equals("regclass")
-        && !type.isArray()
-        && literal.kind() != Expr.LiteralKind.NULL) {
-      String name =
-          Types.REGCLASS.formatText(Types.REGCLASS.parseText(literal.text(), context), context);
-      return new Expr.Cast(
-          new Expr.Literal(Expr.LiteralKind.STRING, name, position),
-          new TypeName(QualifiedName.of("regclass"), List.of(), false),
-          position);
+  /** Rewrites the stored name of a sequence or an enum for the session's search path. */
+  private Object translateName(Object node) {
+    if (node instanceof Expr.Cast cast) {
+      Relation relation = SystemObjectNames.findRegclassConstant(storedNames, cast);
+      return relation == null
+          ? node
+          : new Expr.Cast(
+              new Expr.Literal(
+                  Expr.LiteralKind.STRING,
+                  SystemObjectNames.formatRelation(context, relation),
+                  Position.NONE),
+              cast.type(),
+              Position.NONE);
     }
     if (node instanceof TypeName type) {
-      EnumType visible = context.createResolver().findEnum(QualifiedName.of(type.name().name()));
-      if (visible != null
-          && catalog.get(Schema.class, visible.schemaOid()).name().equals(type.name().schema())) {
-        return new TypeName(QualifiedName.of(visible.name()), type.modifiers(), type.isArray());
+      EnumType enumType = storedNames.findEnum(type.name());
+      if (enumType != null && Types.findByName(enumType.name()) == null) {
+        return new TypeName(
+            Identifiers.parseQualifiedName(
+                SystemObjectNames.formatType(context, enumType.toDataType())),
+            type.modifiers(),
+            type.isArray());
       }
     }
     return node;

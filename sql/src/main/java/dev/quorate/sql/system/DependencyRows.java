@@ -6,11 +6,14 @@ import static dev.quorate.sql.system.SystemOids.PG_NAMESPACE;
 import static dev.quorate.sql.system.SystemOids.PG_REWRITE;
 import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -39,6 +42,22 @@ final class DependencyRows {
     }
     for (Relation relation : catalog.list(Relation.class)) {
       writer.writeRelation(relation);
+    }
+    NameResolver storedNames = NameResolver.forStoredExpressions(catalog);
+    for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
+      writer.addColumnDependencies(
+          SystemOids.PG_ATTRDEF,
+          value.oid(),
+          AUTOMATIC,
+          value.table().oid(),
+          List.of(value.position()));
+      for (Expr.Cast cast : Trees.findAll(value.expression(), Expr.Cast.class)) {
+        Relation sequence = SystemObjectNames.findRegclassConstant(storedNames, cast);
+        if (sequence != null) {
+          writer.addDependency(
+              SystemOids.PG_ATTRDEF, value.oid(), NORMAL, PG_CLASS, sequence.oid());
+        }
+      }
     }
   }
 

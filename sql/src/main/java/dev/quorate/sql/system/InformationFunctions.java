@@ -42,7 +42,19 @@ final class InformationFunctions {
           DataType type = call.getCatalog().findType(call.getInt(0));
           return type == null ? null : SystemObjectNames.isVisible(call.context(), type);
         });
-    for (String kind : List.of("function", "collation", "operator", "opclass")) {
+    for (String kind :
+        List.of(
+            "function",
+            "collation",
+            "conversion",
+            "operator",
+            "opclass",
+            "opfamily",
+            "statistics_obj",
+            "ts_config",
+            "ts_dict",
+            "ts_parser",
+            "ts_template")) {
       // Every such object is in pg_catalog, which is always searched.
       functions.define("pg_" + kind + "_is_visible(oid) bool", _ -> true);
     }
@@ -65,6 +77,13 @@ final class InformationFunctions {
       // All relations share the files of one row store, so the size of each is unknown.
       functions.define(name + "(regclass) int8", _ -> null);
     }
+    for (String parameter : List.of("name", "oid")) {
+      functions.define("pg_database_size(" + parameter + ") int8", _ -> null);
+      functions.define("pg_tablespace_size(" + parameter + ") int8", _ -> null);
+    }
+    functions.defineTable(
+        "pg_available_extensions() (name name, default_version text, comment text)",
+        _ -> List.of());
     functions
         .getBuilder()
         .define("pg_partition_ancestors(regclass) regclass")

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of the registry as {@code pg_proc} rows and {@code regproc} names. */
@@ -77,20 +79,60 @@ final class Procedures {
     return signature != null ? signature.name() : INPUT_FUNCTIONS.get(oid);
   }
 
-  /** Returns the OID of the only function called {@code name}. */
-  static int resolveName(ExecutionContext context, QualifiedName name) {
-    IntStream registered = IntStream.range(FIRST_OID, FIRST_OID + listDefinitions(context).size());
-    int[] oids =
-        IntStream.concat(INPUT_FUNCTIONS.keySet().stream().mapToInt(Integer::intValue), registered)
-            .filter(oid -> name.name().equals(findName(context, oid)))
-            .toArray();
-    if (oids.length == 0 || (name.schema() != null && !name.schema().equals("pg_catalog"))) {
+  /** Returns the OID of the only function called {@code text}. */
+  static int resolveName(ExecutionContext context, String text) {
+    return requireOne(findOids(context, text), text);
+  }
+
+  /** Returns the OID of the function that {@code text} names in the form {@code name(types)}. */
+  static int resolveSignature(ExecutionContext context, String text) {
+    int opening = text.indexOf('(');
+    int closing = text.lastIndexOf(')');
+    if (opening < 0 || closing < opening) {
       throw new SqlException(
-          SqlState.UNDEFINED_FUNCTION, "function \"" + name + "\" does not exist");
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "expected a parenthesized list of types in \"" + text + "\"");
+    }
+    List<String> typeNames =
+        Stream.of(text.substring(opening + 1, closing).split(","))
+            .filter(name -> !name.isBlank())
+            .toList();
+    IntStream matches =
+        findOids(context, text.substring(0, opening))
+            .filter(oid -> {
+              Signature signature = findSignature(context, oid);
+              return signature == null
+                  || signature.getParameterTypes().stream()
+                      .map(type -> (long) type.getOid())
+                      .toList()
+                      .equals(
+                          typeNames.stream()
+                              .map(name -> context.resolveObjectName(Types.REGTYPE, name))
+                              .toList());
+            });
+    return requireOne(matches, text);
+  }
+
+  private static IntStream findOids(ExecutionContext context, String text) {
+    QualifiedName name = Identifiers.parseQualifiedName(text);
+    if (name.schema() != null && !name.schema().equals("pg_catalog")) {
+      return IntStream.empty();
+    }
+    IntStream registered = IntStream.range(FIRST_OID, FIRST_OID + listDefinitions(context).size());
+    return IntStream.concat(
+            INPUT_FUNCTIONS.keySet().stream().mapToInt(Integer::intValue), registered)
+        .filter(oid -> name.name().equals(findName(context, oid)));
+  }
+
+  private static int requireOne(IntStream candidates, String text) {
+    int[] oids = candidates.toArray();
+    if (oids.length == 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function \"" + text + "\" does not exist");
     }
     if (oids.length > 1) {
       throw new SqlException(
-          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + name + "\"");
+          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + text + "\"");
     }
     return oids[0];
   }

@@ -10,7 +10,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
-import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,31 +96,20 @@ final class RelationRows {
     }
   }
 
-  /** Defaults have no OIDs of their own, so they are numbered within this catalog version. */
   static void writeDefaults(Catalog catalog, RowWriter rows) {
-    int nextOid = Catalog.FIRST_USER_OID;
-    for (Table table : catalog.list(Table.class)) {
-      int number = 0;
-      for (Column column : table.columns()) {
-        number++;
-        String expression = column.expression();
-        if (expression != null) {
-          boolean isUntyped =
-              Parser.parseExpression(expression) instanceof Expr.Literal literal
-                  && literal.kind() == Expr.LiteralKind.STRING;
-          rows.addRow()
-              .set("oid", nextOid++)
-              .set("adrelid", table.oid())
-              .set("adnum", number)
-              .set(
-                  "adbin",
-                  isUntyped
-                      ? expression
-                          + "::"
-                          + SystemObjectNames.formatQualifiedType(catalog, column.type())
-                      : expression);
-        }
-      }
+    for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
+      DataType type = value.table().columns().get(value.position()).type();
+      boolean isUntyped =
+          value.expression() instanceof Expr.Literal literal
+              && literal.kind() == Expr.LiteralKind.STRING;
+      rows.addRow()
+          .set("oid", value.oid())
+          .set("adrelid", value.table().oid())
+          .set("adnum", value.position() + 1L)
+          .set(
+              "adbin",
+              SqlPrinter.print(value.expression())
+                  + (isUntyped ? "::" + SystemObjectNames.formatQualifiedType(catalog, type) : ""));
     }
   }
 

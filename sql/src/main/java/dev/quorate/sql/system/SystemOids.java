@@ -6,6 +6,7 @@ final class SystemOids {
   static final int PG_CLASS = 1259;
   static final int PG_AUTHID = 1260;
   static final int PG_DATABASE = 1262;
+  static final int PG_ATTRDEF = 2604;
   static final int PG_CONSTRAINT = 2606;
   static final int PG_NAMESPACE = 2615;
   static final int PG_REWRITE = 2618;

@@ -49,7 +49,11 @@ public interface Replica {
   /** Completes {@link Effects#readLog}; {@code events} is empty if they were removed meanwhile. */
   void onLogRead(long readId, List<LogEvent> events);
 
-  /** Completes an {@link Effects#readLog} that found the event at {@code damagedLsn} unreadable. */
+  /**
+   * Completes an {@link Effects#readLog} that found the event at {@code damagedLsn} unreadable.
+   *
+   * @throws MalformedDataException if the repair needs a restart
+   */
   void onLogDamaged(long readId, long damagedLsn);
 
   /** The applier has consumed the delivered events up to {@code lsn}, replayed ones included. */

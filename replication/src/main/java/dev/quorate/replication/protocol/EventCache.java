@@ -7,7 +7,7 @@ import java.util.List;
 /** The end of the log in memory: a ring that is indexed by LSN and measured in bytes. */
 final class EventCache {
   /** The heap cost of an event beyond its encoded bytes. */
-  private static final int EVENT_OVERHEAD_BYTES = 72;
+  static final int EVENT_OVERHEAD_BYTES = 72;
 
   private LogEvent[] events = new LogEvent[64];
 

@@ -186,8 +186,7 @@ final class Follower implements Role {
     node.advanceCommit(Math.min(coordinatorCommitLsn, matchedLsn));
     long durableLsn = Math.min(node.log.getDurableLsn(), matchedLsn);
     if (node.recovery != null && node.recovery.isComplete(durableLsn)) {
-      // An earlier incarnation may have voted in this term, which has its coordinator anyway.
-      node.state.setVote(coordinatorId);
+      // A forgotten vote in this term is harmless: the log now outranks every rival of the term.
       node.markProven("caught up with coordinator " + coordinatorId);
       heartbeatUnanswered = true;
     }

@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.ReplicaStatus.Takeover;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.TakeoverDecision;
@@ -27,12 +28,20 @@ final class LogIndex {
   private final TreeMap<Long, Long> lsnsByOffset = new TreeMap<>();
 
   private final long sampleIntervalBytes;
+
+  /**
+   * Bounds the table's undo records when the applier is far behind. Backpressure keeps a tail that
+   * could be cut within the coordinator's cache, which holds fewer events than this.
+   */
+  private final long maxUndoEventCount;
+
   private long endOffset;
   private long nextSampleOffset;
 
-  LogIndex(LogPosition base, SnapshotDescriptor snapshot, long sampleIntervalBytes) {
+  LogIndex(LogPosition base, SnapshotDescriptor snapshot, ReplicaSettings settings) {
     this.snapshot = snapshot;
-    this.sampleIntervalBytes = sampleIntervalBytes;
+    sampleIntervalBytes = settings.maxBatchBytes();
+    maxUndoEventCount = settings.maxCacheBytes() / EventCache.EVENT_OVERHEAD_BYTES;
     terms = new TermIndex(base);
     cache = new EventCache(base.lsn() + 1);
     transactions = new TransactionTable(snapshot.replayLsn());
@@ -50,6 +59,7 @@ final class LogIndex {
       nextSampleOffset = endOffset + sampleIntervalBytes;
     }
     endOffset += event.getEncodedSize();
+    transactions.releaseThrough(lsn - maxUndoEventCount);
     boolean inTable = lsn >= transactions.getStartLsn();
     switch (event.getStatus()) {
       case ACTIVE, COMMITTED, ABORTED -> {

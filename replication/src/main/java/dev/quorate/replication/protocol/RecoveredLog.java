@@ -26,7 +26,7 @@ public final class RecoveredLog {
       if (startsAfterStore) {
         return;
       }
-      index = new LogIndex(chooseBase(event), store, settings.maxBatchBytes());
+      index = new LogIndex(chooseBase(event), store, settings);
       if (index.terms.getLastLsn() == event.getLsn()) {
         return;
       }

@@ -6,6 +6,7 @@ import dev.quorate.replication.Effects;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody.Append;
@@ -238,6 +239,10 @@ public final class ReplicaStateMachine implements Replica {
       node.effects.logNotice("abandoning the applied log up to the damaged LSN " + damagedLsn);
       node.log.getIndex().advanceBase(damagedLsn);
     } else if (damagedLsn <= node.log.getLastLsn()) {
+      if (!node.log.getIndex().transactions.canRollBackTo(damagedLsn - 1)) {
+        throw new MalformedDataException(
+            "the log is damaged at LSN " + damagedLsn + "; a restart repairs it from the peers");
+      }
       node.startIncarnation("the log is damaged at LSN " + damagedLsn);
       node.applyFeed.cancelRead();
       node.truncateLog(damagedLsn - 1);

@@ -68,7 +68,7 @@ final class ReplicatedLog {
 
   private LogIndex createEmptyIndex(SnapshotDescriptor snapshot) {
     effects.resetLog(snapshot.getPositionBeforeReplay());
-    return new LogIndex(snapshot.getPositionBeforeReplay(), snapshot, settings.maxBatchBytes());
+    return new LogIndex(snapshot.getPositionBeforeReplay(), snapshot, settings);
   }
 
   private void initializePositions() {

@@ -26,6 +26,8 @@ final class TransactionTable {
   /** The changes that a cut could still undo, in log order; this is where decided entries live. */
   private final ArrayDeque<Change> changes = new ArrayDeque<>();
 
+  private long releasedLsn;
+
   TransactionTable(long startLsn) {
     this.startLsn = startLsn;
   }
@@ -76,7 +78,14 @@ final class TransactionTable {
     changes.addLast(new Change(previous, current));
   }
 
+  boolean canRollBackTo(long lsn) {
+    return lsn >= releasedLsn;
+  }
+
   void rollBackTo(long lsn) {
+    if (!canRollBackTo(lsn)) {
+      throw new IllegalStateException("cannot roll back to LSN " + lsn + ", below " + releasedLsn);
+    }
     while (!changes.isEmpty() && changes.getLast().current().lastLsn() > lsn) {
       Change change = changes.removeLast();
       if (change.previous() == null) {
@@ -87,10 +96,10 @@ final class TransactionTable {
     }
   }
 
-  /** Drops the entries decided up to {@code lsn}, which must be committed. */
+  /** Drops the entries decided up to {@code lsn}, and the ability to roll back before it. */
   void releaseThrough(long lsn) {
     while (!changes.isEmpty() && changes.getFirst().current().lastLsn() <= lsn) {
-      changes.removeFirst();
+      releasedLsn = changes.removeFirst().current().lastLsn();
     }
   }
 

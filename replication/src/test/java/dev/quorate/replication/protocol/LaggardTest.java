@@ -75,6 +75,17 @@ class LaggardTest {
   }
 
   @Test
+  void followerWithHungApplierKeepsBoundedTable() {
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.commitTransactions(1, 2_000);
+    scenario.restart(5);
+    assertThat(scenario.getProcess(5).getReplica().listUndecidedTransactions())
+        .hasSizeBetween(1, 200);
+    scenario.getNode(5).setApplierStalled(false);
+    scenario.waitForConvergence(ALL_NODES);
+  }
+
+  @Test
   void uncommittedBacklogDelaysNewWork() {
     scenario.blockEventsTo(2, 3, 4, 5);
     for (int i = 0; i < 200; i++) {

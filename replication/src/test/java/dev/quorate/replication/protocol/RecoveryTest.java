@@ -59,6 +59,24 @@ class RecoveryTest {
   }
 
   @Test
+  void deposedCoordinatorCannotProveNodeThatForgotItsSuccessor() {
+    scenario.getNode(1).setClockRate(0.1);
+    Cut partition = scenario.network.partition(1, 2);
+    scenario.electAndWaitUntilReady(5);
+    scenario.commitTransaction(5);
+    scenario.getNode(3).wipeDisk();
+    scenario.runFor(10);
+    scenario.network.partition(4, 5);
+    scenario.network.removeCut(partition);
+    scenario.getNode(3).start();
+    Transaction conflicting = scenario.begin(1).write().commit();
+    scenario.runFor(2_000);
+    assertThat(scenario.getStatus(3).coordinatorId()).isEqualTo(1);
+    assertThat(scenario.getRole(3)).isEqualTo(Role.RECOVERING);
+    assertThat(conflicting.isCommitted()).isFalse();
+  }
+
+  @Test
   void acknowledgmentOfEarlierIncarnationStopsCounting() {
     Cut blocked = scenario.blockEventsTo(3, 4, 5);
     Transaction transaction = scenario.begin(1).write().commit();

@@ -7,6 +7,8 @@ enum Fault {
   CRASH_MID_STEP,
   POWER_LOSS,
   PAUSE,
+  /** The monotonic clock stands still, or runs ten times too slow or too fast. */
+  CLOCK_DRIFT,
   DISK_STALL,
   SLOW_DISK,
   APPLIER_STALL,
@@ -17,6 +19,9 @@ enum Fault {
   PARTIAL_CUT,
   /** Heartbeats and votes pass, but no log events. */
   BULK_CUT,
+  PARTIAL_BULK_CUT,
+  /** Some links hold their messages, and deliver them all at the end. */
+  DELAYED_LINKS,
   CONNECTION_RESET,
   WIPED_DISK,
   OLD_DISK,

@@ -3,6 +3,7 @@ package dev.quorate.replication.simulation;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
+import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
  * minority is ever without its state, which is the limit of the safety guarantee.
  */
 final class FaultInjector {
+  private static final double[] CLOCK_RATES = {0, 0.1, 10};
+
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final Simulation.Profile profile;
@@ -42,6 +45,12 @@ final class FaultInjector {
     List<Fault> subset =
         Arrays.stream(Fault.values()).filter(_ -> random.nextDouble() < share).toList();
     faults = subset.isEmpty() ? List.of(Fault.values()) : subset;
+    double milestoneFaultRate = random.nextBoolean() ? 0 : random.nextDouble(0.3);
+    cluster.setMilestoneListener(node -> {
+      if (random.nextDouble() < milestoneFaultRate) {
+        cluster.scheduler.schedule(random.nextInt(5), () -> injectRandomFault(node));
+      }
+    });
   }
 
   void start() {
@@ -49,16 +58,20 @@ final class FaultInjector {
       return;
     }
     cluster.scheduler.schedule(drawDuration(profile.maxFaultGapMillis()), this::start);
-    updateHealth();
     SimulatedNode imaged = pickNode();
     diskImages.computeIfAbsent(imaged.getId(), _ -> new ArrayList<>()).add(imaged.disk.copy());
     if (!profile.checksOutage() && random.nextInt(6) == 0) {
       injectClusterFault();
     } else {
       SimulatedNode leading = findLeadingNode();
-      inject(
-          leading != null && random.nextBoolean() ? leading : pickNode(),
-          faults.get(random.nextInt(faults.size())));
+      injectRandomFault(leading != null && random.nextBoolean() ? leading : pickNode());
+    }
+  }
+
+  private void injectRandomFault(SimulatedNode node) {
+    if (!stopped) {
+      updateHealth();
+      inject(node, faults.get(random.nextInt(faults.size())));
     }
   }
 
@@ -114,7 +127,9 @@ final class FaultInjector {
 
   private void inject(SimulatedNode node, Fault fault) {
     int id = node.getId();
-    if ((profile.checksOutage() && !admits(catchUpLsns.keySet(), id))
+    // Timeouts bound the outage only on working clocks. Safety is checked on broken ones too.
+    if ((profile.checksOutage()
+            && (fault == Fault.CLOCK_DRIFT || !admits(catchUpLsns.keySet(), id)))
         || (fault.losesState() && !admits(amnesicIds, id))) {
       return;
     }
@@ -142,6 +157,9 @@ final class FaultInjector {
   private Runnable begin(SimulatedNode node, Fault fault) {
     int id = node.getId();
     long links = random.nextLong();
+    Cut someLinks =
+        (from, to, _) ->
+            (from == id && (links >> to & 1) == 1) || (to == id && (links >> (32 + from) & 1) == 1);
     return switch (fault) {
       case KILL -> stopProcess(node, node::kill);
       case POWER_LOSS -> stopProcess(node, node::cutPower);
@@ -164,6 +182,10 @@ final class FaultInjector {
         node.setPaused(true);
         yield () -> node.setPaused(false);
       }
+      case CLOCK_DRIFT -> {
+        node.setClockRate(CLOCK_RATES[random.nextInt(CLOCK_RATES.length)]);
+        yield () -> node.setClockRate(1);
+      }
       case DISK_STALL -> {
         node.setDiskStalled(true);
         yield () -> node.setDiskStalled(false);
@@ -180,10 +202,18 @@ final class FaultInjector {
       case INBOUND_CUT -> cutLinks((_, to, _) -> to == id);
       case OUTBOUND_CUT -> cutLinks((from, _, _) -> from == id);
       case BULK_CUT -> cutLinks((from, to, bulk) -> bulk && (from == id || to == id));
-      case PARTIAL_CUT ->
-          cutLinks((from, to, _) ->
-              (from == id && (links >> to & 1) == 1)
-                  || (to == id && (links >> (32 + from) & 1) == 1));
+      case PARTIAL_CUT -> cutLinks(someLinks);
+      case PARTIAL_BULK_CUT ->
+          cutLinks((from, to, bulk) -> bulk && someLinks.blocks(from, to, true));
+      case DELAYED_LINKS -> {
+        List<Intercepted> held =
+            cluster.network.intercept(
+                (to, message) -> someLinks.blocks(message.senderId(), to, message.isBulk()));
+        yield () -> {
+          cluster.network.stopIntercepting(held);
+          cluster.network.deliver(held);
+        };
+      }
       case CONNECTION_RESET -> {
         cluster.getNodes().stream()
             .filter(peer -> (links >> peer.getId() & 1) == 1)

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Holds the one true history, and checks every node's effects against it. It sees only what leaves
@@ -17,6 +18,11 @@ import java.util.Map;
 public final class SafetyChecker {
   private record SyncKey(int nodeId, long term) {}
 
+  /** What a majority of {@code configuration} has promised. */
+  private record Promise(
+      String description, Configuration configuration, Predicate<SimulatedNode> isKeptBy) {}
+
+  private final List<SimulatedNode> nodes;
   private final EventList history = new EventList();
 
   /** For each committed event, the term of the coordinator that first committed it. */
@@ -27,7 +33,12 @@ public final class SafetyChecker {
   private final Map<Long, Long> checksumsByLsn = new HashMap<>();
   private Configuration committedConfiguration;
 
-  SafetyChecker(Configuration initialConfiguration) {
+  private Promise electionPromise;
+  private Promise commitPromise;
+  private long highestElectedTerm;
+
+  SafetyChecker(Configuration initialConfiguration, List<SimulatedNode> nodes) {
+    this.nodes = nodes;
     committedConfiguration = initialConfiguration;
   }
 
@@ -48,7 +59,15 @@ public final class SafetyChecker {
   }
 
   /** A term has one coordinator, whose log holds everything that earlier terms committed. */
-  void checkElection(SimulatedProcess process, long term, EventList log) {
+  void checkElection(
+      SimulatedProcess process, long term, Configuration configuration, EventList log) {
+    if (term > highestElectedTerm) {
+      highestElectedTerm = term;
+      electionPromise =
+          new Promise(
+              "term " + term, configuration, node -> node.highWaterMark.metadata().term() >= term);
+      checkPromises();
+    }
     SimulatedProcess previous = coordinatorsByTerm.put(term, process);
     check(previous == null, "%s and %s were both elected in term %d", previous, process, term);
     for (long lsn = log.getFirstLsn(); lsn <= history.getLastLsn(); lsn++) {
@@ -82,6 +101,11 @@ public final class SafetyChecker {
         "%s is committed with %d synced copies",
         log.get(to),
         copyCount);
+    if (to > history.getLastLsn()) {
+      LogEvent last = log.get(to);
+      commitPromise = new Promise("LSN " + to, configuration, node -> node.disk.hasSynced(last));
+      checkPromises();
+    }
     for (long lsn = Math.max(from, log.getFirstLsn()); lsn <= to; lsn++) {
       LogEvent event = log.get(lsn);
       if (history.contains(lsn)) {
@@ -92,6 +116,25 @@ public final class SafetyChecker {
         if (event.getStatus() == EventStatus.CONFIGURATION) {
           adoptConfiguration(Configuration.decode(event.getPayload()));
         }
+      }
+    }
+  }
+
+  /**
+   * No majority of proven nodes may be ignorant of the last election or commit. This catches a
+   * broken recovery rule at once, without the further faults that would turn it into data loss.
+   */
+  void checkPromises() {
+    for (Promise promise : new Promise[] {electionPromise, commitPromise}) {
+      if (promise != null) {
+        Configuration configuration = promise.configuration();
+        int keeperCount =
+            configuration.countVoters(
+                id -> !nodes.get(id - 1).isProven() || promise.isKeptBy().test(nodes.get(id - 1)));
+        check(
+            2 * keeperCount > configuration.getVoterCount(),
+            "too many proven nodes have forgotten %s",
+            promise.description());
       }
     }
   }

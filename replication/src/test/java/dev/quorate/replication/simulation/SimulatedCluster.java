@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Nodes, a network and a clock. Any step that violates safety throws an assertion error. */
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<String> trace = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
+  private Consumer<SimulatedNode> milestoneListener = _ -> {};
   private long lastAcknowledgmentMillis;
   private long longestOutageMillis;
 
@@ -40,7 +42,7 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(this);
     List<Member> members =
         IntStream.rangeClosed(1, nodeCount).mapToObj(id -> createMember(id, true)).toList();
-    checker = new SafetyChecker(new Configuration(Configuration.NO_CLUSTER, members));
+    checker = new SafetyChecker(new Configuration(Configuration.NO_CLUSTER, members), nodes);
     members.forEach(_ -> addNode());
   }
 
@@ -126,6 +128,15 @@ public final class SimulatedCluster {
   public void resetOutage() {
     longestOutageMillis = 0;
     lastAcknowledgmentMillis = getNowMillis();
+  }
+
+  void setMilestoneListener(Consumer<SimulatedNode> listener) {
+    milestoneListener = listener;
+  }
+
+  /** The node has voted, stood, taken over, resigned or recovered: a good moment for a fault. */
+  void reportMilestone(SimulatedNode node) {
+    milestoneListener.accept(node);
   }
 
   void count(String name) {

@@ -42,6 +42,13 @@ public final class SimulatedDisk {
     damagedLsns.add(lsn);
   }
 
+  /** Returns true if the event is synced, or is part of the flushed row store. */
+  boolean hasSynced(LogEvent event) {
+    long lsn = event.getLsn();
+    return lsn <= flushedStore.getDescriptor().appliedLsn()
+        || (lsn <= syncedLsn && log.contains(lsn) && log.get(lsn).equals(event));
+  }
+
   void truncateAfter(long lsn) {
     log.truncateAfter(lsn);
     syncedLsn = Math.min(syncedLsn, lsn);

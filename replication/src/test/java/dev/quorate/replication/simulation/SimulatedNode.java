@@ -21,6 +21,9 @@ public final class SimulatedNode {
   long wallClockOffsetMillis;
 
   private SimulatedProcess process;
+  private double clockRate = 1;
+  private long clockBaseMillis;
+  private long rateChangeMillis;
 
   SimulatedNode(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
@@ -126,6 +129,16 @@ public final class SimulatedNode {
 
   public void setWallClockOffset(long offsetMillis) {
     wallClockOffsetMillis = offsetMillis;
+  }
+
+  public void setClockRate(double rate) {
+    clockBaseMillis = getMonotonicMillis();
+    rateChangeMillis = cluster.getNowMillis();
+    clockRate = rate;
+  }
+
+  long getMonotonicMillis() {
+    return clockBaseMillis + (long) ((cluster.getNowMillis() - rateChangeMillis) * clockRate);
   }
 
   void receive(PeerMessage message) {

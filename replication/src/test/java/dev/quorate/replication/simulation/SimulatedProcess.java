@@ -5,6 +5,8 @@ import dev.quorate.replication.Effects;
 import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.MalformedDataException;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
@@ -101,6 +103,7 @@ public final class SimulatedProcess implements Effects {
             EPOCH_MILLIS + cluster.scheduler.getNowMillis() + node.wallClockOffsetMillis,
             random.nextLong());
     replica = new ReplicaStateMachine(startup, log, this);
+    checker.checkPromises();
     tickPeriodically();
   }
 
@@ -140,7 +143,7 @@ public final class SimulatedProcess implements Effects {
       return;
     }
     try {
-      replica.tick(cluster.scheduler.getNowMillis());
+      replica.tick(node.getMonotonicMillis());
       input.accept(replica);
       if (random.nextDouble() >= SHARED_FLUSH_RATE) {
         replica.flush();
@@ -215,6 +218,9 @@ public final class SimulatedProcess implements Effects {
     beginEffect();
     checker.checkSend(recipientId, message, disk);
     cluster.network.send(recipientId, message);
+    if (message.body() instanceof MessageBody.Vote) {
+      cluster.reportMilestone(node);
+    }
   }
 
   @Override
@@ -227,7 +233,7 @@ public final class SimulatedProcess implements Effects {
     }
     if (electionUnchecked) {
       electionUnchecked = false;
-      checker.checkElection(this, coordinatedTerm, issuedLog);
+      checker.checkElection(this, coordinatedTerm, configuration, issuedLog);
     }
     long groupBytes = bytes;
     queuedLogBytes += groupBytes;
@@ -280,11 +286,20 @@ public final class SimulatedProcess implements Effects {
       Long damagedLsn = disk.damagedLsns.ceiling(firstLsn);
       if (damagedLsn != null && damagedLsn < firstLsn + events.size()) {
         cluster.count("damaged reads");
-        submit(_ -> replica.onLogDamaged(readId, damagedLsn));
+        submit(_ -> reportDamage(readId, damagedLsn));
       } else {
         submit(_ -> replica.onLogRead(readId, events));
       }
     });
+  }
+
+  private void reportDamage(long readId, long damagedLsn) {
+    try {
+      replica.onLogDamaged(readId, damagedLsn);
+    } catch (MalformedDataException e) {
+      cluster.count("halts on damage");
+      throw new CrashException();
+    }
   }
 
   @Override
@@ -299,7 +314,11 @@ public final class SimulatedProcess implements Effects {
   @Override
   public void writeHighWaterMark(HighWaterMark mark) {
     beginEffect();
+    boolean becomesProven = node.highWaterMark == null && mark != null;
     node.highWaterMark = mark;
+    if (becomesProven) {
+      checker.checkPromises();
+    }
   }
 
   @Override
@@ -410,6 +429,7 @@ public final class SimulatedProcess implements Effects {
   @Override
   public void logNotice(String message) {
     notices.add(message);
+    cluster.reportMilestone(node);
     cluster.trace(node.getId(), message);
   }
 

@@ -66,6 +66,10 @@ final class ReadSet {
     if (from.sequence == to.sequence || isEmpty()) {
       return true;
     }
+    if (keyReads.isEmpty() && rangeReads.isEmpty() && from.schemaVersion == to.schemaVersion) {
+      // The use of a table needs no history while the schema is unchanged.
+      return true;
+    }
     for (KeyRead read : keyReads) {
       RowEntry entry = rows.find(read.key());
       if (entry != null && isChangedBetween(entry, read.columnMask(), from, to)) {

@@ -269,6 +269,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   public void refreshSnapshot() {
     getSnapshot().advance();
+    getSnapshot().catchUpIfLagging();
   }
 
   @Override

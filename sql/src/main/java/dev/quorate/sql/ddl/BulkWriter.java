@@ -80,7 +80,6 @@ final class BulkWriter {
     Transaction transaction = context.getTransaction();
     if (isPending) {
       commitBatch();
-      transaction.refreshSnapshot();
       storageIds.forEach(id -> transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
     } else {
       writeBatch(transaction);
@@ -99,6 +98,8 @@ final class BulkWriter {
           }
           return writeBatch(side);
         });
+    // The batches would otherwise outrun the history against which earlier reads are validated.
+    context.getTransaction().refreshSnapshot();
     isPending = true;
     batch.clear();
     batchBytes = 0;

@@ -22,6 +22,9 @@ import java.util.function.UnaryOperator;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
 final class StorageBuilder {
+  /** A long scan keeps its snapshot recent, so that the transaction's reads can be validated. */
+  private static final int REFRESH_INTERVAL_ROWS = 16_384;
+
   private StorageBuilder() {}
 
   /** Fills the new secondary {@code index} of {@code table}. */
@@ -155,7 +158,10 @@ final class StorageBuilder {
     try (KeyCursor cursor =
         context.transaction.scanWithoutValidation(
             layout.getStartKey(), layout.getEndKey(), false)) {
-      while (cursor.next()) {
+      for (long rowCount = 1; cursor.next(); rowCount++) {
+        if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
+          context.transaction.refreshSnapshot();
+        }
         Object[] row = new Object[table.columns().size()];
         layout.getRowCodec().decodeColumns(cursor.getValue(), positions, row, 0);
         visitor.accept(cursor.getKey(), row);

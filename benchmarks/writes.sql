@@ -1,0 +1,56 @@
+-- Times bulk writes and schema changes on any PostgreSQL-protocol server:
+--   psql -X -v rows=500000 -f benchmarks/writes.sql CONNINFO
+-- It creates and drops the schema write_benchmark, and uses write-benchmark.csv in the current directory.
+\set ON_ERROR_STOP on
+\set QUIET on
+SET client_min_messages = warning;
+DROP SCHEMA IF EXISTS write_benchmark CASCADE;
+CREATE SCHEMA write_benchmark;
+SET search_path = write_benchmark;
+CREATE TABLE item (id bigint PRIMARY KEY, owner_id int NOT NULL, amount numeric(12, 2), note text);
+CREATE TABLE copied (id bigint PRIMARY KEY, owner_id int NOT NULL, amount numeric(12, 2), note text);
+CREATE TABLE owner (id int PRIMARY KEY);
+INSERT INTO owner SELECT generate_series(0, 9999);
+\timing on
+\echo INSERT SELECT
+INSERT INTO item SELECT n, n * 7919 % 10000, n % 100000 / 100.0, md5(n::text) FROM generate_series(1::bigint, :rows) n;
+\echo COPY TO
+\copy item TO 'write-benchmark.csv' CSV
+\echo COPY FROM
+\copy copied FROM 'write-benchmark.csv' CSV
+\timing off
+BEGIN;
+CREATE TABLE heap (id bigint, owner_id int NOT NULL, amount numeric(12, 2), note text);
+\timing on
+\echo COPY FROM into a new table
+\copy heap FROM 'write-benchmark.csv' CSV
+\timing off
+COMMIT;
+\timing on
+\echo ADD PRIMARY KEY
+ALTER TABLE heap ADD PRIMARY KEY (id);
+\echo CREATE INDEX
+CREATE INDEX ON item (owner_id);
+\echo CREATE UNIQUE INDEX
+CREATE UNIQUE INDEX ON heap (note);
+\echo CREATE INDEX CONCURRENTLY
+CREATE INDEX CONCURRENTLY ON copied (owner_id);
+\echo ADD FOREIGN KEY
+ALTER TABLE item ADD FOREIGN KEY (owner_id) REFERENCES owner ON DELETE CASCADE;
+\echo ADD COLUMN
+ALTER TABLE item ADD revision int NOT NULL DEFAULT 0;
+\echo UPDATE of 5,000 rows
+UPDATE item SET revision = revision + 1 WHERE id <= 5000;
+\echo UPDATE of all rows
+UPDATE item SET amount = amount + 1;
+\echo ON CONFLICT DO UPDATE of 50,000 rows
+INSERT INTO item SELECT n, 1 FROM generate_series(:rows - 24999, :rows + 25000) n ON CONFLICT (id) DO UPDATE SET revision = 2;
+\echo Cascading DELETE of a tenth
+DELETE FROM owner WHERE id >= 9000;
+\echo DELETE of all rows
+DELETE FROM copied;
+\echo TRUNCATE
+TRUNCATE heap;
+\timing off
+DROP SCHEMA write_benchmark CASCADE;
+\! rm write-benchmark.csv

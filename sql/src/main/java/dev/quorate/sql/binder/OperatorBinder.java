@@ -131,15 +131,21 @@ final class OperatorBinder {
       return Junction.create(expr.negated(), tests);
     }
     List<Scalar> values = expressions.bindAll(expr.values());
-    DataType elementType = values.size() > 1 ? findElementType(operand.getFirst(), values) : null;
-    if (elementType == null) {
-      values.forEach(value -> tests.add(applyOperator(symbol, operand.getFirst(), value)));
-      return Junction.create(expr.negated(), tests);
+    // The values that read no column form one array. The others are compared one by one.
+    List<Scalar> fixedValues =
+        values.stream().filter(value -> Scalars.getSlots(value).isEmpty()).toList();
+    DataType elementType =
+        fixedValues.size() > 1 ? findElementType(operand.getFirst(), fixedValues) : null;
+    if (elementType != null) {
+      List<Scalar> elements =
+          Scalars.mapAll(
+              fixedValues, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));
+      Scalar array = Constructs.createArray(elementType.getArrayType(), elements);
+      tests.add(compareWithArray(symbol, expr.negated(), operand.getFirst(), array));
+      values.removeIf(value -> Scalars.getSlots(value).isEmpty());
     }
-    List<Scalar> elements =
-        Scalars.mapAll(values, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));
-    Scalar array = Constructs.createArray(elementType.getArrayType(), elements);
-    return compareWithArray(symbol, expr.negated(), operand.getFirst(), array);
+    values.forEach(value -> tests.add(applyOperator(symbol, operand.getFirst(), value)));
+    return Junction.create(expr.negated(), tests);
   }
 
   /** Returns the type of an array that can hold {@code values}, or null if there is none. */

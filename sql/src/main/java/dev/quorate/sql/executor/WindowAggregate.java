@@ -24,7 +24,7 @@ public record WindowAggregate(
       private final WindowEvaluator[] evaluators = new WindowEvaluator[resultSlots.length];
       private @Nullable WindowPartition partition;
 
-      // The first row of the next partition.
+      // The input row that no partition has taken yet.
       private Object @Nullable [] nextRow = source.next() ? layout.captureRow(frame) : null;
 
       @Override
@@ -33,35 +33,34 @@ public record WindowAggregate(
           if (nextRow == null) {
             return false;
           }
-          partition = readPartition(nextRow);
+          partition = startPartition(nextRow);
         }
         context.getTransaction().countWork(1);
-        layout.restoreRow(partition.row, frame);
         for (int i = 0; i < resultSlots.length; i++) {
           frame[resultSlots[i]] = evaluators[i].evaluateRow();
         }
+        layout.restoreRow(partition.row, frame);
         return true;
       }
 
-      private WindowPartition readPartition(Object[] firstRow) {
+      private WindowPartition startPartition(Object[] firstRow) {
         closePartition();
         RowStore rows = new RowStore(layout, context.getWorkspace());
-        rows.add(firstRow);
-        nextRow = null;
-        // Output rows overwrote slots that a join in the input may still be reading.
-        layout.restoreRow(firstRow, frame);
-        while (nextRow == null && source.next()) {
-          Object[] row = layout.captureRow(frame);
-          if (partitionKeys.compare(firstRow, row) == 0) {
-            rows.add(row);
-          } else {
-            nextRow = row;
-          }
-        }
-        WindowPartition result = new WindowPartition(rows, order);
+        WindowPartition result = new WindowPartition(rows, order, () -> takeRow(firstRow));
         Arrays.setAll(
             evaluators, i -> new WindowEvaluator(calls.get(i), result, layout, frame, context));
         return result;
+      }
+
+      private Object @Nullable [] takeRow(Object[] firstRow) {
+        Object[] row = nextRow;
+        if (row == null || partitionKeys.compare(firstRow, row) != 0) {
+          return null;
+        }
+        // Output rows overwrote slots that a join in the input may still be reading.
+        layout.restoreRow(row, frame);
+        nextRow = source.next() ? layout.captureRow(frame) : null;
+        return row;
       }
 
       private void closePartition() {

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a window frame as the current row advances. It never moves backward. */
 final class WindowBound {
+  /** Larger than any partition, and small enough to add to a row index. */
+  private static final long MAX_OFFSET = Long.MAX_VALUE / 4;
+
   private final Window.FrameUnit unit;
   private final WindowCall.Bound bound;
   private final boolean isEnd;
@@ -39,7 +42,7 @@ final class WindowBound {
       OrderKey key = partition.order.getKeys().getLast();
       rangeOrder = new RowOrder(List.of(key.withValue(bound.rangeKey())));
     } else if (offset instanceof Long count) {
-      long distance = Math.min(count, partition.rowCount);
+      long distance = Math.min(count, MAX_OFFSET);
       signedOffset = bound.kind() == Window.BoundKind.PRECEDING ? -distance : distance;
     }
   }
@@ -48,12 +51,12 @@ final class WindowBound {
   long getPosition() {
     return switch (bound.kind()) {
       case UNBOUNDED_PRECEDING -> 0;
-      case UNBOUNDED_FOLLOWING -> partition.rowCount;
+      case UNBOUNDED_FOLLOWING -> partition.getRowCount();
       case CURRENT_ROW, PRECEDING, FOLLOWING ->
           switch (unit) {
             case ROWS ->
-                Math.clamp(
-                    partition.rowIndex + signedOffset + (isEnd ? 1 : 0), 0, partition.rowCount);
+                partition.clampCount(
+                    Math.max(partition.rowIndex + signedOffset + (isEnd ? 1 : 0), 0));
             case GROUPS -> advanceToGroup();
             case RANGE -> rangeOrder == null ? advanceToGroup() : advanceToLimit(rangeOrder);
           };
@@ -62,10 +65,10 @@ final class WindowBound {
 
   private long advanceToGroup() {
     if (signedOffset == 0) {
-      return isEnd ? partition.peerEnd : partition.peerStart;
+      return isEnd ? partition.getPeerEnd() : partition.peerStart;
     }
     long targetGroup = partition.peerGroupIndex + signedOffset + (isEnd ? 1 : 0);
-    while (groupIndex < targetGroup && position < partition.rowCount) {
+    while (groupIndex < targetGroup && partition.hasRow(position)) {
       position = partition.findPeerEnd(position, reader);
       groupIndex++;
     }
@@ -74,7 +77,7 @@ final class WindowBound {
 
   private long advanceToLimit(RowOrder order) {
     Object limit = partition.row[limitColumn];
-    while (position < partition.rowCount) {
+    while (partition.hasRow(position)) {
       int comparison = order.compareValues(0, reader.getRow(position)[keyColumn], limit);
       if (isEnd ? comparison > 0 : comparison >= 0) {
         break;

@@ -74,13 +74,13 @@ final class WindowEvaluator {
     if (!(call.routine().implementation() instanceof WindowFunction function)) {
       return aggregateFrame();
     }
-    long rowCount = partition.rowCount;
+
     return switch (function) {
       case ROW_NUMBER -> partition.rowIndex + 1;
       case RANK -> partition.peerStart + 1;
       case DENSE_RANK -> partition.peerGroupIndex + 1;
-      case PERCENT_RANK -> (double) partition.peerStart / Math.max(rowCount - 1, 1);
-      case CUME_DIST -> (double) partition.peerEnd / rowCount;
+      case PERCENT_RANK -> (double) partition.peerStart / Math.max(partition.getRowCount() - 1, 1);
+      case CUME_DIST -> (double) partition.getPeerEnd() / partition.getRowCount();
       case NTILE -> computeBucket();
       case LAG -> readNeighbor(-1);
       case LEAD -> readNeighbor(1);
@@ -102,8 +102,8 @@ final class WindowEvaluator {
       throw new SqlException(
           SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
     }
-    long smallSize = partition.rowCount / bucketCount;
-    long largeCount = partition.rowCount % bucketCount;
+    long smallSize = partition.getRowCount() / bucketCount;
+    long largeCount = partition.getRowCount() % bucketCount;
     long rowsInLargeBuckets = largeCount * (smallSize + 1);
     return partition.rowIndex < rowsInLargeBuckets
         ? 1 + partition.rowIndex / (smallSize + 1)
@@ -116,7 +116,7 @@ final class WindowEvaluator {
       return null;
     }
     long index = partition.rowIndex + direction * (Long) distance;
-    if (index >= 0 && index < partition.rowCount) {
+    if (partition.hasRow(index)) {
       return reader.getRow(index)[argumentColumns[0]];
     }
     return argumentColumns.length > 2 ? getArgument(2) : null;
@@ -204,12 +204,16 @@ final class WindowEvaluator {
 
   private boolean isIncluded(long index) {
     context.getTransaction().countWork(1);
-    boolean isPeer = index >= partition.peerStart && index < partition.peerEnd;
+
     return switch (call.frame().exclusion()) {
       case NO_OTHERS -> true;
       case CURRENT_ROW -> index != partition.rowIndex;
-      case GROUP -> !isPeer;
-      case TIES -> !isPeer || index == partition.rowIndex;
+      case GROUP -> !isPeer(index);
+      case TIES -> !isPeer(index) || index == partition.rowIndex;
     };
+  }
+
+  private boolean isPeer(long index) {
+    return index >= partition.peerStart && index < partition.getPeerEnd();
   }
 }

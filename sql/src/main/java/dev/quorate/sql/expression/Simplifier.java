@@ -40,7 +40,37 @@ public final class Simplifier {
         && (!first.isArray() || hasSameOrder(first.getElementType(), second.getElementType()));
   }
 
+  /** Returns the simplified conjuncts of a filter, for which null is the same as false. */
+  public static List<Scalar> toConjuncts(Scalar condition) {
+    return Junction.getConjuncts(replaceNullByFalse(simplify(condition)));
+  }
+
+  private static Scalar replaceNullByFalse(Scalar condition) {
+    if (condition instanceof Junction(boolean isAnd, List<Scalar> operands)) {
+      return simplifyJunction(isAnd, Scalars.mapAll(operands, Simplifier::replaceNullByFalse));
+    }
+    return isNull(condition) ? Constant.FALSE : condition;
+  }
+
+  private static boolean isNull(Scalar scalar) {
+    return scalar instanceof Constant constant && constant.value() == null;
+  }
+
+  private static boolean isAlwaysNull(Scalar node) {
+    return switch (node) {
+      case Compare compare -> isNull(compare.left()) || isNull(compare.right());
+      case ArrayCompare compare ->
+          isNull(compare.operand()) && Constructs.getArrayLength(compare.array()) > 0;
+      case Call call ->
+          call.getRoutine().isStrict() && call.getChildren().stream().anyMatch(Simplifier::isNull);
+      default -> false;
+    };
+  }
+
   private static Scalar foldConstants(Scalar node) {
+    if (isAlwaysNull(node)) {
+      return new Constant(node.type(), null);
+    }
     if (node.getOwnVolatility() != Volatility.IMMUTABLE) {
       return node;
     }

@@ -61,7 +61,7 @@ final class JoinGraph {
           addNode(join.right());
         } else {
           addNode(join.left());
-          addMember(join.right(), Junction.getConjuncts(Simplifier.simplify(join.condition())));
+          addMember(join.right(), Simplifier.toConjuncts(join.condition()));
         }
       }
       default -> addMember(node, null);
@@ -69,7 +69,7 @@ final class JoinGraph {
   }
 
   private void addConjuncts(Scalar condition) {
-    conjuncts.addAll(Junction.getConjuncts(Simplifier.simplify(condition)));
+    conjuncts.addAll(Simplifier.toConjuncts(condition));
   }
 
   private void addMember(LogicalNode node, @Nullable List<Scalar> outerConjuncts) {
@@ -112,7 +112,7 @@ final class JoinGraph {
         && node instanceof LogicalNode.Filter filter
         && !node.hasSideEffects()) {
       List<Scalar> local = new ArrayList<>();
-      for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(filter.condition()))) {
+      for (Scalar conjunct : Simplifier.toConjuncts(filter.condition())) {
         (Scalars.getSlots(conjunct).intersects(slots) ? tests : local).add(conjunct);
       }
       node = new LogicalNode.Filter(filter.input(), Junction.and(local));

@@ -6,7 +6,6 @@ import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.PointLookup;
 import dev.quorate.sql.executor.TableReader;
-import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
@@ -99,6 +98,6 @@ final class LockPlanner {
   }
 
   private static void addConjuncts(Scalar condition, List<Scalar> conditions) {
-    conditions.addAll(Junction.getConjuncts(Simplifier.simplify(condition)));
+    conditions.addAll(Simplifier.toConjuncts(condition));
   }
 }

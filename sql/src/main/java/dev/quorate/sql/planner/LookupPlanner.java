@@ -114,7 +114,7 @@ final class LookupPlanner {
     BitSet rightSlots = join.right().getProducedSlots();
     List<Compare> equalities = new ArrayList<>();
     List<Scalar> residual = new ArrayList<>();
-    for (Scalar conjunct : Junction.getConjuncts(Simplifier.simplify(join.condition()))) {
+    for (Scalar conjunct : Simplifier.toConjuncts(join.condition())) {
       Compare equality = orientEquality(conjunct, rightSlots);
       if (equality != null) {
         equalities.add(equality);

@@ -55,6 +55,7 @@ class QueryPlanTest {
           SELECT * FROM item WHERE d LIKE 'abc%'                                  | Index Scan using item_d
           SELECT * FROM item ORDER BY a DESC, b DESC LIMIT 3                      | Index Scan Backward using item_pkey
           SELECT * FROM item WHERE (a, b) > (50, 5) ORDER BY a, b LIMIT 3         | Index Scan using item_pkey
+          SELECT rank() OVER (ORDER BY a, b) FROM item LIMIT 3                    | Index Scan using item_pkey
           SELECT min(d), max(c) FROM item                                         | Index Only Scan Backward using item_d
           SELECT * FROM emp WHERE lower(name) = 'bob'                             | Index Scan using emp_name
           SELECT * FROM emp WHERE active AND hired = '2001-01-15'                 | Index Scan using emp_hired

@@ -101,7 +101,7 @@ final class ForwardedSession {
               }
             })
             .exceptionally(defect -> {
-              channel.fail(defect);
+              if (!isClosed) { channel.fail(defect); }
               return null;
             });
   }

@@ -101,7 +101,9 @@ final class ForwardedSession {
               }
             })
             .exceptionally(defect -> {
-              if (!isClosed) { channel.fail(defect); }
+              if (!isClosed) {
+                channel.fail(defect);
+              }
               return null;
             });
   }

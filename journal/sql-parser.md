@@ -71,7 +71,7 @@ cases are those that stay valid with another meaning, and they are excluded by n
 
 ## Checking it
 
-`SyntaxDifferentialIT` mutates the tokens of 74 statements and asks PostgreSQL 15 about each result.
+`SyntaxDifferentialIT` mutates the tokens of a corpus of statements and asks PostgreSQL 15 about each result.
 Prefixing `SELECT 1 / 0;` isolates the grammar: a syntax error anywhere is raised first, and otherwise
 the division stops the text before analysis, so no table has to exist.
 

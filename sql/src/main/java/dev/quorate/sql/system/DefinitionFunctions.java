@@ -15,7 +15,9 @@ import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,11 @@ final class DefinitionFunctions {
           "pg_get_functiondef(oid) text",
           "pg_get_function_sqlbody(oid) text",
           "pg_get_replica_identity_index(regclass) regclass");
+
+  private record TableAndConstraint(Table table, Constraint constraint) {}
+
+  private static final CatalogCache<Map<Integer, TableAndConstraint>> CONSTRAINTS_BY_OID =
+      new CatalogCache<>(DefinitionFunctions::indexConstraints);
 
   private DefinitionFunctions() {}
 
@@ -120,14 +127,21 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printConstraint(Call call) {
-    for (Table table : call.getCatalog().list(Table.class)) {
-      for (Constraint constraint : table.constraints()) {
-        if (constraint.oid() == call.getInt(0)) {
-          return createPrinter(call, 1).printConstraint(table, constraint);
-        }
-      }
+    TableAndConstraint found = CONSTRAINTS_BY_OID.get(call.getCatalog()).get(call.getInt(0));
+    return found == null
+        ? null
+        : createPrinter(call, 1).printConstraint(found.table(), found.constraint());
+  }
+
+  private static Map<Integer, TableAndConstraint> indexConstraints(Catalog catalog) {
+    Map<Integer, TableAndConstraint> constraints = new HashMap<>();
+    for (Table table : catalog.list(Table.class)) {
+      table
+          .constraints()
+          .forEach(constraint ->
+              constraints.put(constraint.oid(), new TableAndConstraint(table, constraint)));
     }
-    return null;
+    return constraints;
   }
 
   private static @Nullable String printView(Call call, @Nullable Relation relation) {

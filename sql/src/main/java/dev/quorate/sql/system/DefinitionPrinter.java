@@ -8,7 +8,6 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
@@ -109,51 +108,63 @@ final class DefinitionPrinter {
             Parser.parseQuery(view.query()),
             node ->
                 node instanceof FromItem.Relation item
-                    ? renameRelation(view, item)
+                    ? translateRelation(view, item)
                     : translateName(node));
     return " " + SqlPrinter.print(query) + ";";
   }
 
-  private FromItem renameRelation(View view, FromItem.Relation item) {
+  private FromItem translateRelation(View view, FromItem.Relation item) {
     QualifiedName written = item.name();
     List<String> writtenName =
         written.schema() == null
             ? List.of(written.name())
             : List.of(written.schema(), written.name());
-    for (View.Reference reference : view.references()) {
-      if (reference.writtenName().equals(writtenName)) {
-        Relation relation = catalog.get(Relation.class, reference.oid());
-        QualifiedName name =
-            Identifiers.parseQualifiedName(SystemObjectNames.formatRelation(context, relation));
-        List<String> columnAliases = item.alias() == null ? List.of() : item.alias().columnNames();
-        if (columnAliases.isEmpty()) {
-          columnAliases = listRenamedColumns(relation, reference);
-        }
-        boolean needsAlias =
-            item.alias() != null
-                || !relation.name().equals(written.name())
-                || !columnAliases.isEmpty();
-        return new FromItem.Relation(
-            name, needsAlias ? new FromItem.Alias(item.getReferenceName(), columnAliases) : null);
+    View.Reference reference =
+        view.references().stream()
+            .filter(candidate -> candidate.writtenName().equals(writtenName))
+            .findFirst()
+            .orElse(null);
+    if (reference == null) {
+      return item;
+    }
+    Relation relation = catalog.get(Relation.class, reference.oid());
+    QualifiedName name =
+        Identifiers.parseQualifiedName(SystemObjectNames.formatRelation(context, relation));
+    List<String> currentNames = new ArrayList<>();
+    List<String> storedColumnNames = new ArrayList<>();
+    for (int position = 0; position < reference.columnNames().size(); position++) {
+      if (!relation.columns().get(position).dropped()) {
+        currentNames.add(relation.columns().get(position).name());
+        storedColumnNames.add(reference.columnNames().get(position));
       }
     }
-    return item;
+    List<String> writtenAliases = item.alias() == null ? List.of() : item.alias().columnNames();
+    FromItem.Alias alias =
+        new FromItem.Alias(
+            item.getReferenceName(),
+            currentNames.equals(storedColumnNames)
+                ? writtenAliases
+                : Stream.concat(
+                        writtenAliases.stream(),
+                        storedColumnNames.stream().skip(writtenAliases.size()))
+                    .toList());
+    if (relation.columns().size() > reference.columnNames().size() && usesUnnamedColumns(view)) {
+      String columns =
+          currentNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+      return new FromItem.Subquery(
+          Parser.parseQuery("SELECT " + columns + " FROM " + Identifiers.quote(name)),
+          false,
+          alias);
+    }
+    return new FromItem.Relation(
+        name, alias.equals(new FromItem.Alias(relation.name(), List.of())) ? null : alias);
   }
 
-  /**
-   * Returns the names by which the view's text knows the columns, or none if they are unchanged.
-   */
-  private static List<String> listRenamedColumns(Relation relation, View.Reference reference) {
-    List<String> names = new ArrayList<>();
-    boolean isRenamed = false;
-    for (int position = 0; position < reference.columnNames().size(); position++) {
-      Column column = relation.columns().get(position);
-      if (!column.dropped()) {
-        names.add(reference.columnNames().get(position));
-        isRenamed |= !names.getLast().equals(column.name());
-      }
-    }
-    return isRenamed ? names : List.of();
+  /** Returns whether the text of {@code view} would take in columns that were added after it. */
+  private static boolean usesUnnamedColumns(View view) {
+    Query query = Parser.parseQuery(view.query());
+    return !Trees.findAll(query, Expr.Star.class).isEmpty()
+        || Trees.findAll(query, FromItem.Join.class).stream().anyMatch(FromItem.Join::natural);
   }
 
   /** Rewrites the stored name of a sequence or an enum for the session's search path. */

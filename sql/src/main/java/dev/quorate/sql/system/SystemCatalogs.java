@@ -1,7 +1,5 @@
 package dev.quorate.sql.system;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -65,12 +63,8 @@ public final class SystemCatalogs implements Extension {
   private static VirtualTable.RowSource createRowSource(String tableName, RowWriter.Layout layout) {
     BiConsumer<Catalog, RowWriter> catalogTable = CATALOG_TABLES.get(tableName);
     if (catalogTable != null) {
-      LoadingCache<Catalog, List<Object[]>> rowsByCatalog =
-          Caffeine.newBuilder()
-              .weakKeys()
-              .maximumSize(4)
-              .executor(Runnable::run)
-              .build(catalog -> RowWriter.collectRows(layout, catalog, catalogTable));
+      CatalogCache<List<Object[]>> rowsByCatalog =
+          new CatalogCache<>(catalog -> RowWriter.collectRows(layout, catalog, catalogTable));
       return context -> rowsByCatalog.get(context.getCatalog());
     }
     BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);

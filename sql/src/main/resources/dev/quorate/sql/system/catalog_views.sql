@@ -45,3 +45,28 @@ SELECT n.nspname AS schemaname, c.relname AS sequencename,
 FROM pg_sequence s
   JOIN pg_class c ON c.oid = s.seqrelid
   JOIN pg_namespace n ON n.oid = c.relnamespace;
+
+-- Activity is not counted for each table, so the counters are null.
+CREATE VIEW pg_stat_all_tables AS
+SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, NULL::int8 AS seq_scan,
+  NULL::int8 AS seq_tup_read, NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_fetch,
+  NULL::int8 AS n_tup_ins, NULL::int8 AS n_tup_upd, NULL::int8 AS n_tup_del,
+  NULL::int8 AS n_tup_hot_upd, nullif(c.reltuples, -1)::int8 AS n_live_tup, NULL::int8 AS n_dead_tup
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r';
+
+CREATE VIEW pg_stat_user_tables AS
+SELECT relid, schemaname, relname, seq_scan, seq_tup_read, idx_scan, idx_tup_fetch, n_tup_ins,
+  n_tup_upd, n_tup_del, n_tup_hot_upd, n_live_tup, n_dead_tup
+FROM pg_stat_all_tables
+WHERE schemaname NOT IN ('pg_catalog', 'information_schema');
+
+CREATE VIEW pg_statio_all_tables AS
+SELECT relid, schemaname, relname, NULL::int8 AS heap_blks_read, NULL::int8 AS heap_blks_hit,
+  NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit
+FROM pg_stat_all_tables;
+
+CREATE VIEW pg_statio_user_tables AS
+SELECT relid, schemaname, relname, heap_blks_read, heap_blks_hit, idx_blks_read, idx_blks_hit
+FROM pg_statio_all_tables
+WHERE schemaname NOT IN ('pg_catalog', 'information_schema');

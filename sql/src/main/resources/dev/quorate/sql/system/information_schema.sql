@@ -191,6 +191,15 @@ SELECT grantor, grantee, table_catalog, table_schema, table_name, privilege_type
 FROM information_schema.table_privileges
 WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
+CREATE VIEW information_schema.routines AS
+SELECT current_database()::name AS specific_catalog, 'pg_catalog'::name AS specific_schema,
+  concat(proname, '_', oid)::name AS specific_name, current_database()::name AS routine_catalog,
+  'pg_catalog'::name AS routine_schema, proname AS routine_name,
+  CASE prokind WHEN 'f' THEN 'FUNCTION' END::varchar AS routine_type,
+  format_type(prorettype, NULL)::varchar AS data_type, 'EXTERNAL'::varchar AS routine_body,
+  prosrc::varchar AS routine_definition, 'INTERNAL'::varchar AS external_language
+FROM pg_proc;
+
 CREATE TABLE information_schema.triggers (
   trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
   event_object_catalog name, event_object_schema name, event_object_table name, action_order int4,

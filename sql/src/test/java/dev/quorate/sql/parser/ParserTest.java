@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -76,6 +77,15 @@ class ParserTest {
     assertThat(Identifiers.splitIdentifiers("a,", ',')).isNull();
     assertThat(Stream.of("name", "user", "A", "1a").map(Identifiers::quote))
         .containsExactly("name", "\"user\"", "\"A\"", "\"1a\"");
+  }
+
+  @Test
+  void convertsTimeZoneIntervalToHours() {
+    assertThat(
+            Parser.parseScript("SET TIME ZONE INTERVAL '-05:30' HOUR TO MINUTE")
+                .getFirst()
+                .statement())
+        .isEqualTo(new SessionStatement.SetVariable("timezone", List.of("-5.5"), false));
   }
 
   @Test

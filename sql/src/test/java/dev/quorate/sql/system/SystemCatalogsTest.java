@@ -88,6 +88,28 @@ class SystemCatalogsTest {
   }
 
   @Test
+  void printsViewThatExcludesLaterColumns() {
+    session.execute(
+        "CREATE VIEW everything AS SELECT * FROM child; ALTER TABLE child ADD later int");
+    assertThat(session.query("SELECT pg_get_viewdef('everything')"))
+        .containsExactly(" SELECT * FROM (SELECT id, label FROM child) child;");
+  }
+
+  @Test
+  void resolvesNamesThatOtherClientsSend() {
+    assertThat(session.query("SELECT 'quorate.public.child'::regclass")).containsExactly("child");
+    assertThat(session.getSqlState("SELECT * FROM other.public.child")).isEqualTo("0A000");
+    assertThat(
+            session.query(
+                "SELECT typinput = 'array_in(cstring,oid,integer)'::regprocedure FROM pg_type WHERE typname = '_int4'"))
+        .containsExactly("t");
+    assertThat(
+            session.query(
+                "SELECT prorettype::regtype FROM pg_proc WHERE oid = 'abs(bigint)'::regprocedure"))
+        .containsExactly("bigint");
+  }
+
+  @Test
   void appliesPrivileges() {
     try (TestSession reader = database.connect("reader")) {
       assertThat(reader.getSqlState("SELECT rolpassword FROM pg_authid")).isEqualTo("42501");

@@ -1,0 +1,28 @@
+package dev.quorate.sql.system;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.quorate.sql.catalog.Catalog;
+import java.util.function.Function;
+
+/**
+ * A value that is computed once for each recent catalog version. It must not refer to the catalog.
+ */
+final class CatalogCache<V> {
+  private static final int MAX_VERSION_COUNT = 4;
+
+  private final LoadingCache<Catalog, V> values;
+
+  CatalogCache(Function<Catalog, V> loader) {
+    values =
+        Caffeine.newBuilder()
+            .weakKeys()
+            .maximumSize(MAX_VERSION_COUNT)
+            .executor(Runnable::run)
+            .build(loader::apply);
+  }
+
+  V get(Catalog catalog) {
+    return values.get(catalog);
+  }
+}

@@ -39,6 +39,7 @@ final class ColumnNames {
       case Expr.Conditional conditional -> conditional.kind().name().toLowerCase(Locale.ROOT);
       case Expr.ValueFunction function -> function.kind().name().toLowerCase(Locale.ROOT);
       case Expr.ArrayConstructor _, Expr.ArraySubquery _ -> "array";
+      case Expr.Grouping _ -> "grouping";
       case Expr.Exists _ -> "exists";
       case Expr.Row _ -> "row";
       case Expr.ScalarSubquery subquery -> deriveFirstName(subquery.query());

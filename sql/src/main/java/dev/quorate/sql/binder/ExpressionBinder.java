@@ -141,7 +141,10 @@ final class ExpressionBinder {
       case Expr.Case caseExpr -> bindCase(caseExpr);
       case Expr.Conditional conditional -> bindConditional(conditional);
       case Expr.ValueFunction function -> new FunctionBinder(scope, this).bindKeyword(function);
-      case Expr.GroupingSet _, Expr.Grouping _ -> throw SqlException.unsupported("GROUPING SETS");
+      case Expr.Grouping grouping -> new FunctionBinder(scope, this).bindGrouping(grouping);
+      case Expr.GroupingSet _ ->
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "a grouping set is allowed only in GROUP BY");
       case Expr.FunctionCall call -> new FunctionBinder(scope, this).bindCall(call);
       case Expr.NamedArgument _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "a named argument is not allowed here");

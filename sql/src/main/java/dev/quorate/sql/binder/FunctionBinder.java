@@ -242,6 +242,20 @@ final class FunctionBinder {
     return result;
   }
 
+  Scalar bindGrouping(Expr.Grouping grouping) {
+    if (!scope.clause.allowsAggregates()) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "grouping operations are not allowed in " + scope.clause);
+    }
+    if (grouping.arguments().size() >= Integer.SIZE) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "GROUPING must have fewer than 32 arguments");
+    }
+    return scope.level.groupingCalls.computeIfAbsent(
+        expressions.bindAll(grouping.arguments()),
+        _ -> statement.slots.allocate(Types.INT4, "GROUPING"));
+  }
+
   /** An aggregate belongs to the innermost query whose columns it reads. */
   private Scope findOwner(AggregateCall call) {
     BitSet slots = Scalars.getSlots(call.getInputs());
@@ -261,7 +275,7 @@ final class FunctionBinder {
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + owner.clause);
     }
     List<Scalar> inputs = call.getInputs();
-    if (QueryLevel.readsAny(inputs, owner.level.aggregates.keySet())) {
+    if (owner.level.readsAggregate(inputs)) {
       throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
     if (QueryLevel.readsAny(inputs, owner.level.windows.values())) {

@@ -15,7 +15,6 @@ import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.RowLock;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,10 +71,11 @@ final class PlanBuilder {
   }
 
   /**
-   * Groups by {@code keys}, and checks that {@code consumers} and the pending calls read only what
+   * Groups by {@code sets}, and checks that {@code consumers} and the pending calls read only what
    * a group has. Returns the mapping of an expression over the input rows to one over the groups.
    */
-  UnaryOperator<Scalar> addAggregate(List<Scalar> keys, List<Scalar> consumers) {
+  UnaryOperator<Scalar> addAggregate(GroupingSets sets, List<Scalar> consumers) {
+    List<Scalar> keys = sets.getKeys();
     addSetCallsReadBy(keys);
     BitSet inputSlots = node.getProducedSlots();
     Map<Scalar, Slot> keySlots = addProject(keys);
@@ -89,19 +89,21 @@ final class PlanBuilder {
     ungroupedSlots.and(inputSlots);
     ungroupedSlots.andNot(Scalars.getSlots(keySlots.values()));
     List<Slot> dependentSlots = scope.statement.slots.getSlots(ungroupedSlots);
-    dependentSlots.forEach(slot -> requireFunctionalDependency(slot, keySlots.values()));
-    node =
+    List<Scalar> commonKeys = keys.stream().filter(sets::isInEverySet).toList();
+    dependentSlots.forEach(slot -> requireFunctionalDependency(slot, commonKeys));
+    LogicalNode.Aggregate plain =
         new LogicalNode.Aggregate(
             node,
             List.copyOf(keySlots.values()),
             dependentSlots,
             List.copyOf(level.aggregates.values()),
             List.copyOf(level.aggregates.keySet()));
+    node = sets.createPlan(plain, keySlots, level.groupingCalls, scope.statement.slots);
     return toGrouped;
   }
 
   /** A column may be ungrouped if the primary key of its table is grouped. */
-  private void requireFunctionalDependency(Slot slot, Collection<Slot> keys) {
+  private void requireFunctionalDependency(Slot slot, List<Scalar> keys) {
     String name = slot.name();
     for (Source source : scope.sources) {
       if (slot.equals(source.presence()) && isPrimaryKeyGrouped(source, keys)) {
@@ -122,14 +124,14 @@ final class PlanBuilder {
             .formatted(name));
   }
 
-  private static boolean isPrimaryKeyGrouped(Source source, Collection<Slot> keys) {
+  private static boolean isPrimaryKeyGrouped(Source source, List<Scalar> keys) {
     Index primaryKey = source.relation() instanceof Table table ? table.findPrimaryKey() : null;
     if (primaryKey == null) {
       return false;
     }
     BitSet groupedPositions = new BitSet();
     for (BoundColumn column : source.columns()) {
-      if (column.value() instanceof Slot slot && keys.contains(slot)) {
+      if (keys.contains(column.value())) {
         groupedPositions.set(column.position());
       }
     }

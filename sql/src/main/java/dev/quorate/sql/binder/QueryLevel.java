@@ -28,6 +28,9 @@ final class QueryLevel {
   final Map<Slot, AggregateCall> aggregates = new LinkedHashMap<>();
   final Map<AggregateCall, Slot> reusableAggregates = new HashMap<>();
 
+  /** The calls of GROUPING, by their arguments. */
+  final Map<List<Scalar>, Slot> groupingCalls = new LinkedHashMap<>();
+
   /** The subqueries of the select list, which later clauses may repeat. */
   final Map<Expr, Scalar> selectedSubqueries = new HashMap<>();
 
@@ -42,6 +45,14 @@ final class QueryLevel {
 
   /** Returns whether the level has no aggregate, window or set-returning call. */
   boolean isPlain() {
-    return aggregates.isEmpty() && windows.isEmpty() && setCalls.isEmpty();
+    return !hasAggregates() && windows.isEmpty() && setCalls.isEmpty();
+  }
+
+  boolean hasAggregates() {
+    return !aggregates.isEmpty() || !groupingCalls.isEmpty();
+  }
+
+  boolean readsAggregate(List<Scalar> scalars) {
+    return readsAny(scalars, aggregates.keySet()) || readsAny(scalars, groupingCalls.values());
   }
 }

@@ -95,15 +95,13 @@ final class SelectBinder {
     plan.addFilter(bindCondition(select.where(), Clause.WHERE));
     Scalar having = bindCondition(select.having(), Clause.HAVING);
     bindOrderBy();
-    List<Scalar> groupKeys = bindGroupBy(select.groupBy());
+    GroupingSets groupKeys = bindGroupBy(select.groupBy());
     for (Expr key : select.distinctOn()) {
       distinctKeys.add(bindKey(key, Clause.ORDER_BY, "DISTINCT ON"));
     }
     Lockable lockable = Lockable.combine(scope.sources);
     UnaryOperator<Scalar> toGrouped = UnaryOperator.identity();
-    if (!select.groupBy().isEmpty()
-        || select.having() != null
-        || !scope.level.aggregates.isEmpty()) {
+    if (!select.groupBy().isEmpty() || select.having() != null || scope.level.hasAggregates()) {
       toGrouped = addGrouping(groupKeys, having);
       lockable = Lockable.forbid("GROUP BY clause or aggregate functions");
     }
@@ -143,12 +141,10 @@ final class SelectBinder {
     }
   }
 
-  private List<Scalar> bindGroupBy(List<Expr> groupBy) {
-    List<Scalar> keys = new ArrayList<>();
-    for (Expr key : groupBy) {
-      keys.add(bindKey(key, Clause.GROUP_BY, "GROUP BY"));
-    }
-    if (QueryLevel.readsAny(keys, scope.level.aggregates.keySet())) {
+  private GroupingSets bindGroupBy(List<Expr> groupBy) {
+    GroupingSets sets = new GroupingSets(groupBy, key -> bindKey(key, Clause.GROUP_BY, "GROUP BY"));
+    List<Scalar> keys = sets.getKeys();
+    if (scope.level.readsAggregate(keys)) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
@@ -156,7 +152,7 @@ final class SelectBinder {
       throw new SqlException(
           SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
     }
-    return keys;
+    return sets;
   }
 
   /** Binds a key that may be the name or the ordinal of an output column. */
@@ -212,7 +208,7 @@ final class SelectBinder {
   }
 
   /** Returns the mapping of an expression over the input rows to one over the groups. */
-  private UnaryOperator<Scalar> addGrouping(List<Scalar> groupKeys, Scalar having) {
+  private UnaryOperator<Scalar> addGrouping(GroupingSets groupKeys, Scalar having) {
     List<Scalar> consumers = BoundColumn.getValues(outputs);
     consumers.add(having);
     consumers.addAll(OrderKey.getValues(order));

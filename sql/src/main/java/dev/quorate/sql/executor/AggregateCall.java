@@ -39,6 +39,10 @@ public record AggregateCall(
         mapper.apply(filter));
   }
 
+  public AggregateCall withFilter(Scalar newFilter) {
+    return new AggregateCall(routine, arguments, isDistinct, order, newFilter);
+  }
+
   /** Returns whether the rows of a group must be sorted before they are accumulated. */
   public boolean needsSort() {
     return isDistinct || !order.isEmpty();

@@ -37,7 +37,8 @@ class SqlLogicTest {
 
   private enum Outcome {
     PASSED,
-    FAILED_AS_POSTGRES_DOES,
+    SAME_ERROR_AS_POSTGRES,
+    SAME_ANSWER_AS_POSTGRES,
     ERROR,
     WRONG_ANSWER
   }
@@ -106,8 +107,11 @@ class SqlLogicTest {
     // Every statement also runs on the oracle, which keeps its tables the same.
     boolean matchesOracle =
         oracle != null && (!isPassed || !entry.isQuery()) && askOracle(entry).equals(actual);
-    if (isPassed || matchesOracle) {
-      return isPassed ? Outcome.PASSED : Outcome.FAILED_AS_POSTGRES_DOES;
+    if (isPassed) {
+      return Outcome.PASSED;
+    }
+    if (matchesOracle) {
+      return isError ? Outcome.SAME_ERROR_AS_POSTGRES : Outcome.SAME_ANSWER_AS_POSTGRES;
     }
     return isError ? Outcome.ERROR : Outcome.WRONG_ANSWER;
   }

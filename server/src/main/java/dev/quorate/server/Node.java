@@ -70,6 +70,7 @@ public final class Node implements AutoCloseable {
       }
       handleFailure(e);
     }
+    resources.addAction(Thread.ofPlatform().name("warm-up").daemon().start(this::warmUp)::join);
     LOGGER.info(
         "node {} listens on {}: SQL port {}, peer port {}, HTTP port {}",
         config.nodeId(),
@@ -77,6 +78,14 @@ public final class Node implements AutoCloseable {
         config.sqlPort(),
         config.getPeerPort(),
         config.httpPort());
+  }
+
+  private void warmUp() {
+    try {
+      WriteWarmUp.runIn(directory.createTemporaryPath("warm-up"));
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("the warm-up failed, so a takeover by this node is slower: {}", e.toString());
+    }
   }
 
   private synchronized void openRuntime() throws IOException {

@@ -6,18 +6,22 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a data directory, and the lock that gives it to one process. */
 public final class DataDirectory implements Closeable {
   static final String LOCK_FILE = "lock";
   static final String NODE_FILE = "node-id";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String TRUST_FILE = "trust-disk";
 
   private final Path root;
@@ -89,7 +93,12 @@ public final class DataDirectory implements Closeable {
   public void clearTemporaryDirectory() throws IOException {
     for (Path entry :
         DurableFiles.listDirectory(Files.createDirectories(getTemporaryDirectory()))) {
-      DurableFiles.deleteRecursively(entry);
+      try {
+        DurableFiles.deleteRecursively(entry);
+      } catch (IOException | UncheckedIOException e) {
+        // Its thread may still be running, and then deletes it.
+        LOGGER.warn("cannot delete {}: {}", entry, e.toString());
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,13 @@ public record Table(
       }
     }
     return null;
+  }
+
+  /** Returns the storage IDs of the rows and of the secondary indexes. */
+  public List<Integer> getStorageIds() {
+    return Stream.concat(Stream.of(storageId), indexes.stream().map(Index::storageId))
+        .distinct()
+        .toList();
   }
 
   public Index getIndex(int indexOid) {

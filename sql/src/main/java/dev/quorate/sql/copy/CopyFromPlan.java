@@ -106,15 +106,8 @@ public final class CopyFromPlan implements StatementPlan {
       if (bulkLoad == null) {
         rowCount = copyRows(context, reader, row -> inserter.insert(context, row));
       } else {
-        rowCount =
-            copyRows(
-                context,
-                reader,
-                row -> {
-                  long lineNumber = reader.getLineNumber();
-                  bulkLoad.addRow(row, error -> addLocation(error, lineNumber, ""));
-                });
-        bulkLoad.finish();
+        rowCount = copyRows(context, reader, row -> bulkLoad.addRow(row, reader.getLineNumber()));
+        bulkLoad.finish((error, lineNumber) -> addLocation(error, lineNumber, ""));
       }
       input.transferTo(OutputStream.nullOutputStream());
       context.runEndActions();

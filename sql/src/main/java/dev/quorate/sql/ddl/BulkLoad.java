@@ -9,22 +9,20 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads an empty table by replacing its storage, so that the transaction size limit is no bound.
  */
 public final class BulkLoad {
-  private final ExecutionContext context;
   private final DdlContext ddl;
-  private final TableFiller filler;
+  private final BulkWriter output;
 
   private BulkLoad(ExecutionContext context, CatalogStore store, Table table) {
-    this.context = context;
     ddl = new DdlContext(context, context.getTransaction(), store);
     ddl.discardStorage(table);
-    filler = new TableFiller(ddl, StorageBuilder.assignNewStorage(ddl, table));
+    output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
   }
 
   /**
@@ -43,13 +41,15 @@ public final class BulkLoad {
     return isEmpty(transaction, table) ? new BulkLoad(context, store, table) : null;
   }
 
-  /** Adds a checked {@code row}; {@code annotator} completes the error if it is a duplicate. */
-  public void addRow(Object[] row, UnaryOperator<SqlException> annotator) {
-    filler.addRow(row, index -> annotator.apply(index.createViolation(context, row)));
+  /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */
+  public void addRow(Object[] row, long lineNumber) {
+    output.addRow(row, lineNumber);
   }
 
-  public void finish() {
-    filler.finish();
+  /** Writes the rows; {@code addLineNumber} completes the error for a duplicate. */
+  public void finish(BiFunction<SqlException, Long, SqlException> addLineNumber) {
+    output.finish((context, index, row, lineNumber) ->
+        addLineNumber.apply(index.createViolation(context, row), lineNumber));
     ddl.editor.publish();
   }
 

@@ -58,6 +58,8 @@ final class ConcurrentIndexBuild {
       ExecutionContext context, CatalogStore store, DdlStatement.CreateIndex statement) {
     context.requireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
     context.getTransaction().forbidRerun();
+    // The statement then logs a commit of its own, which makes the side transactions durable.
+    context.getTransaction().revealId();
     Optional<Index> created =
         changeSchema(
             context,
@@ -73,7 +75,7 @@ final class ConcurrentIndexBuild {
 
   private static <T> T changeSchema(
       ExecutionContext context, CatalogStore store, Function<DdlContext, T> change) {
-    return SideTransactions.runAndCommit(
+    return SideTransactions.run(
         context,
         side -> {
           DdlContext ddl = new DdlContext(context, side, store);
@@ -88,9 +90,9 @@ final class ConcurrentIndexBuild {
     while (nextLocator != null) {
       byte[] startLocator = nextLocator;
       Progress progress =
-          SideTransactions.runAndCommit(context, side -> new Batch(side).fillFrom(startLocator));
+          SideTransactions.run(context, side -> new Batch(side).fillFrom(startLocator));
       for (byte[] key : progress.busyKeys()) {
-        SideTransactions.runAndCommit(context, side -> new Batch(side).fillBusyRow(key));
+        SideTransactions.run(context, side -> new Batch(side).fillBusyRow(key));
       }
       nextLocator = progress.nextKey() == null ? null : TableLayout.toLocator(progress.nextKey());
     }

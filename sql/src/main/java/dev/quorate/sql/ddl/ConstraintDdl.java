@@ -137,7 +137,7 @@ final class ConstraintDdl {
       StorageBuilder.rewriteTable(
           context, table, changed.withIndex(index), UnaryOperator.identity());
     } else if (definition.existingIndex() == null) {
-      IndexDdl.build(context, changed, index);
+      StorageBuilder.buildIndex(context, changed, index);
     } else {
       context.editor.put(changed.withIndex(index));
     }

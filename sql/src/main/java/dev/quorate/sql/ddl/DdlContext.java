@@ -153,9 +153,6 @@ final class DdlContext {
 
   /** Frees the rows and the index entries of {@code table} at commit. */
   void discardStorage(Table table) {
-    discardStorage(table.storageId());
-    table.indexes().stream()
-        .filter(index -> index.storageId() != table.storageId())
-        .forEach(index -> discardStorage(index.storageId()));
+    table.getStorageIds().forEach(this::discardStorage);
   }
 }

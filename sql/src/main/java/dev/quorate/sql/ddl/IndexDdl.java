@@ -27,7 +27,7 @@ final class IndexDdl {
     Table table = context.lockOwnedTable(statement.table(), TableLockMode.SHARE);
     Index index = define(context, table, statement);
     if (index != null) {
-      build(context, table, index);
+      StorageBuilder.buildIndex(context, table, index);
     }
   }
 
@@ -88,12 +88,6 @@ final class IndexDdl {
         included,
         predicate,
         true);
-  }
-
-  /** Adds the secondary {@code index} to {@code table} and fills it. */
-  static void build(DdlContext context, Table table, Index index) {
-    context.editor.put(table.withIndex(index));
-    StorageBuilder.buildIndex(context, table, index);
   }
 
   static Index.Kind getUniqueKind(boolean nullsNotDistinct) {

@@ -15,8 +15,10 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
@@ -25,20 +27,16 @@ final class StorageBuilder {
   /** A long scan keeps its snapshot recent, so that the transaction's reads can be validated. */
   private static final int REFRESH_INTERVAL_ROWS = 16_384;
 
+  private static final int MAX_REMEMBERED_KEY_COUNT = 200_000;
+
   private StorageBuilder() {}
 
-  /** Fills the new secondary {@code index} of {@code table}. */
+  /** Stores {@code table} with the new secondary {@code index}, and fills that. */
   static void buildIndex(DdlContext context, Table table, Index index) {
-    ExecutionContext execution = context.createExecutionContext();
-    IndexWriter writer = new IndexWriter(context.createExpressions(table), index);
-    BulkWriter output = new BulkWriter(execution, List.of(index.storageId()));
-    scanRows(
-        context,
-        table,
-        writer.getColumns(),
-        (key, row) ->
-            output.addIndexEntry(writer, row, key, _ -> writer.createBuildError(execution, row)));
-    output.finish();
+    BulkWriter output = BulkWriter.forIndex(context, table, index);
+    BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
+    scanRows(context, table, columns, (key, row) -> output.addIndexEntries(key, row, 0));
+    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
   /**
@@ -54,7 +52,7 @@ final class StorageBuilder {
     BitSet columns = new BitSet();
     oldTable.getLivePositions().forEach(columns::set);
     ExecutionContext execution = context.createExecutionContext();
-    TableFiller filler = new TableFiller(context, assignNewStorage(context, newTable));
+    BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
     scanRows(
         context,
         oldTable,
@@ -64,9 +62,9 @@ final class StorageBuilder {
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
           }
-          filler.addRow(row, index -> index.createBuildError(execution, row));
+          output.addRow(row, 0);
         });
-    filler.finish();
+    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     context.discardStorage(oldTable);
   }
 
@@ -118,6 +116,7 @@ final class StorageBuilder {
     ForeignKeyMapping mapping = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
     BitSet columns = new BitSet();
     foreignKey.columns().forEach(columns::set);
+    Set<ByteBuffer> foundKeys = new HashSet<>();
     scanRows(
         context,
         table,
@@ -126,8 +125,13 @@ final class StorageBuilder {
           ForeignKeyMapping.Reference reference = mapping.fromChildRow(execution, row);
           if (reference == null) {
             mapping.checkNulls(execution, row);
-          } else if (context.transaction.get(reference.key(), ColumnMasks.NONE) == null) {
-            throw mapping.createMissingParentError(execution, reference);
+          } else if (foundKeys.add(ByteBuffer.wrap(reference.key()))) {
+            if (context.transaction.get(reference.key(), ColumnMasks.NONE) == null) {
+              throw mapping.createMissingParentError(execution, reference);
+            }
+            if (foundKeys.size() > MAX_REMEMBERED_KEY_COUNT) {
+              foundKeys.clear();
+            }
           }
         });
   }

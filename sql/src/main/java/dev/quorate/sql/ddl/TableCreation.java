@@ -74,16 +74,10 @@ final class TableCreation {
     resolver
         .getUsedTableOids()
         .forEach(oid -> context.transaction.lockTable(oid, TableLockMode.READ));
-    try {
-      TableFiller filler = new TableFiller(context, table);
-      long rowCount =
-          plan.run(
-              execution, row -> filler.addRow(row, index -> index.createViolation(execution, row)));
-      filler.finish();
-      return new CommandResult("SELECT", rowCount);
-    } finally {
-      execution.close();
-    }
+    BulkWriter output = BulkWriter.forTable(context, table);
+    long rowCount = plan.run(execution, row -> output.addRow(row, 0));
+    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+    return new CommandResult("SELECT", rowCount);
   }
 
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */

@@ -46,12 +46,16 @@ final class PrefixSort {
   private static long[] computePrefixes(List<Object[]> rows, OrderKey key, int bitCount) {
     Representation representation = key.value().type().getRepresentation();
     long[] prefixes = new long[rows.size()];
+    int commonLength = representation == Representation.BYTES ? findCommonLength(rows) : 0;
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
     for (int i = 0; i < prefixes.length; i++) {
       Object value = rows.get(i)[0];
       if (value != null) {
-        long prefix = abbreviateValue(value, representation);
+        long prefix =
+            value instanceof byte[] bytes
+                ? abbreviateBytes(bytes, commonLength)
+                : abbreviateValue(value, representation);
         prefixes[i] = key.isDescending() ? ~prefix : prefix;
         least = Math.min(least, prefixes[i]);
         greatest = Math.max(greatest, prefixes[i]);
@@ -80,6 +84,28 @@ final class PrefixSort {
       case UUID -> ((UUID) value).getMostSignificantBits() ^ Long.MIN_VALUE;
       default -> 0;
     };
+  }
+
+  /** Returns the length of the prefix that the byte strings of the first key share. */
+  private static int findCommonLength(List<Object[]> rows) {
+    byte[] first = null;
+    int length = Integer.MAX_VALUE;
+    for (Object[] row : rows) {
+      if (row[0] instanceof byte[] bytes) {
+        first = first == null ? bytes : first;
+        int mismatch = Arrays.mismatch(first, bytes);
+        length = Math.min(length, mismatch < 0 ? bytes.length : mismatch);
+      }
+    }
+    return length;
+  }
+
+  private static long abbreviateBytes(byte[] bytes, int offset) {
+    long prefix = 0;
+    for (int i = offset; i < offset + Long.BYTES; i++) {
+      prefix = prefix << Byte.SIZE | (i < bytes.length ? bytes[i] & 0xff : 0);
+    }
+    return prefix ^ Long.MIN_VALUE;
   }
 
   private static long abbreviateDouble(double value) {

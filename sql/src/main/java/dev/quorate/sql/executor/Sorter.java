@@ -1,5 +1,8 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A stable external merge sort. Add all rows, then take them in order. Sorted runs are written when
  * the buffer reaches the memory limit, and merged {@link #MERGE_WIDTH} at a time.
  */
-final class Sorter implements AutoCloseable {
+public final class Sorter implements AutoCloseable {
   static final long UNBOUNDED = Long.MAX_VALUE;
   private static final int MERGE_WIDTH = 64;
   private static final int MIN_TRUNCATED_ROWS = 64;
@@ -43,7 +46,13 @@ final class Sorter implements AutoCloseable {
     this.memory = context.getWorkspace().createReservation();
   }
 
-  void add(Object[] row) {
+  /** Returns a sorter of rows of {@code types}, in ascending order of their first value. */
+  public static Sorter createByFirstColumn(List<DataType> types, QueryContext context) {
+    OrderKey key = new OrderKey(new Slot(0, types.getFirst(), ""), false, false);
+    return new Sorter(RowLayout.ofTypes(types), new RowOrder(List.of(key)), UNBOUNDED, context);
+  }
+
+  public void add(Object[] row) {
     if (cutoff != null && order.compare(row, cutoff) >= 0) {
       return;
     }
@@ -57,7 +66,7 @@ final class Sorter implements AutoCloseable {
   }
 
   /** Returns the next row in order, or null after the last. No row may be added afterwards. */
-  Object @Nullable [] takeRow() {
+  public Object @Nullable [] takeRow() {
     if (!isSorted) {
       isSorted = true;
       if (runs.isEmpty()) {

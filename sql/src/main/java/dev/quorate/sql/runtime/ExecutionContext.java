@@ -38,6 +38,10 @@ public final class ExecutionContext implements QueryContext {
   private final Object[] parameters;
   private @Nullable Workspace workspace;
   private @Nullable Role currentRole;
+
+  /** The context that this one was derived from, which owns the temporary files. */
+  private @Nullable ExecutionContext parent;
+
   private boolean resolvesStoredNames;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable List<Notice> notices;
@@ -67,7 +71,10 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns a context for a side transaction of the same statement. */
   public ExecutionContext withTransaction(Transaction newTransaction, Catalog newCatalog) {
-    return new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
+    ExecutionContext derived =
+        new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
+    derived.parent = this;
+    return derived;
   }
 
   /** Returns a context that resolves names as {@link NameResolver#forStoredExpressions} does. */
@@ -106,6 +113,9 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public Workspace getWorkspace() {
+    if (parent != null) {
+      return parent.getWorkspace();
+    }
     if (workspace == null) {
       workspace =
           new Workspace(

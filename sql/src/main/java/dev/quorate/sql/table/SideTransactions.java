@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs transactions on behalf of a statement that has a transaction of its own. The statement must
@@ -25,17 +24,22 @@ public final class SideTransactions {
   private SideTransactions() {}
 
   /**
-   * Runs {@code work} as the only statement of a new transaction, and waits for its commit. Other
+   * Runs {@code work} as the only statement of a new transaction, and commits it. Other
    * transactions queue behind its lock requests, so it gives up a long wait and starts again later.
+   *
+   * <p>It does not wait for the commit to be durable. Any later commit of this term implies that.
    */
-  public static <T> T runAndCommit(ExecutionContext context, Function<Transaction, T> work) {
+  public static <T> T run(ExecutionContext context, Function<Transaction, T> work) {
     while (true) {
       context.chargeWork(1);
       Transaction side = context.getEnvironment().transactionFactory().get();
       try {
         side.setLockTimeout(LOCK_TIMEOUT_MILLIS);
         T result = side.runStatement(() -> work.apply(side));
-        await(context, side.commit());
+        CompletableFuture<?> commit = side.commit();
+        if (commit.isCompletedExceptionally()) {
+          await(context, commit);
+        }
         return result;
       } catch (TransactionException e) {
         if (e.getReason() != Reason.LOCK_TIMEOUT && e.getReason() != Reason.DEADLOCK) {
@@ -71,8 +75,8 @@ public final class SideTransactions {
   }
 
   /** Waits for {@code future} and throws its failure. */
-  public static void await(ExecutionContext context, @Nullable CompletableFuture<?> future) {
-    while (future != null) {
+  private static void await(ExecutionContext context, CompletableFuture<?> future) {
+    while (true) {
       try {
         future.get(INTERRUPT_POLL_MILLIS, TimeUnit.MILLISECONDS);
         return;

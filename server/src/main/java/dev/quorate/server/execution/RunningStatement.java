@@ -64,7 +64,7 @@ final class RunningStatement implements Supplier<Reply> {
   }
 
   CompletableFuture<Reply> start(boolean isKnownToBeLong) {
-    if (isKnownToBeLong || WorkerPool.RUNS_EVERY_STATEMENT) {
+    if (isKnownToBeLong) {
       moveToWorker();
     } else {
       runInline();

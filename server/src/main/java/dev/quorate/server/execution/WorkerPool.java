@@ -14,12 +14,6 @@ import java.util.function.Supplier;
  * as many long scans as there are cores would starve every other virtual thread.
  */
 public final class WorkerPool implements Executor, AutoCloseable {
-  /** For journal/statement-threads.md: nothing runs on the event loop. */
-  static final boolean RUNS_EVERY_STATEMENT = Boolean.getBoolean("quorate.workersOnly");
-
-  /** For journal/statement-threads.md: workers are virtual threads. */
-  private static final boolean IS_VIRTUAL = Boolean.getBoolean("quorate.virtualWorkers");
-
   private static final int MAX_THREAD_COUNT = 1_024;
   private static final long IDLE_SECONDS = 30;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -41,11 +35,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
   /** Starts {@code task} at once, or throws {@link SqlException} if no thread is free. */
   @Override
   public void execute(Runnable task) {
-    if (IS_VIRTUAL) {
-      Thread.startVirtualThread(task);
-    } else {
-      threads.execute(task);
-    }
+    threads.execute(task);
   }
 
   /** Runs {@code task} on a worker; the result completes on {@code eventLoop}. */

@@ -60,6 +60,11 @@ final class FollowerStream {
     return cursor.isTrimmed() || isReceivingSnapshot();
   }
 
+  /** Returns true if the follower has received all that was sent, and has not synced it. */
+  boolean isWaitingForDisk() {
+    return isResponsive() && matchedLsn >= cursor.getNextLsn() - 1 && durableLsn < matchedLsn;
+  }
+
   long getMatchedLsn() {
     return matchedLsn;
   }

@@ -15,6 +15,7 @@ final class Watchdog {
   private final StallTimer shippingTimer = new StallTimer();
   private final StallTimer commitTimer = new StallTimer();
   private final StallTimer applyTimer = new StallTimer();
+  private final StallTimer majorityApplyTimer = new StallTimer();
   private long receivedLsn;
 
   /** Keeps the commit timer running between the end of a backlog and the next write. */
@@ -59,27 +60,47 @@ final class Watchdog {
   private void updateTimers(long nowMillis) {
     ReplicatedLog log = node.log;
     long writtenLsn = log.getWrittenLsn();
-    // A majority that waits for a snapshot would wait for it under any coordinator.
-    boolean awaitsSnapshot =
-        followers.countVoters(stream -> stream.isResponsive() && !stream.needsSnapshot()) + 1
-            < followers.getMajority();
-    receivedLsn = followers.getMajorityValue(writtenLsn, FollowerStream::getMatchedLsn);
-    shippingTimer.update(nowMillis, receivedLsn < writtenLsn && !awaitsSnapshot, receivedLsn);
+    boolean majorityStalled = isMajorityStalled(nowMillis);
+    receivedLsn =
+        followers.getMajorityValue(
+            writtenLsn, stream -> stream.isWaitingForDisk() ? writtenLsn : stream.getMatchedLsn());
+    shippingTimer.update(nowMillis, receivedLsn < writtenLsn && !majorityStalled, receivedLsn);
 
     // A stalled disk shows here too, since only durable events are applied.
     long appliedLsn = node.applyFeed.getAppliedLsn();
+    long majorityAppliedLsn = followers.getMajorityValue(appliedLsn, FollowerStream::getAppliedLsn);
+    majorityApplyTimer.update(
+        nowMillis, majorityAppliedLsn < log.getCommitLsn(), majorityAppliedLsn);
     boolean trailsMajority =
-        followers.getMajorityValue(appliedLsn, FollowerStream::getAppliedLsn) > appliedLsn;
+        majorityAppliedLsn > appliedLsn
+            && !majorityStalled
+            && majorityApplyTimer.getStallMillis(nowMillis)
+                < node.settings.stallTimeoutMillis() / 2;
     applyTimer.update(nowMillis, trailsMajority, node.applyFeed.getConsumedLsn());
 
     // This timer also spans a series of different stalls, each shorter than its own timeout.
     if (trailsMajority && node.applyFeed.isBacklogFull()) {
       backlogGraceEndMillis = nowMillis + node.settings.getHeartbeatIntervalMillis() * 4;
     }
-    boolean delaysWrites =
-        (log.getCommitLsn() < writtenLsn && !awaitsSnapshot) || nowMillis < backlogGraceEndMillis;
+    boolean delaysWrites = log.getCommitLsn() < writtenLsn || nowMillis < backlogGraceEndMillis;
     long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
-    commitTimer.update(nowMillis, delaysWrites, log.getCommitLsn() + syncedLsn);
+    commitTimer.update(nowMillis, delaysWrites && !majorityStalled, log.getCommitLsn() + syncedLsn);
+  }
+
+  /**
+   * Returns true if no coordinator could commit, since every majority waits for a disk or a
+   * snapshot.
+   */
+  private boolean isMajorityStalled(long nowMillis) {
+    boolean ownDiskStalled =
+        node.log.getSyncWaitMillis(nowMillis) >= node.settings.electionTimeoutMillis();
+    int stalledCount =
+        (ownDiskStalled ? 1 : 0)
+            + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
+    int streamingCount =
+        1 + followers.countVoters(stream -> stream.isResponsive() && !stream.needsSnapshot());
+    int voterCount = followers.getVoterStreams().size() + 1;
+    return Math.min(voterCount - stalledCount, streamingCount) < followers.getMajority();
   }
 
   /** A huge event shows no progress until all of it has arrived. */

@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.ReplicaStatus.Role;
+import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,31 @@ class StallTest {
     startLoad();
     scenario.network.addCut((from, _, bulk) -> from == 1 && bulk);
     assertReplacedWithoutOutageOver(1_300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stallOfAllNodesCausesNoElection(boolean disks) {
+    Scenario small = Scenario.start(Scenario.SMALL_LIMITS);
+    Workload.start(small.cluster, 3);
+    for (SimulatedNode node : small.cluster.getNodes()) {
+      node.setDiskStalled(disks);
+      node.setApplierStalled(!disks);
+      small.runFor(20);
+    }
+    small.runFor(5_000);
+    assertThat(small.getProcess(1).getReadyTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void twoSecondDiskStallWithTwoNodesDownCausesNoElection() {
+    Scenario small = Scenario.start(Scenario.SMALL_LIMITS);
+    small.getNode(4).kill();
+    small.getNode(5).kill();
+    Workload.start(small.cluster, 3);
+    small.getNode(3).setDiskStalled(true);
+    small.runFor(2_000);
+    assertThat(small.getProcess(1).getReadyTerm()).isEqualTo(1);
   }
 
   @Test

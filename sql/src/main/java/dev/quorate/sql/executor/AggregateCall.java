@@ -5,7 +5,6 @@ import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.Accumulator;
-import dev.quorate.sql.function.Implementation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -49,7 +48,7 @@ public record AggregateCall(
   }
 
   Accumulator createAccumulator(QueryContext context) {
-    return ((Implementation.Aggregate) routine.implementation()).createAccumulator(context);
+    return MeteredAccumulator.create(routine, context);
   }
 
   @Override

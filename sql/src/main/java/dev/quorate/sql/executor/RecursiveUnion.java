@@ -1,7 +1,5 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,7 @@ public record RecursiveUnion(
   public Cursor open(Object[] frame, QueryContext context) {
     Workspace workspace = context.getWorkspace();
     RowHashTable seenRows = distinctKeys == null ? null : new RowHashTable(distinctKeys);
-    Workspace.Reservation memory = workspace.createUnlimitedReservation();
+    Workspace.Reservation memory = workspace.createUnspillableReservation();
     return new Cursor() {
       private Cursor source = anchor.open(frame, context);
       private RowStore workTable = new RowStore(layout, workspace);
@@ -65,14 +63,7 @@ public record RecursiveUnion(
     if (seenRows.findFirst(row, hash) != RowHashTable.NONE) {
       return false;
     }
-    if (!memory.tryCover(seenRows.getSizeBytes())) {
-      throw new SqlException(
-              SqlState.OUT_OF_MEMORY,
-              "out of memory for the distinct rows of a recursive UNION, after "
-                  + seenRows.getEntryCount()
-                  + " rows")
-          .with(SqlException.Field.HINT, "UNION ALL needs no memory for earlier rows.");
-    }
+    memory.require(seenRows.getSizeBytes(), "duplicate removal in a recursive UNION");
     seenRows.add(row, hash);
     return true;
   }

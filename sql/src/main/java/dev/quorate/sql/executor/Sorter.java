@@ -19,7 +19,7 @@ public final class Sorter implements AutoCloseable {
   private static final int MIN_TRUNCATED_ROWS = 64;
 
   /** A sorted run; one of {@code level} n holds {@code MERGE_WIDTH ^ n} buffers. */
-  private record Run(RowStore rows, int level) {}
+  private record Run(RowStore rows, int level, long maxRowBytes) {}
 
   private final RowLayout layout;
   private final RowOrder order;
@@ -29,6 +29,11 @@ public final class Sorter implements AutoCloseable {
   private final List<Object[]> buffer = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
   private long bufferBytes;
+
+  /** A merge holds at least one row of each run, which matters only if rows are huge. */
+  private final Workspace.Reservation mergeMemory;
+
+  private long maxRowBytes;
 
   /** A row that at least {@code rowLimit} rows precede or equal. */
   private Object @Nullable [] cutoff;
@@ -43,6 +48,7 @@ public final class Sorter implements AutoCloseable {
     this.order = order;
     this.rowLimit = Math.max(rowLimit, 1);
     this.context = context;
+    this.mergeMemory = context.getWorkspace().createUnspillableReservation();
     this.memory = context.getWorkspace().createReservation();
   }
 
@@ -57,7 +63,9 @@ public final class Sorter implements AutoCloseable {
       return;
     }
     buffer.add(row);
-    bufferBytes += Values.estimateRowBytes(row);
+    long rowBytes = Values.estimateRowBytes(row);
+    bufferBytes += rowBytes;
+    maxRowBytes = Math.max(maxRowBytes, rowBytes);
     if (buffer.size() >= MIN_TRUNCATED_ROWS && buffer.size() / 2 >= rowLimit) {
       truncateBuffer();
     } else if (!memory.tryCover(bufferBytes)) {
@@ -118,7 +126,9 @@ public final class Sorter implements AutoCloseable {
     buffer.forEach(rows::add);
     buffer.clear();
     bufferBytes = 0;
-    runs.add(new Run(rows, 0));
+    runs.add(new Run(rows, 0, maxRowBytes));
+    maxRowBytes = 0;
+    mergeMemory.require(runs.stream().mapToLong(Run::maxRowBytes).sum(), "merging sorted runs");
     while (runs.size() >= MERGE_WIDTH
         && runs.get(runs.size() - MERGE_WIDTH).level() == runs.getLast().level()) {
       mergeLastRuns();
@@ -127,7 +137,8 @@ public final class Sorter implements AutoCloseable {
 
   private void mergeLastRuns() {
     List<Run> inputs = runs.subList(runs.size() - MERGE_WIDTH, runs.size());
-    Run merged = new Run(createRunStore(), inputs.getFirst().level() + 1);
+    long mergedMaxRowBytes = inputs.stream().mapToLong(Run::maxRowBytes).max().orElseThrow();
+    Run merged = new Run(createRunStore(), inputs.getFirst().level() + 1, mergedMaxRowBytes);
     Merge inputMerge = new Merge(inputs);
     for (Object[] row = inputMerge.takeRow(); row != null; row = inputMerge.takeRow()) {
       merged.rows().add(row);
@@ -144,6 +155,7 @@ public final class Sorter implements AutoCloseable {
   @Override
   public void close() {
     memory.release();
+    mergeMemory.release();
     for (Run run : runs) {
       run.rows().close();
     }

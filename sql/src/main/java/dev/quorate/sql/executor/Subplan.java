@@ -7,6 +7,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -62,10 +63,16 @@ public record Subplan(
 
   private ArrayValue readArray(Cursor rows, Object[] frame, EvaluationContext context) {
     List<@Nullable Object> elements = new ArrayList<>();
+    Workspace.Reservation memory =
+        ((QueryContext) context).getWorkspace().createUnspillableReservation();
+    long sizeBytes = 0;
     while (rows.next()) {
       ArrayValue.checkElementCount(elements.size() + 1L);
       elements.add(value.evaluate(frame, context));
+      sizeBytes += Long.BYTES + Values.estimateBytes(elements.getLast());
+      memory.require(sizeBytes, "ARRAY(subquery)");
     }
+    memory.release();
     return value.type().isArray() ? ArrayValue.stack(elements.toArray()) : ArrayValue.of(elements);
   }
 

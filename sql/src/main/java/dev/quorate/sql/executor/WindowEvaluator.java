@@ -4,7 +4,6 @@ import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.Accumulator;
-import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.type.DataType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -164,8 +163,7 @@ final class WindowEvaluator {
       return accumulatedResult;
     }
     if (accumulator == null || hasExclusion() || !tryRemoveRowsBefore(frameStart, accumulator)) {
-      accumulator =
-          ((Implementation.Aggregate) call.routine().implementation()).createAccumulator(context);
+      accumulator = MeteredAccumulator.create(call.routine(), context);
       accumulatedStart = frameStart;
       accumulatedEnd = frameStart;
     }

@@ -31,12 +31,12 @@ public final class Workspace implements AutoCloseable {
   }
 
   Reservation createReservation() {
-    return new Reservation(memoryLimitBytes);
+    return new Reservation(true);
   }
 
   /** Returns a reservation for state that cannot spill, and so is limited only by the pool. */
-  Reservation createUnlimitedReservation() {
-    return new Reservation(Long.MAX_VALUE);
+  Reservation createUnspillableReservation() {
+    return new Reservation(false);
   }
 
   TemporaryFile createFile() {
@@ -70,17 +70,19 @@ public final class Workspace implements AutoCloseable {
 
   /** The memory of one operator. */
   final class Reservation {
+    private final boolean canSpill;
     private long limitBytes;
     private long acquiredBytes;
 
-    private Reservation(long limitBytes) {
-      this.limitBytes = limitBytes;
+    private Reservation(boolean canSpill) {
+      this.canSpill = canSpill;
+      this.limitBytes = canSpill ? memoryLimitBytes : Long.MAX_VALUE;
     }
 
     /** Returns whether the operator may hold {@code bytes}. After a refusal it gets no more. */
     boolean tryCover(long bytes) {
       while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + acquiredBytes) {
-        if (pool.tryAcquire(MEMORY_UNIT_BYTES)) {
+        if (pool.tryAcquire(MEMORY_UNIT_BYTES, !canSpill)) {
           acquiredBytes += MEMORY_UNIT_BYTES;
           pooledBytes += MEMORY_UNIT_BYTES;
         } else {
@@ -88,6 +90,15 @@ public final class Workspace implements AutoCloseable {
         }
       }
       return bytes < limitBytes;
+    }
+
+    /** Throws 53200 unless the operator may hold {@code bytes} for {@code purpose}. */
+    void require(long bytes, String purpose) {
+      if (!tryCover(bytes)) {
+        throw new SqlException(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: %s needs more than %d bytes".formatted(purpose, limitBytes));
+      }
     }
 
     void release() {

@@ -18,6 +18,11 @@ public interface Accumulator {
   /** Returns the result for the rows so far. More rows may be added afterwards. */
   @Nullable Object getResult();
 
+  /** Returns whether this state retains its input, so that its size has no fixed bound. */
+  default boolean isGrowing() {
+    return false;
+  }
+
   /** Returns the approximate heap size of this state, in constant time. */
   default long estimateBytes() {
     return 48;

@@ -45,6 +45,11 @@ final class CollectingAccumulator implements Accumulator {
   }
 
   @Override
+  public boolean isGrowing() {
+    return true;
+  }
+
+  @Override
   public long estimateBytes() {
     return byteCount;
   }

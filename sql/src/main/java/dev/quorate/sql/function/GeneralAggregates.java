@@ -146,6 +146,11 @@ final class GeneralAggregates {
     }
 
     @Override
+    public boolean isGrowing() {
+      return true;
+    }
+
+    @Override
     public long estimateBytes() {
       return 64L + (output == null ? 0 : output.capacity());
     }

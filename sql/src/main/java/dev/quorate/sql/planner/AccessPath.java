@@ -44,21 +44,32 @@ final class AccessPath {
   private final Request request;
   private final List<Scalar> residual;
   private final BitSet readSlots;
+  private final boolean isValidated;
   private final boolean isCovering;
   private final Direction direction;
   private double rowCount;
   private final double totalCost;
 
-  AccessPath(BoundTable table, List<IndexMatch> ranges, Request request, double tableRowCount) {
+  AccessPath(
+      BoundTable table,
+      List<IndexMatch> ranges,
+      Request request,
+      double tableRowCount,
+      boolean isValidated) {
+    this.isValidated = isValidated;
     this.table = table;
     this.index = ranges.getFirst().index;
     this.ranges = ranges;
     this.request = request;
     this.residual = new ArrayList<>(request.conjuncts());
-    if (ranges.size() == 1) {
-      residual.removeAll(ranges.getFirst().usedConjuncts);
+    // Without validation, a lock can advance the snapshot under an open index cursor. The row that
+    // an entry locates may then be newer than the entry, so it must be tested in full.
+    if (isValidated || index.isTable()) {
+      if (ranges.size() == 1) {
+        residual.removeAll(ranges.getFirst().usedConjuncts);
+      }
+      residual.removeAll(index.predicate());
     }
-    residual.removeAll(index.predicate());
     this.readSlots = SlotSets.unite(request.requiredSlots(), Scalars.getSlots(residual));
     this.isCovering = !index.isTable() && isCoveredByKeys();
     this.direction = findDirection();
@@ -88,7 +99,7 @@ final class AccessPath {
     return createPlan(new Append(List.of()));
   }
 
-  Plan plan(ScalarCompiler compiler, boolean isValidated) {
+  Plan plan(ScalarCompiler compiler) {
     TableReader reader = table.createReader(readSlots);
     List<KeyBounds> bounds = ranges.stream().map(range -> range.toBounds(compiler)).toList();
     Scalar filter = residual.isEmpty() ? null : compiler.compileConjuncts(residual);

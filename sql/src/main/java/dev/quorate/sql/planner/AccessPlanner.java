@@ -53,9 +53,9 @@ final class AccessPlanner {
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
     List<AccessPath> paths = new ArrayList<>();
     for (IndexMatch match : matchIndexes(table, conjuncts)) {
-      paths.add(new AccessPath(table, List.of(match), request, estimateRowCount(table)));
+      paths.add(createPath(table, List.of(match), request));
       if (match.isSingleRow()) {
-        return planPath(paths.getLast(), table);
+        return planPath(paths.getLast());
       }
     }
     AccessPath.reconcileRowCounts(paths);
@@ -81,11 +81,16 @@ final class AccessPlanner {
         bestCost = cost;
       }
     }
-    return appendPlans(bestUnion.stream().map(path -> planPath(path, table)).toList());
+    return appendPlans(bestUnion.stream().map(this::planPath).toList());
   }
 
-  private Plan planPath(AccessPath path, BoundTable table) {
-    return planner.measure(path.plan(planner.compiler, !unvalidatedTables.contains(table)));
+  private AccessPath createPath(BoundTable table, List<IndexMatch> ranges, Request request) {
+    return new AccessPath(
+        table, ranges, request, estimateRowCount(table), !unvalidatedTables.contains(table));
+  }
+
+  private Plan planPath(AccessPath path) {
+    return planner.measure(path.plan(planner.compiler));
   }
 
   private List<IndexMatch> matchIndexes(BoundTable table, List<Scalar> conjuncts) {
@@ -134,7 +139,7 @@ final class AccessPlanner {
         pathConjuncts.add(own);
       }
       Request pathRequest = rangesByIndex.size() > 1 ? request.withoutOrder() : request;
-      paths.add(new AccessPath(table, ranges, pathRequest.withConjuncts(pathConjuncts), rowCount));
+      paths.add(createPath(table, ranges, pathRequest.withConjuncts(pathConjuncts)));
       conjuncts.add(new Not(new Coalesce(Types.BOOL, List.of(own, Constant.FALSE))));
     });
     return paths;

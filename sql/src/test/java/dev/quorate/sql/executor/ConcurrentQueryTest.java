@@ -69,6 +69,15 @@ class ConcurrentQueryTest {
   }
 
   @Test
+  void skipLockedIgnoresIndexEntriesThatAreOlderThanTheirRows() {
+    TestSession worker = beginTransaction();
+    worker.execute("SELECT * FROM audit");
+    session.execute("UPDATE job SET queue = 2 WHERE id <= 3");
+    assertThat(worker.query(CLAIM_JOB)).containsExactly("4");
+    worker.close();
+  }
+
+  @Test
   void nowaitFailsOnlyForConflictingLock() {
     TestSession holder = beginTransaction();
     holder.execute("SELECT 1 FROM job WHERE id = 1 FOR SHARE");

@@ -1,7 +1,10 @@
 package dev.quorate.sql.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +35,30 @@ class WorkspaceTest {
       assertThat(refused.tryCover(3 * MIB)).as("an operator that spilled keeps spilling").isFalse();
       assertThat(second.createReservation().tryCover(3 * MIB)).isTrue();
     }
-    assertThat(pool.tryAcquire(4 * MIB)).isTrue();
-    assertThat(pool.tryAcquire(1)).isFalse();
+    assertThat(pool.tryAcquire(4 * MIB, false)).isTrue();
+    assertThat(pool.tryAcquire(1, false)).isFalse();
+  }
+
+  @Test
+  void unspillableStateOverdrawsThePoolAndThenFails() {
+    try (Workspace workspace = new Workspace(100 * MIB, new MemoryPool(4 * MIB), directory)) {
+      assertThat(workspace.createReservation().tryCover(5 * MIB)).isFalse();
+      Workspace.Reservation state = workspace.createUnspillableReservation();
+      state.require(3 * MIB, "a test");
+      assertThatThrownBy(() -> state.require(5 * MIB, "a test"))
+          .hasMessageStartingWith("out of memory: a test");
+    }
+  }
+
+  @Test
+  void arrayOfUnboundedSubqueryFailsBeforeTheHeapIsFull() {
+    // Every element is the same string, so the query is charged for far more than it allocates.
+    String sql =
+        "SELECT cardinality(ARRAY(SELECT s FROM repeat('x', 1000000) s, generate_series(1, 100000)))";
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      assertThat(session.getSqlState(sql)).isEqualTo("53200");
+      assertThat(session.query(sql.replace("100000)))", "10)))"))).containsExactly("10");
+    }
   }
 }

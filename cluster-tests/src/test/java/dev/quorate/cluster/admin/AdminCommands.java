@@ -16,7 +16,11 @@ final class AdminCommands {
   private AdminCommands() {}
 
   static LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
-    return LocalCluster.builder(directory).nodeCount(3).memory("512m").start();
+    return createBuilder(directory).start();
+  }
+
+  static LocalCluster.Builder createBuilder(Path directory) {
+    return LocalCluster.builder(directory).nodeCount(3).memory("512m");
   }
 
   static CommandResult runCommand(LocalCluster cluster, String... arguments)

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * journal/replica-threads.md.
  */
 final class ReplicatedTermLog implements TermLog {
-  private static final long PIPELINE_NANOS =
-      Long.getLong("quorate.pipelineNanos", Duration.ofMillis(1).toNanos());
+  private static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
   private static final int QUEUE_CHUNK_SIZE = 4096;
 
   /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */

@@ -78,9 +78,11 @@ the division stops the text before analysis, so no table has to exist.
 The first run, of 20,073 statements, showed 42 disagreements. The parser had accepted a reserved word
 as an option name or in a dotted setting name, `IN ROLE` in `ALTER ROLE`, and `SKIP LOCKED` with
 `WITH TIES`. That last statement was in the corpus as a valid one. Later runs added a row as an index
-key, a keyword as a function in `FROM`, and `NOT VALID` on a column constraint. Now, of 20,074
-statements, PostgreSQL refuses 17,857. The parser refuses all of those, 17,049 with the same message,
-and 14 more. Most of the kinds seen are refused by PostgreSQL later, such as an expression as a type
+key, a keyword as a function in `FROM`, and `NOT VALID` on a column constraint. Adding one statement to the
+corpus changed the random sequence and the test failed again, so it was run with 300,000 mutations,
+which found about ten more gaps, such as a window call in `FROM`. Now, of 300,075
+statements, PostgreSQL refuses 268,246. The parser refuses all of those, 256,427 with the same message,
+and 212 more. Most of the kinds seen are refused by PostgreSQL later, such as an expression as a type
 modifier. Two are valid there: an operator keyword as an alias without `AS` (`SELECT a collate`), and a
 common table expression named `recursive`.
 

@@ -77,6 +77,7 @@ final class CreateParser {
   /** Parses a column, a function call or a parenthesized expression, with its ordering. */
   static SortKey parseIndexKey(TokenStream tokens) {
     tokens.require(tokens.isAt("(") || tokens.peek().isName() || tokens.peek(1).is("("));
+    tokens.require(tokens.isAt("(") || tokens.peek(1).kind() != Token.Kind.STRING);
     Expr key =
         tokens.isAt("(")
             ? ExpressionParser.parseParenthesized(tokens)

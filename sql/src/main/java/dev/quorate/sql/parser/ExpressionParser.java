@@ -5,13 +5,10 @@ import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses operator expressions by precedence climbing. */
 final class ExpressionParser {
-  private static final Set<String> MEMBERSHIP_KEYWORDS =
-      Set.of("between", "in", "like", "ilike", "similar");
 
   private final TokenStream tokens;
 
@@ -108,10 +105,7 @@ final class ExpressionParser {
       case "is", "isnull", "notnull" -> Precedence.IS;
       case "between", "in", "like", "ilike" -> Precedence.MEMBERSHIP;
       case "similar" -> tokens.peek(1).is("to") ? Precedence.MEMBERSHIP : Precedence.NONE;
-      case "not" ->
-          MEMBERSHIP_KEYWORDS.contains(tokens.peek(1).getSyntax())
-              ? Precedence.MEMBERSHIP
-              : Precedence.NONE;
+      case "not" -> tokens.isAtNegatedOperator() ? Precedence.MEMBERSHIP : Precedence.NONE;
       case "at" -> tokens.peek(1).is("time") ? Precedence.AT_TIME_ZONE : Precedence.NONE;
       case "collate" -> Precedence.COLLATE;
       default -> Precedence.NONE;

@@ -111,12 +111,20 @@ final class FromParser {
       return special;
     }
     Position position = tokens.getPosition();
-    if (!tokens.peek(1).is(".")) {
-      tokens.require(tokens.peek().isFunctionName());
-      return FunctionParser.parseCall(
-          tokens, new QualifiedName(null, tokens.parseLabel(), position));
-    }
-    return FunctionParser.parseCall(tokens, tokens.parseQualifiedName());
+    boolean isQualified = tokens.peek(1).is(".");
+    tokens.require(isQualified || tokens.peek().isFunctionName());
+    Expr expression =
+        FunctionParser.parseCall(
+            tokens,
+            isQualified
+                ? tokens.parseQualifiedName()
+                : new QualifiedName(null, tokens.parseLabel(), position));
+    tokens.require(
+        expression instanceof Expr.FunctionCall call
+            && call.over() == null
+            && call.filter() == null
+            && !call.withinGroup());
+    return expression;
   }
 
   private static Group parseGroup(TokenStream tokens) {

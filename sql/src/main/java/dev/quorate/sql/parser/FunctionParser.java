@@ -14,11 +14,15 @@ import dev.quorate.sql.ast.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses function calls, and the SQL-standard forms that have keywords between their arguments. */
 final class FunctionParser {
+  private static final Set<String> FIELD_KEYWORDS =
+      Set.of("year", "month", "day", "hour", "minute", "second");
+
   private FunctionParser() {}
 
   static Expr.FunctionCall createBuiltinCall(String name, Position position, Expr... arguments) {
@@ -29,6 +33,7 @@ final class FunctionParser {
   /** Parses the arguments of {@code name} and the aggregate and window clauses after them. */
   static Expr parseCall(TokenStream tokens, QualifiedName name) {
     tokens.expect("(");
+    boolean hasQuantifier = tokens.isAt("distinct") || tokens.isAt("all");
     boolean star = tokens.accept("*");
     boolean distinct = false;
     boolean variadic = false;
@@ -44,6 +49,7 @@ final class FunctionParser {
     }
     tokens.expect(")");
     if (tokens.isAt(Token.Kind.STRING)) {
+      tokens.require(!hasQuantifier && !variadic && orderBy.isEmpty());
       return parseModifiedLiteral(tokens, name, arguments);
     }
     boolean withinGroup = tokens.accept("within", "group", "(");
@@ -124,7 +130,7 @@ final class FunctionParser {
 
   private static Expr parseArgument(TokenStream tokens) {
     Token token = tokens.peek();
-    if (token.isLabel() && (tokens.peek(1).is("=>") || tokens.peek(1).is(":="))) {
+    if (token.isFunctionName() && (tokens.peek(1).is("=>") || tokens.peek(1).is(":="))) {
       tokens.next();
       tokens.next();
       return new Expr.NamedArgument(token.text(), parseExpression(tokens), token.getPosition());
@@ -184,7 +190,7 @@ final class FunctionParser {
   }
 
   private static Expr parseExtract(TokenStream tokens, Position position) {
-    tokens.require(tokens.isAt(Token.Kind.STRING) || tokens.peek().isFunctionName());
+    tokens.require(!tokens.peek().isKeyword() || FIELD_KEYWORDS.contains(tokens.peek().text()));
     Expr field = new Expr.Literal(Expr.LiteralKind.STRING, tokens.parseWordOrString(), position);
     return createBuiltinCall("extract", position, field, parseAfter(tokens, "from"));
   }

@@ -102,6 +102,10 @@ public final class Keywords {
     return CATEGORIES.keySet().stream().sorted().toList();
   }
 
+  static boolean isKeyword(String word) {
+    return CATEGORIES.containsKey(word);
+  }
+
   public static Category getCategory(String word) {
     return CATEGORIES.getOrDefault(word, Category.UNRESERVED);
   }

@@ -37,7 +37,7 @@ final class OptionParser {
               : parseOptionName(tokens);
       if (tokens.isAt("(")) {
         return new Option(
-            name, null, tokens.parseParenthesizedList(() -> parseValue(tokens)), position);
+            name, null, tokens.parseParenthesizedList(tokens::parseWordOrString), position);
       }
       if (tokens.isAt(",") || tokens.isAt(")")) {
         return createOption(name, null, position);

@@ -163,6 +163,7 @@ final class PrimaryParser {
           new Expr.Conditional(Expr.ConditionalKind.COALESCE, List.of(operand), operand.position());
     }
     while (tokens.isAt("[") || tokens.isAt(".")) {
+      tokens.require(!(result instanceof Expr.FieldSelect selection && selection.field() == null));
       tokens.addParentNode();
       Token token = tokens.next();
       result =

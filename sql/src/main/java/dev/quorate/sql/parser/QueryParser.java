@@ -274,7 +274,9 @@ final class QueryParser {
       if (tokens.accept("offset")) {
         checkAbsent(tokens, offset == null, "OFFSET");
         offset = parseExpression(tokens);
-        tokens.acceptEither("row", "rows");
+        if (!(offset instanceof Expr.Default)) {
+          tokens.acceptEither("row", "rows");
+        }
         continue;
       }
       checkAbsent(tokens, limit == null, "LIMIT");

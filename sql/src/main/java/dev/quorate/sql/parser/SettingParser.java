@@ -90,7 +90,7 @@ final class SettingParser {
       if (tokens.isAt("interval")) {
         return new SetVariable("timezone", List.of(parseOffsetHours(tokens)), local);
       }
-      tokens.require(!tokens.peek().isName() || tokens.peek().isFunctionName());
+      tokens.require(!tokens.peek().isKeyword() || tokens.isAt("default"));
       return parseSingleValue(tokens, "timezone", local);
     }
     if (tokens.accept("names")) {

@@ -50,6 +50,10 @@ record Token(Kind kind, String text, int start, int end) {
         || (kind == Kind.WORD && Keywords.getCategory(text).namesFunction());
   }
 
+  boolean isKeyword() {
+    return kind == Kind.WORD && Keywords.isKeyword(text);
+  }
+
   boolean isNumber() {
     return kind == Kind.INTEGER || kind == Kind.DECIMAL;
   }

@@ -8,12 +8,15 @@ import dev.quorate.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all grammar rules share: the upcoming tokens and the height of the tree. */
 final class TokenStream {
   private static final int LOOKAHEAD = 4;
+  private static final Set<String> NEGATABLE_OPERATORS =
+      Set.of("between", "in", "like", "ilike", "similar");
 
   private final String sql;
   private final Lexer lexer;
@@ -62,6 +65,11 @@ final class TokenStream {
 
   boolean isAt(Kind kind) {
     return peek().kind() == kind;
+  }
+
+  /** Returns whether the next token is the {@code NOT} of an operator such as {@code NOT IN}. */
+  boolean isAtNegatedOperator() {
+    return isAt("not") && NEGATABLE_OPERATORS.contains(peek(1).getSyntax());
   }
 
   boolean isAtStatementEnd() {
@@ -161,7 +169,7 @@ final class TokenStream {
   }
 
   String parseLabel() {
-    require(peek().isLabel());
+    require(peek().isLabel() && !isAtNegatedOperator());
     return next().text();
   }
 

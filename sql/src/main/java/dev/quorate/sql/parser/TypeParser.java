@@ -38,6 +38,7 @@ final class TypeParser {
     tokens.refuse("setof", "SETOF");
     TypeName type = parseElementType(tokens, false);
     boolean isArray = tokens.accept("array");
+    tokens.require(!isArray || !tokens.isAt("[", "]"));
     while (tokens.accept("[")) {
       if (!tokens.isAt("]")) {
         tokens.parseUnsignedInt();

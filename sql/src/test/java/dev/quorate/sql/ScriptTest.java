@@ -49,9 +49,8 @@ class ScriptTest {
             .assertThat(String.join("; ", run(session, sql)))
             .as("line %d: %s", index + 1, sql)
             .isEqualTo(String.join("; ", expected));
-        if (sql.startsWith("ALTER")) {
-          // The next statement then decodes the stored catalog.
-          database.replaceEngine();
+        if (index % 3 == 0) {
+          database.switchEngine();
         }
       }
     }

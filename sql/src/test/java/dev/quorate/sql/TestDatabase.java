@@ -14,6 +14,7 @@ public final class TestDatabase implements AutoCloseable {
   private final EmbeddedDatabase storage;
   private final Path directory;
   private SqlEngine engine;
+  private SqlEngine idleEngine;
   private Duration clockOffset = Duration.ZERO;
 
   public TestDatabase(Path directory) {
@@ -50,12 +51,14 @@ public final class TestDatabase implements AutoCloseable {
   /** Ends the term and drops every cache, as a failover to another node does. */
   public void failOver() {
     storage.restartTerm();
-    replaceEngine();
+    engine = createEngine();
   }
 
-  /** Drops the cached catalogs and plans. */
-  public void replaceEngine() {
-    engine = createEngine();
+  /** Alternates between two engines, each of which must then read the other's schema changes. */
+  public void switchEngine() {
+    SqlEngine previous = engine;
+    engine = idleEngine == null ? createEngine() : idleEngine;
+    idleEngine = previous;
   }
 
   @Override

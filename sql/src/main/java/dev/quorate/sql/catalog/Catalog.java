@@ -1,19 +1,13 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /** One immutable version of the schema. Lists are in OID order. */
 public final class Catalog {
@@ -36,45 +30,19 @@ public final class Catalog {
   /** A foreign key together with the table that declares it. */
   public record Referrer(Table table, Constraint.ForeignKey foreignKey) {}
 
-  private record NameKey(int schemaOid, String name) {}
-
-  private final SortedMap<Integer, CatalogObject> storedObjects;
-  private final Map<Integer, List<Comment>> commentsByObject;
+  private final CatalogMaps maps;
   private final List<Relation> systemRelations;
 
-  private final Map<String, Schema> schemasByName = new HashMap<>();
-  private final Map<String, Role> rolesByName = new HashMap<>();
-  private final Map<NameKey, EnumType> enumsByName = new HashMap<>();
-  private final Map<Integer, DataType> enumTypesByOid = new HashMap<>();
-  private final Map<NameKey, Relation> relationsByName = new HashMap<>();
-  private final Map<Integer, Relation> relationsByOid = new HashMap<>();
-  private final Map<Integer, List<Referrer>> referrersByTable = new HashMap<>();
-  private final Map<Integer, List<Sequence>> sequencesByTable = new HashMap<>();
-
-  Catalog(
-      SortedMap<Integer, CatalogObject> storedObjects,
-      Map<Integer, List<Comment>> commentsByObject,
-      List<Relation> systemRelations) {
-    this.storedObjects = storedObjects;
-    this.commentsByObject = commentsByObject;
+  private Catalog(CatalogMaps maps, List<Relation> systemRelations) {
+    this.maps = maps;
     this.systemRelations = systemRelations;
-    systemRelations.forEach(this::addRelation);
-    for (CatalogObject object : storedObjects.values()) {
-      switch (object) {
-        case Schema schema -> schemasByName.put(schema.name(), schema);
-        case Role role -> rolesByName.put(role.name(), role);
-        case EnumType type -> addEnum(type);
-        case Relation relation -> addRelation(relation);
-        case Database _ -> {}
-        default -> throw new IllegalArgumentException("not a stored object: " + object);
-      }
-    }
   }
 
   /** Returns the catalog of a new cluster. */
   public static Catalog createInitial(List<Relation> systemRelations) {
     Acl usable = Acl.ownedBy(BOOTSTRAP_ROLE_OID).grant(Acl.PUBLIC, Set.of(Privilege.USAGE));
-    TreeMap<Integer, CatalogObject> objects = new TreeMap<>();
+    CatalogMaps maps = new CatalogMaps();
+    systemRelations.forEach(relation -> maps.index(relation, true));
     for (CatalogObject object :
         List.of(
             new Role(BOOTSTRAP_ROLE_OID, BOOTSTRAP_ROLE_NAME, true, true, true, null, List.of()),
@@ -82,44 +50,18 @@ public final class Catalog {
                 READ_ALL_DATA_ROLE_OID, "pg_read_all_data", false, false, false, null, List.of()),
             new Role(
                 WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data", false, false, false, null, List.of()),
-            new Database(DATABASE_OID, "quorate", Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
+            new Database(DATABASE_OID, Identifiers.DATABASE_NAME, Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
             new Schema(PG_CATALOG_OID, "pg_catalog", usable),
             new Schema(PUBLIC_SCHEMA_OID, "public", usable),
             new Schema(INFORMATION_SCHEMA_OID, "information_schema", usable))) {
-      objects.put(object.oid(), object);
+      maps.store(object.oid(), object);
     }
-    return new Catalog(objects, Map.of(), List.copyOf(systemRelations));
-  }
-
-  private void addEnum(EnumType type) {
-    enumsByName.put(new NameKey(type.schemaOid(), type.name()), type);
-    DataType dataType = type.toDataType();
-    enumTypesByOid.put(type.oid(), dataType);
-    enumTypesByOid.put(type.arrayOid(), dataType.getArrayType());
-  }
-
-  private void addRelation(Relation relation) {
-    relationsByName.put(new NameKey(relation.schemaOid(), relation.name()), relation);
-    relationsByOid.put(relation.oid(), relation);
-    if (relation instanceof Table table) {
-      table.indexes().forEach(this::addRelation);
-      for (Constraint constraint : table.constraints()) {
-        if (constraint instanceof Constraint.ForeignKey foreignKey) {
-          referrersByTable
-              .computeIfAbsent(foreignKey.referencedTableOid(), _ -> new ArrayList<>())
-              .add(new Referrer(table, foreignKey));
-        }
-      }
-    } else if (relation instanceof Sequence sequence && sequence.owner() != null) {
-      sequencesByTable
-          .computeIfAbsent(sequence.owner().tableOid(), _ -> new ArrayList<>())
-          .add(sequence);
-    }
+    return new Catalog(maps, List.copyOf(systemRelations));
   }
 
   /** Returns the stored schemas, roles, enums, tables, views or sequences. */
   public <T extends CatalogObject> List<T> list(Class<T> kind) {
-    return storedObjects.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+    return maps.storedObjects.values().stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Returns the virtual tables and views of {@code pg_catalog} and {@code information_schema}. */
@@ -128,19 +70,16 @@ public final class Catalog {
   }
 
   public List<Comment> listComments() {
-    return commentsByObject.values().stream().flatMap(List::stream).toList();
+    return maps.commentsByObject.values().stream().flatMap(List::stream).toList();
   }
 
   public List<Comment> getComments(int objectOid) {
-    return commentsByObject.getOrDefault(objectOid, List.of());
+    return maps.commentsByObject.getOrDefault(objectOid, List.of());
   }
 
   /** Returns the object of {@code kind} with {@code oid}: anything but a constraint. */
   public <T extends CatalogObject> @Nullable T find(Class<T> kind, int oid) {
-    CatalogObject object = relationsByOid.get(oid);
-    if (object == null) {
-      object = storedObjects.get(oid);
-    }
+    CatalogObject object = maps.objectsByOid.get(oid);
     return kind.isInstance(object) ? kind.cast(object) : null;
   }
 
@@ -158,34 +97,34 @@ public final class Catalog {
   }
 
   public @Nullable Schema findSchema(String name) {
-    return schemasByName.get(name);
+    return findByName(Schema.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
   public @Nullable Role findRole(String name) {
-    return rolesByName.get(name);
+    return findByName(Role.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
   public @Nullable Relation findRelation(int schemaOid, String name) {
-    return relationsByName.get(new NameKey(schemaOid, name));
+    return findByName(Relation.class, schemaOid, name);
   }
 
   public @Nullable EnumType findEnum(int schemaOid, String name) {
-    return enumsByName.get(new NameKey(schemaOid, name));
+    return findByName(EnumType.class, schemaOid, name);
   }
 
   /** Returns the built-in, enum or array type with {@code oid}. */
   public @Nullable DataType findType(int oid) {
-    return oid < FIRST_USER_OID ? Types.findByOid(oid) : enumTypesByOid.get(oid);
+    return oid < FIRST_USER_OID ? Types.findByOid(oid) : maps.enumTypesByOid.get(oid);
   }
 
   /** Returns the foreign keys that reference the table {@code tableOid}. */
   public List<Referrer> getReferrers(int tableOid) {
-    return referrersByTable.getOrDefault(tableOid, List.of());
+    return List.copyOf(maps.referrersByTable.getOrDefault(tableOid, TreePMap.empty()).values());
   }
 
   /** Returns the sequences that columns of the table {@code tableOid} own. */
   public List<Sequence> getOwnedSequences(int tableOid) {
-    return sequencesByTable.getOrDefault(tableOid, List.of());
+    return List.copyOf(maps.sequencesByTable.getOrDefault(tableOid, TreePMap.empty()).values());
   }
 
   /** Returns the sequence of an identity or serial column, preferring the identity's. */
@@ -239,27 +178,34 @@ public final class Catalog {
             .anyMatch(oid -> acl.grants().getOrDefault(oid, Set.of()).contains(privilege));
   }
 
-  Collection<CatalogObject> getStoredObjects() {
-    return Collections.unmodifiableCollection(storedObjects.values());
-  }
-
   /** Returns this catalog with {@code object} under {@code oid}, or with nothing if it is null. */
   Catalog withObject(int oid, @Nullable CatalogObject object) {
-    TreeMap<Integer, CatalogObject> objects = new TreeMap<>(storedObjects);
-    objects.compute(oid, (_, _) -> object);
-    return new Catalog(objects, commentsByObject, systemRelations);
-  }
-
-  Catalog mapRelations(UnaryOperator<Relation> mapper) {
-    TreeMap<Integer, CatalogObject> objects = new TreeMap<>(storedObjects);
-    objects.replaceAll(
-        (_, object) -> object instanceof Relation relation ? mapper.apply(relation) : object);
-    return new Catalog(objects, commentsByObject, systemRelations);
+    CatalogMaps changed = maps.copy();
+    changed.store(oid, object);
+    return new Catalog(changed, systemRelations);
   }
 
   Catalog withComments(int objectOid, List<Comment> comments) {
-    Map<Integer, List<Comment>> changed = new TreeMap<>(commentsByObject);
-    changed.compute(objectOid, (_, _) -> comments.isEmpty() ? null : comments);
-    return new Catalog(storedObjects, changed, systemRelations);
+    CatalogMaps changed = maps.copy();
+    changed.commentsByObject =
+        comments.isEmpty()
+            ? maps.commentsByObject.minus(objectOid)
+            : maps.commentsByObject.plus(objectOid, comments);
+    return new Catalog(changed, systemRelations);
+  }
+
+  /** Returns this catalog with its enums' current names and labels in the columns that use them. */
+  Catalog withRefreshedColumnTypes() {
+    CatalogMaps changed = maps.copy();
+    for (Relation relation : list(Relation.class)) {
+      // The encoding of a type is its OID.
+      changed.store(
+          relation.oid(), (Relation) CatalogCodec.decode(CatalogCodec.encode(relation), this));
+    }
+    return new Catalog(changed, systemRelations);
+  }
+
+  private <T> @Nullable T findByName(Class<T> kind, int schemaOid, String name) {
+    return kind.cast(maps.objectsByName.get(new CatalogMaps.NameKey(kind, schemaOid, name)));
   }
 }

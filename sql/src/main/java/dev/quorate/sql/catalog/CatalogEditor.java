@@ -42,10 +42,7 @@ public final class CatalogEditor {
     boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
     catalog = catalog.withObject(object.oid(), object);
     if (changesType) {
-      // Columns hold their enum's name and labels. The encoding has only its OID.
-      catalog =
-          catalog.mapRelations(
-              relation -> (Relation) CatalogCodec.decode(CatalogCodec.encode(relation), catalog));
+      catalog = catalog.withRefreshedColumnTypes();
     }
     hasChanges = true;
   }

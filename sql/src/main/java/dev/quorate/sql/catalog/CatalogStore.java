@@ -5,11 +5,15 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +30,22 @@ public final class CatalogStore {
 
   private record Versioned(long schemaVersion, Catalog catalog) {}
 
+  /** A decoded catalog, and the stored values that it came from by their keys. */
+  private record Decoded(Catalog catalog, Map<ByteBuffer, byte[]> values) {}
+
   private final Catalog initialCatalog;
   private final Cache<String, Catalog> catalogsByStamp =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CATALOG_COUNT).build();
   private volatile @Nullable Versioned newest;
+  private volatile Decoded lastDecoded;
 
   public CatalogStore(List<Relation> systemRelations) {
     initialCatalog = Catalog.createInitial(systemRelations);
+    Catalog empty = initialCatalog;
+    for (CatalogObject object : initialCatalog.list(CatalogObject.class)) {
+      empty = empty.withObject(object.oid(), null);
+    }
+    lastDecoded = new Decoded(empty, Map.of());
     // Jackson takes hundreds of milliseconds to initialize, which must not stall an event loop.
     Table emptyTable = new Table(0, 0, "", Acl.PUBLIC_READ, 0, List.of(), List.of(), List.of(), -1);
     CatalogCodec.decode(CatalogCodec.encode(emptyTable), initialCatalog);
@@ -58,7 +71,7 @@ public final class CatalogStore {
     Catalog catalog = findByStamp(transaction);
     CatalogEditor editor = new CatalogEditor(this, transaction, catalog);
     if (catalog == initialCatalog) {
-      catalog.getStoredObjects().forEach(editor::put);
+      catalog.list(CatalogObject.class).forEach(editor::put);
     }
     return editor;
   }
@@ -83,33 +96,54 @@ public final class CatalogStore {
     return catalog;
   }
 
+  /** Decodes only the values that differ from those of the last catalog that was decoded. */
   private Catalog load(Transaction transaction) {
-    TreeMap<Integer, CatalogObject> objects = new TreeMap<>();
-    Map<Integer, List<Comment>> comments = new TreeMap<>();
-    List<byte[]> encodedRelations = new ArrayList<>();
+    Map<ByteBuffer, byte[]> values = new HashMap<>();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(FIRST_OBJECT_KEY, KeySpace.COMMENT.getEnd(), false)) {
       while (cursor.next()) {
-        int oid = KeySpace.getId(cursor.getKey());
-        byte[] value = cursor.getValue();
-        if (Relation.class.isAssignableFrom(CatalogCodec.getKind(value))) {
-          encodedRelations.add(value);
-        } else {
-          Object decoded = CatalogCodec.decode(value, initialCatalog);
-          if (decoded instanceof Comment[] objectComments) {
-            comments.put(oid, List.of(objectComments));
-          } else {
-            objects.put(oid, (CatalogObject) decoded);
-          }
-        }
+        values.put(ByteBuffer.wrap(cursor.getKey()), cursor.getValue());
       }
     }
-    // Relations come second because their columns may have enum types.
-    Catalog types = new Catalog(new TreeMap<>(objects), Map.of(), List.of());
-    for (byte[] value : encodedRelations) {
-      Relation relation = (Relation) CatalogCodec.decode(value, types);
-      objects.put(relation.oid(), relation);
+    Decoded base = lastDecoded;
+    Catalog catalog = base.catalog();
+    boolean changesEnum = false;
+    // Removals come first, so that an object can take the name that another one had.
+    for (ByteBuffer key : findChangedKeys(base.values(), values)) {
+      Class<?> kind = CatalogCodec.getKind(Objects.requireNonNull(base.values().get(key)));
+      int oid = KeySpace.getId(key.array());
+      catalog =
+          kind == Comment[].class
+              ? catalog.withComments(oid, List.of())
+              : catalog.withObject(oid, null);
+      changesEnum |= kind == EnumType.class;
     }
-    return new Catalog(objects, comments, initialCatalog.listSystemRelations());
+    List<ByteBuffer> addedKeys = findChangedKeys(values, base.values());
+    // Relations come last, because their columns may have enum types.
+    addedKeys.sort(
+        Comparator.comparing(key ->
+            Relation.class.isAssignableFrom(
+                CatalogCodec.getKind(Objects.requireNonNull(values.get(key))))));
+    for (ByteBuffer key : addedKeys) {
+      Object decoded = CatalogCodec.decode(Objects.requireNonNull(values.get(key)), catalog);
+      int oid = KeySpace.getId(key.array());
+      catalog =
+          decoded instanceof Comment[] comments
+              ? catalog.withComments(oid, List.of(comments))
+              : catalog.withObject(oid, (CatalogObject) decoded);
+    }
+    if (changesEnum) {
+      catalog = catalog.withRefreshedColumnTypes();
+    }
+    lastDecoded = new Decoded(catalog, values);
+    return catalog;
+  }
+
+  /** Returns the keys of {@code values} that {@code others} lacks or maps to something else. */
+  private static List<ByteBuffer> findChangedKeys(
+      Map<ByteBuffer, byte[]> values, Map<ByteBuffer, byte[]> others) {
+    List<ByteBuffer> keys = new ArrayList<>(values.keySet());
+    keys.removeIf(key -> Arrays.equals(values.get(key), others.get(key)));
+    return keys;
   }
 }

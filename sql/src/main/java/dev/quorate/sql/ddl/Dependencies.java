@@ -15,10 +15,8 @@ import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** What depends on what in one catalog. It is derived on demand, so it is never out of date. */
 final class Dependencies {
@@ -54,9 +52,6 @@ final class Dependencies {
   }
 
   private final Catalog catalog;
-
-  /** The users of each sequence and enum, by its OID; built on first use. */
-  private @Nullable Map<Integer, List<Item>> usersByOid;
 
   Dependencies(Catalog catalog) {
     this.catalog = catalog;
@@ -111,7 +106,7 @@ final class Dependencies {
         }
       }
     } else if (object instanceof Sequence || object instanceof EnumType) {
-      dependents.addAll(getUsers(item.oid()));
+      dependents.addAll(findUsers(object));
     }
     for (View view : catalog.list(View.class)) {
       if (view.references().stream()
@@ -183,50 +178,52 @@ final class Dependencies {
         .anyMatch(text -> StoredExpressions.findColumns(table, text).contains(position));
   }
 
-  private List<Item> getUsers(int oid) {
-    Map<Integer, List<Item>> users = usersByOid;
-    if (users == null) {
-      users = new HashMap<>();
-      for (Table table : catalog.list(Table.class)) {
-        addUses(users, table);
+  /** Returns the columns, expressions and views that use the sequence or enum {@code object}. */
+  private List<Item> findUsers(CatalogObject object) {
+    List<Item> users = new ArrayList<>();
+    for (Table table : catalog.list(Table.class)) {
+      for (int position = 0; position < table.columns().size(); position++) {
+        Column column = table.columns().get(position);
+        DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
+        if (type.getOid() == object.oid()) {
+          users.add(Item.ofColumn(table, position));
+        } else if (column.expression() != null
+            && isNaming(column.expression(), Parser::parseExpression, object)) {
+          users.add(
+              new Item(
+                  table.oid(),
+                  column.generation() == Column.Generation.STORED ? Part.COLUMN : Part.DEFAULT,
+                  position));
+        }
       }
-      for (View view : catalog.list(View.class)) {
-        addUses(users, Item.of(view), Parser.parseQuery(view.query()));
+      for (Constraint constraint : table.constraints()) {
+        if (constraint instanceof Constraint.Check check
+            && isNaming(check.expression(), Parser::parseExpression, object)) {
+          users.add(Item.ofConstraint(table, check));
+        }
       }
-      usersByOid = users;
+      for (Index index : table.indexes()) {
+        if (index.getExpressions().stream()
+            .anyMatch(text -> isNaming(text, Parser::parseExpression, object))) {
+          users.add(Item.ofIndex(index));
+        }
+      }
     }
-    return users.getOrDefault(oid, List.of());
+    catalog.list(View.class).stream()
+        .filter(view -> isNaming(view.query(), Parser::parseQuery, object))
+        .map(Item::of)
+        .forEach(users::add);
+    return users;
   }
 
-  private void addUses(Map<Integer, List<Item>> users, Table table) {
-    for (int position : table.getLivePositions()) {
-      Column column = table.columns().get(position);
-      DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
-      users
-          .computeIfAbsent(type.getOid(), _ -> new ArrayList<>())
-          .add(Item.ofColumn(table, position));
-      if (column.expression() != null) {
-        Part part = column.generation() == Column.Generation.STORED ? Part.COLUMN : Part.DEFAULT;
-        addUses(
-            users,
-            new Item(table.oid(), part, position),
-            Parser.parseExpression(column.expression()));
-      }
-    }
-    for (Constraint.Check check : table.getConstraints(Constraint.Check.class)) {
-      addUses(users, Item.ofConstraint(table, check), Parser.parseExpression(check.expression()));
-    }
-    for (Index index : table.indexes()) {
-      index
-          .getExpressions()
-          .forEach(text -> addUses(users, Item.ofIndex(index), Parser.parseExpression(text)));
-    }
-  }
-
-  private void addUses(Map<Integer, List<Item>> users, Item user, Object tree) {
-    for (int oid :
-        StoredExpressions.findReferences(tree, NameResolver.forStoredExpressions(catalog))) {
-      users.computeIfAbsent(oid, _ -> new ArrayList<>()).add(user);
-    }
+  private boolean isNaming(String text, Function<String, Object> parser, CatalogObject object) {
+    // A name that quoting leaves unchanged appears verbatim, so most texts need no parsing.
+    boolean mayName =
+        text.contains(object.name())
+            || object.name().chars().anyMatch(character -> "'\"\\".indexOf(character) >= 0);
+    return mayName
+        && StoredExpressions.findReferences(
+                parser.apply(text), NameResolver.forStoredExpressions(catalog))
+            .contains(object.oid());
   }
 }

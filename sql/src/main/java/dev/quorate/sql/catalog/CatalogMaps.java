@@ -1,0 +1,104 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The lookup tables of a {@link Catalog}. They are persistent maps, so a copy is free and a change
+ * takes logarithmic time. An instance is not changed once a catalog holds it.
+ */
+final class CatalogMaps {
+  /** The scope of the names of schemas and roles. */
+  static final int GLOBAL_SCOPE = 0;
+
+  /** {@code kind} is {@link Schema}, {@link Role}, {@link EnumType} or {@link Relation}. */
+  record NameKey(Class<?> kind, int schemaOid, String name) {}
+
+  PMap<Integer, CatalogObject> storedObjects = TreePMap.empty();
+  PMap<Integer, List<Comment>> commentsByObject = TreePMap.empty();
+
+  /** This and the next include the indexes and the system relations. */
+  PMap<Integer, CatalogObject> objectsByOid = HashTreePMap.empty();
+
+  PMap<NameKey, CatalogObject> objectsByName = HashTreePMap.empty();
+  PMap<Integer, DataType> enumTypesByOid = HashTreePMap.empty();
+  PMap<Integer, PMap<Integer, Catalog.Referrer>> referrersByTable = HashTreePMap.empty();
+  PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
+
+  CatalogMaps copy() {
+    CatalogMaps copy = new CatalogMaps();
+    copy.storedObjects = storedObjects;
+    copy.commentsByObject = commentsByObject;
+    copy.objectsByOid = objectsByOid;
+    copy.objectsByName = objectsByName;
+    copy.enumTypesByOid = enumTypesByOid;
+    copy.referrersByTable = referrersByTable;
+    copy.sequencesByTable = sequencesByTable;
+    return copy;
+  }
+
+  /** Stores {@code object} under {@code oid}, or removes what is there if it is null. */
+  void store(int oid, @Nullable CatalogObject object) {
+    CatalogObject old = storedObjects.get(oid);
+    if (old != null) {
+      index(old, false);
+    }
+    storedObjects = object == null ? storedObjects.minus(oid) : storedObjects.plus(oid, object);
+    if (object != null) {
+      index(object, true);
+    }
+  }
+
+  /** Adds the derived entries of {@code object}, or removes them. */
+  void index(CatalogObject object, boolean adds) {
+    objectsByOid = update(objectsByOid, object.oid(), object, adds);
+    objectsByName = update(objectsByName, getNameKey(object), object, adds);
+    switch (object) {
+      case EnumType type -> {
+        DataType dataType = type.toDataType();
+        enumTypesByOid = update(enumTypesByOid, type.oid(), dataType, adds);
+        enumTypesByOid = update(enumTypesByOid, type.arrayOid(), dataType.getArrayType(), adds);
+      }
+      case Table table -> {
+        table.indexes().forEach(index -> index(index, adds));
+        for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
+          referrersByTable =
+              updateGroup(
+                  referrersByTable,
+                  key.referencedTableOid(),
+                  key.oid(),
+                  new Catalog.Referrer(table, key),
+                  adds);
+        }
+      }
+      case Sequence sequence when sequence.owner() != null ->
+          sequencesByTable =
+              updateGroup(
+                  sequencesByTable, sequence.owner().tableOid(), sequence.oid(), sequence, adds);
+      default -> {}
+    }
+  }
+
+  private static NameKey getNameKey(CatalogObject object) {
+    return switch (object) {
+      case Relation relation -> new NameKey(Relation.class, relation.schemaOid(), relation.name());
+      case EnumType type -> new NameKey(EnumType.class, type.schemaOid(), type.name());
+      default -> new NameKey(object.getClass(), GLOBAL_SCOPE, object.name());
+    };
+  }
+
+  private static <K, V> PMap<K, V> update(PMap<K, V> map, K key, V value, boolean adds) {
+    return adds ? map.plus(key, value) : map.minus(key);
+  }
+
+  private static <V> PMap<Integer, PMap<Integer, V>> updateGroup(
+      PMap<Integer, PMap<Integer, V>> groups, int tableOid, int oid, V value, boolean adds) {
+    PMap<Integer, V> group =
+        update(groups.getOrDefault(tableOid, TreePMap.empty()), oid, value, adds);
+    return update(groups, tableOid, group, !group.isEmpty());
+  }
+}

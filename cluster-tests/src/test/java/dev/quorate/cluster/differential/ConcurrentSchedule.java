@@ -70,9 +70,9 @@ final class ConcurrentSchedule implements AutoCloseable {
     }
     for (String template :
         List.of(
-            "DROP TABLE IF EXISTS entry, account",
+            "DROP TABLE IF EXISTS request, entry, account",
             "<create_account>",
-            "<create_entry>",
+            "<create_entry>", "<create_request>",
             "<fill_account>")) {
       finishStep(startStep(0, grammar.generate(template, 0, random)));
     }
@@ -86,8 +86,7 @@ final class ConcurrentSchedule implements AutoCloseable {
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(startStep(index, "COMMIT"));
     }
-    finishStep(startStep(0, "SELECT * FROM account"));
-    finishStep(startStep(0, "SELECT * FROM entry"));
+    for (String table : List.of("account", "entry", "request")) { finishStep(startStep(0, "SELECT * FROM " + table)); }
   }
 
   /** Returns how many statements have waited for a lock. */
@@ -148,6 +147,4 @@ final class ConcurrentSchedule implements AutoCloseable {
         .succeedsWithin(STATEMENT_TIMEOUT);
     assertThat(step.expected().get().findDifference(step.sql(), step.actual().get()))
         .as(() -> String.join("\n", history))
-        .isEmpty();
-  }
-}
+        .isEmpty(); history.add("   " + step.sessionIndex() + " got " + step.expected().get().summary()); } }

@@ -7,6 +7,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Values;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -110,15 +111,15 @@ final class ArrayFunctions {
     registry
         .define("@>(anyarray, anyarray) bool")
         .asTyped((_, types, arguments) ->
-            streamElements(arguments[1]).allMatch(createMembership(types, arguments[0])));
+            !hasProbe(types, arguments[0], arguments[1], false));
     registry
         .define("<@(anyarray, anyarray) bool")
         .asTyped((_, types, arguments) ->
-            streamElements(arguments[0]).allMatch(createMembership(types, arguments[1])));
+            !hasProbe(types, arguments[1], arguments[0], false));
     registry
         .define("&&(anyarray, anyarray) bool")
         .asTyped((_, types, arguments) ->
-            streamElements(arguments[0]).anyMatch(createMembership(types, arguments[1])));
+            hasProbe(types, arguments[1], arguments[0], true));
     for (String start : List.of("", ", int4")) {
       defineSearch(
           registry,
@@ -226,13 +227,15 @@ final class ArrayFunctions {
     return Arrays.stream(((ArrayValue) array).elements());
   }
 
-  /** Returns a test for being a non-null element of {@code array}, which takes logarithmic time. */
-  private static Predicate<Object> createMembership(List<DataType> types, Object array) {
-    DataType type = ComparisonOperators.requireComparable(types.getFirst().getElementType());
-    Object[] sorted =
-        streamElements(array).filter(Objects::nonNull).sorted(type::compare).toArray();
-    return element -> element != null && Arrays.binarySearch(sorted, element, type::compare) >= 0;
-  }
+/** Returns whether any element of {@code probes} has the membership {@code isMember} in {@code array}. */
+private static boolean hasProbe(List<DataType> types, Object array, Object probes, boolean isMember) {
+ DataType type = ComparisonOperators.requireComparable(types.getFirst().getElementType());
+ Comparator<Object> order = (left, right) -> Values.compareNullsLast(type, left, right);
+ Object[] sorted = ((ArrayValue) array).elements().clone();
+ Arrays.sort(sorted, order);
+ for (Object probe : ((ArrayValue) probes).elements()) { if ((probe != null && Arrays.binarySearch(sorted, probe, order) >= 0) == isMember) { return true; } }
+ return false;
+}
 
   private static Stream<Long> findPositions(ArrayValue array, Predicate<Object> isMatch) {
     long lowerBound = getSingleLowerBound(array);

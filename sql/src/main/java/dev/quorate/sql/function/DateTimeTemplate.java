@@ -90,9 +90,13 @@ final class DateTimeTemplate {
   private static final List<Code> CODES = List.of(Code.values());
   private static final Set<String> CAPITALIZED = Set.of("Day", "Dy", "Month", "Mon");
 
-  private DateTimeTemplate() {}
+  private static final PatternCache<String, List<Token>> CACHE = new PatternCache<>(DateTimeTemplate::tokenize);
 
-  static List<Token> parse(String template) {
+private DateTimeTemplate() {}
+
+static List<Token> parse(String template) { return CACHE.get(template); }
+
+private static List<Token> tokenize(String template) {
     checkLength(template);
     List<Token> tokens = new ArrayList<>();
     boolean isQuoted = false;
@@ -138,12 +142,13 @@ final class DateTimeTemplate {
 
   /** Returns "st", "nd", "rd" or "th" in the case of {@code pattern}, or nothing if it is empty. */
   static String getOrdinalSuffix(long number, String pattern) {
-    long lastDigits = Math.abs(number % 100);
+    if (pattern.isEmpty()) { return ""; }
+long lastDigits = Math.abs(number % 100);
     String suffix =
         lastDigits / 10 == 1 || lastDigits % 10 > 3
             ? "TH"
             : List.of("TH", "ST", "ND", "RD").get((int) lastDigits % 10);
-    return pattern.isEmpty() ? "" : matchCase(suffix, pattern);
+    return matchCase(suffix, pattern);
   }
 
   /** Returns the upper-case {@code name} in upper, lower or title case, like {@code pattern}. */

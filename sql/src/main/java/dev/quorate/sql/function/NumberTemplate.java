@@ -35,6 +35,7 @@ final class NumberTemplate {
 
   private int lastZero = -1;
   private boolean isSignLeading;
+private boolean isFillMode;
 
   NumberTemplate(String template) {
     DateTimeTemplate.checkLength(template);
@@ -50,7 +51,8 @@ final class NumberTemplate {
       switch (code) {
         case "0", "9" -> addDigit(code.equals("0"));
         case "S" -> isSignLeading = integerDigits == 0 && !codes.contains(".");
-        case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + code);
+        case "FM" -> isFillMode = true;
+case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + code);
         default -> {}
       }
       if (!codes.add(code) && (code.equals(".") || code.equals("S"))) {
@@ -81,7 +83,7 @@ final class NumberTemplate {
     String digits = getDigits(rounded);
     int firstDigit = findFirstDigit(digits);
     int digitEnd = digits.length();
-    while (isFillMode()
+    while (isFillMode
         && digitEnd > Math.max(integerDigits, lastZero + 1)
         && digits.charAt(digitEnd - 1) == '0') {
       digitEnd--;
@@ -161,7 +163,7 @@ final class NumberTemplate {
     }
     boolean hasFraction =
         fractionDigits > 0
-            && (!isFillMode()
+            && (!isFillMode
                 || lastZero >= integerDigits
                 || digits.chars().anyMatch(digit -> digit != '0'));
     return first == integerDigits && !hasFraction ? Math.max(first - 1, 0) : first;
@@ -206,11 +208,9 @@ final class NumberTemplate {
     };
   }
 
-  private boolean isFillMode() {
-    return codes.contains("FM");
-  }
+  
 
   private String getBlank() {
-    return isFillMode() ? "" : " ";
+    return isFillMode ? "" : " ";
   }
 }

@@ -34,8 +34,7 @@ final class RegexCompiler {
           "\\p{Lu}",
           "lower",
           "\\p{Ll}");
-  private static final Cache<List<String>, Regex> CACHE =
-      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+  private static final PatternCache<List<String>, Regex> CACHE = new PatternCache<>(key -> new RegexCompiler(key.getFirst()).translate(key.getLast()));
 
   /** A compiled expression. Matching costs at most {@code size} steps for each character. */
   record Regex(Pattern pattern, int size) {}
@@ -54,7 +53,8 @@ final class RegexCompiler {
 
   /** Compiles {@code source} with PostgreSQL's option letters, such as "i". */
   static Regex compile(String source, String options) {
-    return CACHE.get(List.of(source, options), _ -> new RegexCompiler(source).translate(options));
+    require(source.length() <= 10 * MAX_SIZE && options.length() <= MAX_SIZE, "regular expression is too complex");
+return CACHE.get(List.of(source, options));
   }
 
   private Regex translate(String options) {

@@ -8,7 +8,9 @@ import java.util.List;
 
 /** {@code to_char} and its inverses. */
 final class TemplateFunctions {
-  private TemplateFunctions() {}
+  private static final PatternCache<String, NumberTemplate> NUMBER_TEMPLATES = new PatternCache<>(NumberTemplate::new);
+
+private TemplateFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
     registry
@@ -31,13 +33,13 @@ final class TemplateFunctions {
           .define("to_char(" + type.getName() + ", text) text")
           .markStable()
           .asBinary((context, number, template) ->
-              new NumberTemplate((String) template)
+              NUMBER_TEMPLATES.get((String) template)
                   .format(requireNonNull(toNumeric.call(context, number))));
     }
     registry
         .define("to_number(text, text) numeric")
         .markStable()
-        .as((String text, String template) -> new NumberTemplate(template).parse(text));
+        .as((String text, String template) -> NUMBER_TEMPLATES.get(template).parse(text));
     registry
         .define("to_date(text, text) date")
         .markStable()

@@ -1,5 +1,7 @@
 package dev.quorate.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionDefinition.Kind;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TextFormatFunctions {
   private static final Pattern SPECIFIER =
       Pattern.compile(
-          "%(?:(?<position>\\d{1,9})\\$)?(?<flags>-*)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<widthPosition>\\d{1,9})\\$)?)?(?<conversion>[sIL])");
+          "%(?:(?<position>\\d{1,9})\\$)?(?<flags>-*)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<widthPosition>\\d{1,9})\\$)?)?[sIL]");
 
   private TextFormatFunctions() {}
 
@@ -133,7 +135,13 @@ final class TextFormatFunctions {
         start = percent + 2;
         continue;
       }
-      if (!specifier.region(percent, template.length()).lookingAt()) {
+      if (percent + 1 < template.length() && Character.isLetter(template.charAt(percent + 1))) {
+ position = selectPosition(null, position, arguments);
+ Texts.checkLength(output.append(convert(template.charAt(percent + 1), arguments.get(position))).length());
+ start = percent + 2;
+ continue;
+}
+if (!specifier.region(percent, template.length()).lookingAt()) {
         throw FunctionErrors.createInvalidParameter(
             "unrecognized format() type specifier at character " + (percent + 1));
       }
@@ -145,7 +153,7 @@ final class TextFormatFunctions {
       long width =
           widthText == null ? 0 : (Long) Types.INT4.parseText(widthText, TypeContext.DEFAULT);
       position = selectPosition(specifier.group("position"), position, arguments);
-      String text = convert(specifier.group("conversion"), arguments.get(position));
+      String text = convert(template.charAt(specifier.end() - 1),  arguments.get(position));
       String padding =
           " ".repeat(Math.max(0, Texts.checkLength(Math.abs(width)) - Texts.countCharacters(text)));
       output.append(
@@ -165,19 +173,11 @@ final class TextFormatFunctions {
     return position;
   }
 
-  private static String convert(String conversion, @Nullable String argument) {
-    if (conversion.equals("I")) {
-      if (argument == null) {
-        throw new SqlException(
-            SqlState.NULL_VALUE_NOT_ALLOWED,
-            "null values cannot be formatted as an SQL identifier");
-      }
-      return Identifiers.quote(argument);
-    }
-    return conversion.equals("L")
-        ? quoteNullable(argument)
-        : Objects.requireNonNullElse(argument, "");
-  }
+private static String convert(char conversion, @Nullable String argument) {
+ if (conversion == 'I' && argument == null) { throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"); }
+ return switch (conversion) { case 's' -> Objects.requireNonNullElse(argument, ""); case 'I' -> Identifiers.quote(requireNonNull(argument)); case 'L' -> quoteNullable(argument);
+ default -> throw FunctionErrors.createInvalidParameter("unrecognized format() type specifier \"" + conversion + "\""); };
+}
 
   private static String quoteNullable(@Nullable String text) {
     return text == null ? "NULL" : Identifiers.quoteLiteral(text);

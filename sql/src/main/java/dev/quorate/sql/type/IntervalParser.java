@@ -3,6 +3,7 @@ package dev.quorate.sql.type;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -41,14 +42,9 @@ final class IntervalParser {
     String text = Texts.stripSpace(original).toLowerCase(Locale.ROOT);
     require(text.length() <= MAX_TEXT_LENGTH);
     try {
-      Matcher alternative = ISO_ALTERNATIVE.matcher(text);
-      if (alternative.matches()) {
-        parseTokens(alternative.replaceFirst("$1 y $2 mon $3 d $4"));
-      } else if (text.startsWith("p")) {
+      if (text.startsWith("p")) {
         parseIsoTokens(text);
-      } else {
-        parseTokens(text);
-      }
+      } else if (!parseSingleQuantity(text)) { parseTokens(text); }
       require(!seenFields.isEmpty());
     } catch (ArithmeticException e) {
       throw new SqlException(
@@ -58,7 +54,15 @@ final class IntervalParser {
     return Interval.create(months, days, microseconds);
   }
 
-  private void parseTokens(String text) {
+  /** Parses the form that queries build for each row, such as "90 minutes", without a regex. */
+private boolean parseSingleQuantity(String text) {
+ int space = text.indexOf(' ');
+ TimeField field = space > 0 && Numerics.findMantissaEnd(text.substring(0, space)) == space ? TimeField.find(text.substring(space + 1)) : null;
+ if (field != null) { addField(field, text.substring(0, space)); }
+ return field != null;
+}
+
+private void parseTokens(String text) {
     Matcher token = TOKEN.matcher(text);
     for (int position = 0; position < text.length(); position = token.end()) {
       require(token.region(position, text.length()).lookingAt());
@@ -84,7 +88,9 @@ final class IntervalParser {
   }
 
   private void parseIsoTokens(String text) {
-    Matcher token = ISO_TOKEN.matcher(text);
+    Matcher alternative = ISO_ALTERNATIVE.matcher(text);
+if (alternative.matches()) { parseTokens(alternative.replaceFirst("$1 y $2 mon $3 d $4")); return; }
+Matcher token = ISO_TOKEN.matcher(text);
     boolean isTimePart = false;
     for (int position = 1; position < text.length(); position = token.end()) {
       require(token.region(position, text.length()).lookingAt());
@@ -125,8 +131,8 @@ final class IntervalParser {
       throw createSyntaxError();
     }
     BigDecimal amount = new BigDecimal(number);
-    long whole = amount.toBigInteger().longValueExact();
-    double fraction = amount.remainder(BigDecimal.ONE).doubleValue();
+    long whole = amount.setScale(0, RoundingMode.DOWN).longValueExact();
+ double fraction = amount.subtract(BigDecimal.valueOf(whole)).doubleValue();
     switch (field) {
       case DAY, WEEK -> {
         int unitDays = field == TimeField.WEEK ? 7 : 1;

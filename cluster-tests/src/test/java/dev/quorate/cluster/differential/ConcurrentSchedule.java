@@ -72,7 +72,8 @@ final class ConcurrentSchedule implements AutoCloseable {
         List.of(
             "DROP TABLE IF EXISTS request, entry, account",
             "<create_account>",
-            "<create_entry>", "<create_request>",
+            "<create_entry>",
+            "<create_request>",
             "<fill_account>")) {
       finishStep(startStep(0, grammar.generate(template, 0, random)));
     }
@@ -86,7 +87,9 @@ final class ConcurrentSchedule implements AutoCloseable {
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(startStep(index, "COMMIT"));
     }
-    for (String table : List.of("account", "entry", "request")) { finishStep(startStep(0, "SELECT * FROM " + table)); }
+    for (String table : List.of("account", "entry", "request")) {
+      finishStep(startStep(0, "SELECT * FROM " + table));
+    }
   }
 
   /** Returns how many statements have waited for a lock. */
@@ -147,4 +150,7 @@ final class ConcurrentSchedule implements AutoCloseable {
         .succeedsWithin(STATEMENT_TIMEOUT);
     assertThat(step.expected().get().findDifference(step.sql(), step.actual().get()))
         .as(() -> String.join("\n", history))
-        .isEmpty(); history.add("   " + step.sessionIndex() + " got " + step.expected().get().summary()); } }
+        .isEmpty();
+    history.add("   " + step.sessionIndex() + " got " + step.expected().get().summary());
+  }
+}

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
 
 /** Runs each statement on PostgreSQL and on Quorate, and collects the differences. */
 final class DatabasePair implements AutoCloseable {
@@ -15,9 +16,15 @@ final class DatabasePair implements AutoCloseable {
   private int statementCount;
   private int errorCount;
 
-  DatabasePair(String postgresUrl, String quorateUrl) throws SQLException {
-    postgres = DriverManager.getConnection(postgresUrl);
-    quorate = DriverManager.getConnection(quorateUrl);
+  /**
+   * {@code seed} selects the protocol: extended with text results, simple, or with binary results.
+   */
+  DatabasePair(String postgresUrl, String quorateUrl, long seed) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("preferQueryMode", seed % 3 == 1 ? "simple" : "extended");
+    properties.setProperty("prepareThreshold", seed % 3 == 2 ? "-1" : "0");
+    postgres = DriverManager.getConnection(postgresUrl, properties);
+    quorate = DriverManager.getConnection(quorateUrl, properties);
   }
 
   /** Returns whether the two results of {@code sql} are the same. */

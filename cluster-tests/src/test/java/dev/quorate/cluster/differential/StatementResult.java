@@ -7,17 +7,18 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.postgresql.PGResultSetMetaData;
 import org.postgresql.jdbc.PgResultSet;
 
 /**
  * What a client observes from one statement.
  *
  * @param summary the SQLSTATE, the update count, or the names and type OIDs of the columns
- * @param rows in text format; sorted unless the statement starts with {@link #ORDERED}
+ * @param rows as text or hexadecimal; sorted unless the statement starts with {@link #ORDERED}
  * @param message the error message, which is not compared
  */
 record StatementResult(String summary, List<String> rows, String message) {
@@ -35,6 +36,9 @@ record StatementResult(String summary, List<String> rows, String message) {
    * exceptions.
    */
   static final String NESTED = "/* nested */";
+
+  /** The OIDs of user-defined types differ between databases. */
+  private static final int FIRST_USER_OID = 16_384;
 
   static StatementResult execute(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
@@ -86,6 +90,13 @@ record StatementResult(String summary, List<String> rows, String message) {
         + (index < rows.size() ? rows.get(index) : "");
   }
 
+  /** Clears the sign of a NaN, and the flag that an array may have without having a null. */
+  private static String clearArbitraryBits(String hexadecimal) {
+    return hexadecimal
+        .replaceAll("^f(ff80{12}|fc00000)$", "7$1")
+        .replaceAll("^(0000000[1-6]0{7})1(0000001[79])", "$10$2");
+  }
+
   private static StatementResult readRows(ResultSet resultSet, boolean isOrdered)
       throws SQLException {
     ResultSetMetaData metadata = resultSet.getMetaData();
@@ -94,13 +105,21 @@ record StatementResult(String summary, List<String> rows, String message) {
       columns.add(
           metadata.getColumnLabel(column)
               + " "
-              + resultSet.unwrap(PgResultSet.class).getColumnOID(column));
+              + Math.min(resultSet.unwrap(PgResultSet.class).getColumnOID(column), FIRST_USER_OID));
     }
     List<String> rows = new ArrayList<>();
     while (resultSet.next()) {
       StringJoiner row = new StringJoiner("|", "[", "]");
       for (int column = 1; column <= metadata.getColumnCount(); column++) {
-        row.add(Objects.requireNonNullElse(resultSet.getString(column), "<null>"));
+        // The driver cannot print every binary value, so those are compared as bytes.
+        boolean isBinary = ((PGResultSetMetaData) metadata).getFormat(column) == 1;
+        String text =
+            resultSet.getBytes(column) == null
+                ? "<null>"
+                : isBinary
+                    ? HexFormat.of().formatHex(resultSet.getBytes(column))
+                    : resultSet.getString(column);
+        row.add(isBinary ? clearArbitraryBits(text) : text);
       }
       rows.add(row.toString());
     }

@@ -14,6 +14,31 @@ final class Workloads {
   private static final int STATEMENTS_PER_SEED = 200;
   private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
+  private static final int STORED_VALUE_COUNT = 12;
+  private static final List<String> STORED_SYMBOLS =
+      List.of(
+          "bool",
+          "int2",
+          "int8",
+          "numeric",
+          "float4",
+          "float8",
+          "text",
+          "bpchar",
+          "bytea",
+          "uuid",
+          "date",
+          "time",
+          "timetz",
+          "timestamp",
+          "timestamptz",
+          "interval",
+          "json",
+          "jsonb",
+          "ints",
+          "texts",
+          "size");
+
   private Workloads() {}
 
   /** Evaluates scalar expressions, and set-returning functions and aggregates, of every type. */
@@ -63,6 +88,39 @@ final class Workloads {
       }
     }
     databases.compare("ROLLBACK");
+  }
+
+  /** Stores, indexes, sorts and groups generated values of each type. */
+  static void compareStoredValues(DatabasePair databases, long seed) throws IOException {
+    Grammar grammar = new Grammar("expressions.grammar");
+    RandomGenerator random = new SplittableRandom(seed);
+    databases.compare(grammar.generate("SET TimeZone = <zone>", 0, random));
+    databases.compare("DROP TYPE IF EXISTS size CASCADE");
+    databases.compare("CREATE TYPE size AS ENUM ('small', 'large')");
+    databases.compare("ALTER TYPE size ADD VALUE 'medium' BEFORE 'large'");
+    for (String symbol : STORED_SYMBOLS) {
+      String value = "<" + symbol + ">";
+      List<String> templates =
+          new ArrayList<>(
+              List.of(
+                  "DROP TABLE IF EXISTS stored",
+                  "CREATE TABLE stored AS SELECT 0 AS id, " + value + " AS v",
+                  "CREATE <unique> INDEX ON stored (v <direction>)"));
+      for (int id = 1; id <= STORED_VALUE_COUNT; id++) {
+        templates.add("INSERT INTO stored VALUES (" + id + ", " + value + ")");
+      }
+      templates.addAll(
+          Collections.nCopies(
+              4,
+              StatementResult.ORDERED
+                  + " SELECT * FROM stored WHERE v <comparison> "
+                  + value
+                  + " ORDER BY v <direction>, id"));
+      templates.add("SELECT v FROM stored WHERE v IN (" + value + ", " + value + ")");
+      templates.add("SELECT min(id), count(*) FROM stored GROUP BY v");
+      templates.add("SELECT x.id, y.id FROM stored x JOIN stored y USING (v)");
+      templates.forEach(template -> databases.compare(grammar.generate(template, 0, random)));
+    }
   }
 
   private static boolean compareTables(DatabasePair databases) {

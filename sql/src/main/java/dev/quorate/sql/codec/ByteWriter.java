@@ -1,5 +1,6 @@
 package dev.quorate.sql.codec;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growable byte buffer with the variable-length encodings that keys and rows use. */
@@ -45,6 +46,10 @@ final class ByteWriter {
       writeByte(remaining | 0x80);
     }
     writeByte(remaining);
+  }
+
+  void overwriteInt(int offset, int value) {
+    ByteBuffer.wrap(bytes).putInt(offset, value);
   }
 
   /** Complements every byte from {@code start}, which reverses their sort order. */

@@ -7,6 +7,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
@@ -33,7 +34,8 @@ final class FieldEncoding {
       case DOUBLE -> writeInteger(output, Double.doubleToLongBits((Double) value));
       case ENUM -> writeInteger(output, ((EnumLabel) value).oid());
       case STRING, PADDED_STRING -> writeBytes(output, ((String) value).getBytes(UTF_8));
-      case BYTES, INTERVAL, UUID, JSONB -> writeBytes(output, type.formatBinary(value));
+      case JSONB -> writeBytes(output, JsonbEncoding.encode((Jsonb) value));
+      case BYTES, INTERVAL, UUID -> writeBytes(output, type.formatBinary(value));
       case NUMERIC -> writeNumeric(output, value);
       case ARRAY -> writeBytes(output, encodeArray(type.getElementType(), (ArrayValue) value));
       case RECORD ->
@@ -56,7 +58,8 @@ final class FieldEncoding {
       case ENUM -> findLabel(type, input.readSigned(length));
       case STRING, PADDED_STRING -> input.readUtf8(length);
       case BYTES -> input.readBytes(length);
-      case INTERVAL, UUID, JSONB ->
+      case JSONB -> JsonbEncoding.read(input);
+      case INTERVAL, UUID ->
           type.withoutTypmod()
               .parseBinary(ByteBuffer.wrap(input.readBytes(length)), TypeContext.DEFAULT);
       case NUMERIC -> readNumeric(input, length);

@@ -110,16 +110,13 @@ final class ArrayFunctions {
   private static void registerSearches(FunctionRegistry.Builder registry) {
     registry
         .define("@>(anyarray, anyarray) bool")
-        .asTyped((_, types, arguments) ->
-            !hasProbe(types, arguments[0], arguments[1], false));
+        .asTyped((_, types, arguments) -> !hasProbe(types, arguments[0], arguments[1], false));
     registry
         .define("<@(anyarray, anyarray) bool")
-        .asTyped((_, types, arguments) ->
-            !hasProbe(types, arguments[1], arguments[0], false));
+        .asTyped((_, types, arguments) -> !hasProbe(types, arguments[1], arguments[0], false));
     registry
         .define("&&(anyarray, anyarray) bool")
-        .asTyped((_, types, arguments) ->
-            hasProbe(types, arguments[1], arguments[0], true));
+        .asTyped((_, types, arguments) -> hasProbe(types, arguments[1], arguments[0], true));
     for (String start : List.of("", ", int4")) {
       defineSearch(
           registry,
@@ -227,15 +224,23 @@ final class ArrayFunctions {
     return Arrays.stream(((ArrayValue) array).elements());
   }
 
-/** Returns whether any element of {@code probes} has the membership {@code isMember} in {@code array}. */
-private static boolean hasProbe(List<DataType> types, Object array, Object probes, boolean isMember) {
- DataType type = ComparisonOperators.requireComparable(types.getFirst().getElementType());
- Comparator<Object> order = (left, right) -> Values.compareNullsLast(type, left, right);
- Object[] sorted = ((ArrayValue) array).elements().clone();
- Arrays.sort(sorted, order);
- for (Object probe : ((ArrayValue) probes).elements()) { if ((probe != null && Arrays.binarySearch(sorted, probe, order) >= 0) == isMember) { return true; } }
- return false;
-}
+  /**
+   * Returns whether any element of {@code probes} has the membership {@code isMember} in {@code
+   * array}.
+   */
+  private static boolean hasProbe(
+      List<DataType> types, Object array, Object probes, boolean isMember) {
+    DataType type = ComparisonOperators.requireComparable(types.getFirst().getElementType());
+    Comparator<Object> order = (left, right) -> Values.compareNullsLast(type, left, right);
+    Object[] sorted = ((ArrayValue) array).elements().clone();
+    Arrays.sort(sorted, order);
+    for (Object probe : ((ArrayValue) probes).elements()) {
+      if ((probe != null && Arrays.binarySearch(sorted, probe, order) >= 0) == isMember) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   private static Stream<Long> findPositions(ArrayValue array, Predicate<Object> isMatch) {
     long lowerBound = getSingleLowerBound(array);

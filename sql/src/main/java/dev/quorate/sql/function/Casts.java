@@ -147,7 +147,11 @@ public final class Casts {
             ? Volatility.STABLE
             : Volatility.IMMUTABLE;
     return new Cast(
-        (context, value) -> target.parseText(source.formatText(value, context), context),
+        (context, value) -> {
+          String text = source.formatText(value, context);
+          WorkAccounting.chargeSize(context, text);
+          return target.parseText(text, context);
+        },
         volatility,
         false);
   }

@@ -90,13 +90,16 @@ final class DateTimeTemplate {
   private static final List<Code> CODES = List.of(Code.values());
   private static final Set<String> CAPITALIZED = Set.of("Day", "Dy", "Month", "Mon");
 
-  private static final PatternCache<String, List<Token>> CACHE = new PatternCache<>(DateTimeTemplate::tokenize);
+  private static final PatternCache<String, List<Token>> CACHE =
+      new PatternCache<>(DateTimeTemplate::tokenize);
 
-private DateTimeTemplate() {}
+  private DateTimeTemplate() {}
 
-static List<Token> parse(String template) { return CACHE.get(template); }
+  static List<Token> parse(String template) {
+    return CACHE.get(template);
+  }
 
-private static List<Token> tokenize(String template) {
+  private static List<Token> tokenize(String template) {
     checkLength(template);
     List<Token> tokens = new ArrayList<>();
     boolean isQuoted = false;
@@ -142,8 +145,10 @@ private static List<Token> tokenize(String template) {
 
   /** Returns "st", "nd", "rd" or "th" in the case of {@code pattern}, or nothing if it is empty. */
   static String getOrdinalSuffix(long number, String pattern) {
-    if (pattern.isEmpty()) { return ""; }
-long lastDigits = Math.abs(number % 100);
+    if (pattern.isEmpty()) {
+      return "";
+    }
+    long lastDigits = Math.abs(number % 100);
     String suffix =
         lastDigits / 10 == 1 || lastDigits % 10 > 3
             ? "TH"

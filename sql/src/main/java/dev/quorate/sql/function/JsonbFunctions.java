@@ -8,12 +8,10 @@ import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +48,8 @@ final class JsonbFunctions {
           .as((Jsonb json, String key) -> getKeys(json).contains(key));
       registry
           .define(names.get(1) + "(jsonb, text[]) bool")
-          .as((Jsonb json, ArrayValue keys) -> !Collections.disjoint(getKeys(json), toSet(keys)));
+          .as((Jsonb json, ArrayValue keys) ->
+              toSet(keys).stream().anyMatch(getKeys(json)::contains));
       registry
           .define(names.get(2) + "(jsonb, text[]) bool")
           .as((Jsonb json, ArrayValue keys) -> getKeys(json).containsAll(toSet(keys)));
@@ -152,7 +151,7 @@ final class JsonbFunctions {
   private static Jsonb concatenate(Jsonb left, Jsonb right) {
     Values.checkBytes(left.estimateBytes() + right.estimateBytes());
     if (left instanceof Jsonb.ObjectNode first && right instanceof Jsonb.ObjectNode second) {
-      SortedMap<String, Jsonb> members = new TreeMap<>(first.members());
+      SortedMap<String, Jsonb> members = first.copyMembers();
       members.putAll(second.members());
       return new Jsonb.ObjectNode(members);
     }
@@ -162,7 +161,7 @@ final class JsonbFunctions {
 
   private static Jsonb deleteKeys(Jsonb json, Set<String> keys) {
     if (requireContainer(json) instanceof Jsonb.ObjectNode object) {
-      SortedMap<String, Jsonb> members = new TreeMap<>(object.members());
+      SortedMap<String, Jsonb> members = object.copyMembers();
       members.keySet().removeAll(keys);
       return new Jsonb.ObjectNode(members);
     }
@@ -204,8 +203,7 @@ final class JsonbFunctions {
           SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (level + 1) + " is null");
     }
     return switch (json) {
-      case Jsonb.ObjectNode object ->
-          editObject(new TreeMap<>(object.members()), path, level, edit, value);
+      case Jsonb.ObjectNode object -> editObject(object.copyMembers(), path, level, edit, value);
       case Jsonb.ArrayNode array ->
           editArray(new ArrayList<>(array.elements()), path, level, edit, value);
       default -> json;

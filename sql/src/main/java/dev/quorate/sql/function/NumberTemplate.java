@@ -35,7 +35,7 @@ final class NumberTemplate {
 
   private int lastZero = -1;
   private boolean isSignLeading;
-private boolean isFillMode;
+  private boolean isFillMode;
 
   NumberTemplate(String template) {
     DateTimeTemplate.checkLength(template);
@@ -52,7 +52,7 @@ private boolean isFillMode;
         case "0", "9" -> addDigit(code.equals("0"));
         case "S" -> isSignLeading = integerDigits == 0 && !codes.contains(".");
         case "FM" -> isFillMode = true;
-case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + code);
+        case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + code);
         default -> {}
       }
       if (!codes.add(code) && (code.equals(".") || code.equals("S"))) {
@@ -207,8 +207,6 @@ case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + 
       default -> token.text();
     };
   }
-
-  
 
   private String getBlank() {
     return isFillMode ? "" : " ";

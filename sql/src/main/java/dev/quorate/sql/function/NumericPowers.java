@@ -110,7 +110,6 @@ final class NumericPowers {
     return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
   }
 
-  /** Halves the argument until the Taylor series converges quickly, then squares the sum back. */
   private static BigDecimal computeExponentialToScale(BigDecimal argument, int scale) {
     double estimate = argument.doubleValue();
     if (estimate >= MAX_EXP_ARGUMENT) {
@@ -119,28 +118,45 @@ final class NumericPowers {
     if (estimate * LOG10_OF_E < -scale - 2) {
       return BigDecimal.ZERO.setScale(scale);
     }
-    int halvingCount = Math.max(0, Math.getExponent(estimate) + 8);
-    MathContext context =
-        new MathContext(scale + (int) (estimate * LOG10_OF_E) + GUARD_DIGITS + halvingCount / 3);
-    BigDecimal reduced = argument.divide(BigDecimal.TWO.pow(halvingCount), context);
-    BigDecimal sum = BigDecimal.ONE;
-    BigDecimal term = reduced;
-    for (int index = 2; isSignificant(term, sum, context); index++) {
-      sum = sum.add(term, context);
-      term = term.multiply(reduced).divide(BigDecimal.valueOf(index), context);
-    }
-    return sum.pow(1 << halvingCount, context).setScale(scale, RoundingMode.HALF_UP);
+    return sumExponentialSeries(argument, scale + (int) (estimate * LOG10_OF_E) + GUARD_DIGITS)
+        .setScale(scale, RoundingMode.HALF_UP);
   }
 
-  /** Takes square roots until the argument is near 1, then sums the series of atanh. */
-  private static BigDecimal computeLogarithmToPrecision(BigDecimal argument, int precision) {
-    MathContext context = new MathContext(precision + GUARD_DIGITS / 2);
-    BigDecimal reduced = argument;
-    BigDecimal factor = BigDecimal.TWO;
-    while (!isNearOne(reduced)) {
-      reduced = reduced.round(context).sqrt(context);
-      factor = factor.add(factor);
+  /**
+   * Halves the argument until the Taylor series converges quickly, then squares the sum back.
+   * Binary fixed point avoids a decimal rounding at each step.
+   */
+  private static BigDecimal sumExponentialSeries(BigDecimal argument, int precision) {
+    int halvingCount = Math.max(0, Math.getExponent(argument.doubleValue()) + 5);
+    int fractionBits = precision * 10 / 3 + halvingCount + 16;
+    BigDecimal unit = new BigDecimal(BigInteger.ONE.shiftLeft(fractionBits));
+    BigInteger reduced = argument.abs().multiply(unit).toBigInteger().shiftRight(halvingCount);
+    BigInteger sum = unit.unscaledValue();
+    BigInteger term = reduced;
+    for (int index = 2; term.signum() != 0; index++) {
+      sum = sum.add(term);
+      term = term.multiply(reduced).shiftRight(fractionBits).divide(BigInteger.valueOf(index));
     }
+    for (int count = 0; count < halvingCount; count++) {
+      sum = sum.multiply(sum).shiftRight(fractionBits);
+    }
+    MathContext context = new MathContext(precision);
+    return argument.signum() < 0
+        ? unit.divide(new BigDecimal(sum), context)
+        : new BigDecimal(sum).divide(unit, context);
+  }
+
+  /**
+   * Divides out the exponential of an estimate, which leaves a series that gains 25 digits a term.
+   */
+  private static BigDecimal computeLogarithmToPrecision(BigDecimal argument, int precision) {
+    MathContext context = new MathContext(precision);
+    BigDecimal estimate =
+        isNearOne(argument) ? BigDecimal.ZERO : BigDecimal.valueOf(estimateLogarithm(argument));
+    BigDecimal reduced =
+        estimate.signum() == 0
+            ? argument
+            : argument.multiply(sumExponentialSeries(estimate.negate(), precision), context);
     BigDecimal power =
         reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), context);
     BigDecimal square = power.multiply(power, context);
@@ -149,7 +165,7 @@ final class NumericPowers {
       power = power.multiply(square, context);
       sum = sum.add(power.divide(BigDecimal.valueOf(index), context), context);
     }
-    return sum.multiply(factor, context);
+    return estimate.add(sum).add(sum, context);
   }
 
   private static boolean isSignificant(BigDecimal term, BigDecimal sum, MathContext context) {
@@ -168,11 +184,12 @@ final class NumericPowers {
       BigDecimal distance = value.subtract(BigDecimal.ONE);
       return distance.signum() == 0 ? 0 : (int) Numerics.countIntegerDigits(distance) - 1;
     }
+    return (int) Math.log10(Math.abs(estimateLogarithm(value)));
+  }
+
+  private static double estimateLogarithm(BigDecimal value) {
     int digitCount = (int) Numerics.countIntegerDigits(value);
-    return (int)
-        Math.log10(
-            Math.abs(
-                Math.log(value.scaleByPowerOfTen(-digitCount).doubleValue())
-                    + digitCount / LOG10_OF_E));
+    return StrictMath.log(value.scaleByPowerOfTen(-digitCount).doubleValue())
+        + digitCount / LOG10_OF_E;
   }
 }

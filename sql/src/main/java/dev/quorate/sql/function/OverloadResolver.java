@@ -206,8 +206,11 @@ final class OverloadResolver {
         types,
         index -> bindings.resolveParameter(candidate.types().get(index), argumentTypes.get(index)));
     List<DataType> parameterTypes = List.of(types);
-    Implementation implementation = definition.factory().apply(parameterTypes);
     DataType resultType = bindings.resolveResult(signature.resultType());
+    Implementation implementation = definition.factory().apply(parameterTypes);
+    if (definition.comparison() == null) {
+      implementation = WorkAccounting.addAccounting(implementation, parameterTypes, resultType);
+    }
     if (!argumentNames.isEmpty() || types.length < signature.parameters().size()) {
       implementation =
           arrangeArguments(

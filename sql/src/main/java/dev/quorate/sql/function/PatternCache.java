@@ -17,7 +17,11 @@ final class PatternCache<K, V> {
   private volatile @Nullable Entry<K, V> latest;
 
   PatternCache(Function<K, V> compiler) {
-    entries = Caffeine.newBuilder().maximumSize(MAX_ENTRY_COUNT).executor(Runnable::run).build(source -> new Entry<>(source, compiler.apply(source)));
+    entries =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_ENTRY_COUNT)
+            .executor(Runnable::run)
+            .build(source -> new Entry<>(source, compiler.apply(source)));
   }
 
   V get(K source) {

@@ -1,7 +1,5 @@
 package dev.quorate.sql.function;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.quorate.sql.error.SqlException;
@@ -34,7 +32,8 @@ final class RegexCompiler {
           "\\p{Lu}",
           "lower",
           "\\p{Ll}");
-  private static final PatternCache<List<String>, Regex> CACHE = new PatternCache<>(key -> new RegexCompiler(key.getFirst()).translate(key.getLast()));
+  private static final PatternCache<List<String>, Regex> CACHE =
+      new PatternCache<>(key -> new RegexCompiler(key.getFirst()).translate(key.getLast()));
 
   /** A compiled expression. Matching costs at most {@code size} steps for each character. */
   record Regex(Pattern pattern, int size) {}
@@ -53,8 +52,10 @@ final class RegexCompiler {
 
   /** Compiles {@code source} with PostgreSQL's option letters, such as "i". */
   static Regex compile(String source, String options) {
-    require(source.length() <= 10 * MAX_SIZE && options.length() <= MAX_SIZE, "regular expression is too complex");
-return CACHE.get(List.of(source, options));
+    require(
+        source.length() <= 10 * MAX_SIZE && options.length() <= MAX_SIZE,
+        "regular expression is too complex");
+    return CACHE.get(List.of(source, options));
   }
 
   private Regex translate(String options) {

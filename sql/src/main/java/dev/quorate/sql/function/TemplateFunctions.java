@@ -8,9 +8,10 @@ import java.util.List;
 
 /** {@code to_char} and its inverses. */
 final class TemplateFunctions {
-  private static final PatternCache<String, NumberTemplate> NUMBER_TEMPLATES = new PatternCache<>(NumberTemplate::new);
+  private static final PatternCache<String, NumberTemplate> NUMBER_TEMPLATES =
+      new PatternCache<>(NumberTemplate::new);
 
-private TemplateFunctions() {}
+  private TemplateFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
     registry
@@ -33,7 +34,8 @@ private TemplateFunctions() {}
           .define("to_char(" + type.getName() + ", text) text")
           .markStable()
           .asBinary((context, number, template) ->
-              NUMBER_TEMPLATES.get((String) template)
+              NUMBER_TEMPLATES
+                  .get((String) template)
                   .format(requireNonNull(toNumeric.call(context, number))));
     }
     registry

@@ -136,12 +136,13 @@ final class TextFormatFunctions {
         continue;
       }
       if (percent + 1 < template.length() && Character.isLetter(template.charAt(percent + 1))) {
- position = selectPosition(null, position, arguments);
- Texts.checkLength(output.append(convert(template.charAt(percent + 1), arguments.get(position))).length());
- start = percent + 2;
- continue;
-}
-if (!specifier.region(percent, template.length()).lookingAt()) {
+        position = selectPosition(null, position, arguments);
+        Texts.checkLength(
+            output.append(convert(template.charAt(percent + 1), arguments.get(position))).length());
+        start = percent + 2;
+        continue;
+      }
+      if (!specifier.region(percent, template.length()).lookingAt()) {
         throw FunctionErrors.createInvalidParameter(
             "unrecognized format() type specifier at character " + (percent + 1));
       }
@@ -153,7 +154,7 @@ if (!specifier.region(percent, template.length()).lookingAt()) {
       long width =
           widthText == null ? 0 : (Long) Types.INT4.parseText(widthText, TypeContext.DEFAULT);
       position = selectPosition(specifier.group("position"), position, arguments);
-      String text = convert(template.charAt(specifier.end() - 1),  arguments.get(position));
+      String text = convert(template.charAt(specifier.end() - 1), arguments.get(position));
       String padding =
           " ".repeat(Math.max(0, Texts.checkLength(Math.abs(width)) - Texts.countCharacters(text)));
       output.append(
@@ -173,11 +174,20 @@ if (!specifier.region(percent, template.length()).lookingAt()) {
     return position;
   }
 
-private static String convert(char conversion, @Nullable String argument) {
- if (conversion == 'I' && argument == null) { throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"); }
- return switch (conversion) { case 's' -> Objects.requireNonNullElse(argument, ""); case 'I' -> Identifiers.quote(requireNonNull(argument)); case 'L' -> quoteNullable(argument);
- default -> throw FunctionErrors.createInvalidParameter("unrecognized format() type specifier \"" + conversion + "\""); };
-}
+  private static String convert(char conversion, @Nullable String argument) {
+    if (conversion == 'I' && argument == null) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+    }
+    return switch (conversion) {
+      case 's' -> Objects.requireNonNullElse(argument, "");
+      case 'I' -> Identifiers.quote(requireNonNull(argument));
+      case 'L' -> quoteNullable(argument);
+      default ->
+          throw FunctionErrors.createInvalidParameter(
+              "unrecognized format() type specifier \"" + conversion + "\"");
+    };
+  }
 
   private static String quoteNullable(@Nullable String text) {
     return text == null ? "NULL" : Identifiers.quoteLiteral(text);

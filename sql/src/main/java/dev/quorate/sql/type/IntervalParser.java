@@ -44,7 +44,9 @@ final class IntervalParser {
     try {
       if (text.startsWith("p")) {
         parseIsoTokens(text);
-      } else if (!parseSingleQuantity(text)) { parseTokens(text); }
+      } else if (!parseSingleQuantity(text)) {
+        parseTokens(text);
+      }
       require(!seenFields.isEmpty());
     } catch (ArithmeticException e) {
       throw new SqlException(
@@ -55,14 +57,19 @@ final class IntervalParser {
   }
 
   /** Parses the form that queries build for each row, such as "90 minutes", without a regex. */
-private boolean parseSingleQuantity(String text) {
- int space = text.indexOf(' ');
- TimeField field = space > 0 && Numerics.findMantissaEnd(text.substring(0, space)) == space ? TimeField.find(text.substring(space + 1)) : null;
- if (field != null) { addField(field, text.substring(0, space)); }
- return field != null;
-}
+  private boolean parseSingleQuantity(String text) {
+    int space = text.indexOf(' ');
+    TimeField field =
+        space > 0 && Numerics.findMantissaEnd(text.substring(0, space)) == space
+            ? TimeField.find(text.substring(space + 1))
+            : null;
+    if (field != null) {
+      addField(field, text.substring(0, space));
+    }
+    return field != null;
+  }
 
-private void parseTokens(String text) {
+  private void parseTokens(String text) {
     Matcher token = TOKEN.matcher(text);
     for (int position = 0; position < text.length(); position = token.end()) {
       require(token.region(position, text.length()).lookingAt());
@@ -89,8 +96,11 @@ private void parseTokens(String text) {
 
   private void parseIsoTokens(String text) {
     Matcher alternative = ISO_ALTERNATIVE.matcher(text);
-if (alternative.matches()) { parseTokens(alternative.replaceFirst("$1 y $2 mon $3 d $4")); return; }
-Matcher token = ISO_TOKEN.matcher(text);
+    if (alternative.matches()) {
+      parseTokens(alternative.replaceFirst("$1 y $2 mon $3 d $4"));
+      return;
+    }
+    Matcher token = ISO_TOKEN.matcher(text);
     boolean isTimePart = false;
     for (int position = 1; position < text.length(); position = token.end()) {
       require(token.region(position, text.length()).lookingAt());
@@ -132,7 +142,7 @@ Matcher token = ISO_TOKEN.matcher(text);
     }
     BigDecimal amount = new BigDecimal(number);
     long whole = amount.setScale(0, RoundingMode.DOWN).longValueExact();
- double fraction = amount.subtract(BigDecimal.valueOf(whole)).doubleValue();
+    double fraction = amount.subtract(BigDecimal.valueOf(whole)).doubleValue();
     switch (field) {
       case DAY, WEEK -> {
         int unitDays = field == TimeField.WEEK ? 7 : 1;

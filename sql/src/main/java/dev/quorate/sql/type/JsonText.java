@@ -14,8 +14,8 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -144,25 +144,29 @@ public final class JsonText {
     if (depth >= MAX_DEPTH) {
       throw createDepthError();
     }
-    Iterator<String> keys =
-        json instanceof Jsonb.ObjectNode object ? object.members().keySet().iterator() : null;
-    output.append(keys == null ? '[' : '{');
+    boolean isArray = json instanceof Jsonb.ArrayNode;
+    output.append(isArray ? '[' : '{');
     String separator = "";
-    for (Jsonb child : json.getChildren()) {
+    for (Object child :
+        json instanceof Jsonb.ObjectNode object
+            ? object.members().entrySet()
+            : json.getChildren()) {
       output.append(separator);
       separator = isIndented ? "," : ", ";
       if (isIndented) {
         output.append('\n').repeat(' ', 4 * (depth + 1));
       }
-      if (keys != null) {
-        appendQuoted(output, keys.next()).append(": ");
+      if (child instanceof Map.Entry<?, ?> member) {
+        appendQuoted(output, (String) member.getKey()).append(": ");
+        appendNode(output, (Jsonb) member.getValue(), depth + 1, isIndented);
+      } else {
+        appendNode(output, (Jsonb) child, depth + 1, isIndented);
       }
-      appendNode(output, child, depth + 1, isIndented);
     }
     if (isIndented) {
       output.append('\n').repeat(' ', 4 * depth);
     }
-    output.append(keys == null ? ']' : '}');
+    output.append(isArray ? ']' : '}');
   }
 
   private static <T> T readDocument(String text, Reader<T> reader) {

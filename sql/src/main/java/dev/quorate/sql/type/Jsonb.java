@@ -36,17 +36,19 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
   /** An array. */
   record ArrayNode(List<Jsonb> elements) implements Jsonb {}
 
-  /**
-   * An object. {@code members} comes from {@link #createMembers} and is not modified afterwards.
-   */
-  record ObjectNode(SortedMap<String, Jsonb> members) implements Jsonb {}
+  /** An object. {@code members} iterates in the order of {@link #createMembers}. */
+  record ObjectNode(Map<String, Jsonb> members) implements Jsonb {
+    /** Returns a modifiable copy of the members. */
+    public SortedMap<String, Jsonb> copyMembers() {
+      SortedMap<String, Jsonb> copy = createMembers();
+      copy.putAll(members);
+      return copy;
+    }
+  }
 
   /** Returns an empty map in jsonb key order: shorter in UTF-8 first, then by code point. */
   static SortedMap<String, Jsonb> createMembers() {
-    return new TreeMap<>((left, right) -> {
-      int order = Texts.countUtf8Bytes(left) - Texts.countUtf8Bytes(right);
-      return order != 0 ? order : Values.compareText(left, right);
-    });
+    return new TreeMap<>(Jsonb::compareKeys);
   }
 
   default Kind getKind() {
@@ -102,6 +104,11 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
       bytes += child.estimateBytes() + (this instanceof ObjectNode ? 96 : 4);
     }
     return bytes;
+  }
+
+  private static int compareKeys(String left, String right) {
+    int order = Texts.countUtf8Bytes(left) - Texts.countUtf8Bytes(right);
+    return order != 0 ? order : Values.compareText(left, right);
   }
 
   private static int compareNodes(Jsonb left, Jsonb right) {

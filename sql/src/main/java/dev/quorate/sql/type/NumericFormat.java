@@ -70,7 +70,11 @@ final class NumericFormat implements TypeFormat {
           value == NonFiniteNumeric.NAN
               ? NAN
               : value == NonFiniteNumeric.POSITIVE_INFINITY ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
-      return ByteBuffer.allocate(8).putChar(4, (char) sign).array();
+      // Receivers ignore the scale, in which PostgreSQL sends 32 for an infinity.
+      return ByteBuffer.allocate(8)
+          .putChar(4, (char) sign)
+          .putChar(6, (char) (sign == NAN ? 0 : 32))
+          .array();
     }
     BigDecimal stripped = Numerics.stripZeros(number.abs());
     int fractionGroupCount = Math.ceilDiv(stripped.scale(), GROUP_DIGITS);

@@ -60,9 +60,11 @@ public final class Texts {
 
   /** Returns the string index after {@code characterCount} characters, clamped to the string. */
   public static int findOffset(String text, long characterCount) {
-    int total = countCharacters(text);
-    int count = Math.clamp(characterCount, 0, total);
-    return total == text.length() ? count : text.offsetByCodePoints(0, count);
+    int count = Math.clamp(characterCount, 0, text.length());
+    // At most two UTF-16 units encode a character, so the rest of the string is never read.
+    int end = Math.min(2 * count, text.length());
+    int available = text.codePointCount(0, end);
+    return available == end ? count : text.offsetByCodePoints(0, Math.min(count, available));
   }
 
   /** Removes trailing spaces, which are insignificant in {@code char(n)}. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.JsonText;
+import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.List;
@@ -32,6 +34,21 @@ final class RowCodecTest {
   @Test
   void diskFormatIsUnchanged() {
     assertThat(ROW).asHexString().isEqualTo("0103" + "03012C" + "036162" + "00");
+  }
+
+  @Test
+  void storedJsonbMembersAreFoundByKey() {
+    Jsonb.ObjectNode original =
+        (Jsonb.ObjectNode)
+            JsonText.parse(
+                "{\"b\": [1, {\"x\": {}}, 2], \"é\": 1.50, \"aa\": null, \"\": true, \"abc\": \"s\"}");
+    RowCodec codec = new RowCodec(List.of(Types.JSONB));
+    Jsonb.ObjectNode stored =
+        (Jsonb.ObjectNode) codec.decodeColumn(codec.encode(new Object[] {original}), 0);
+    for (String key : List.of("", "a", "b", "c", "aa", "ab", "é", "abc", "abcd")) {
+      assertThat(stored.members().get(key)).as(key).isEqualTo(original.members().get(key));
+    }
+    assertThat(stored.hash()).isEqualTo(original.hash());
   }
 
   @Test

@@ -1,0 +1,85 @@
+package dev.quorate.cluster.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares Quorate with PostgreSQL 15 on generated workloads. The system properties
+ * differential.firstSeed and differential.seedCount select the seeds.
+ */
+final class DifferentialIT {
+  private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
+  private static final long END_SEED = FIRST_SEED + Long.getLong("differential.seedCount", 6);
+
+  private interface Workload {
+    void run(DatabasePair databases, long seed) throws IOException;
+  }
+
+  private static PostgresServer postgres;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    postgres = PostgresServer.start();
+    cluster = LocalCluster.builder(directory).start();
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    try {
+      postgres.close();
+    } finally {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void expressionsMatchPostgres() throws Exception {
+    assertNoDifferences(Workloads::compareExpressions);
+  }
+
+  @Test
+  void storedValuesMatchPostgres() throws Exception {
+    assertNoDifferences(Workloads::compareStoredValues);
+  }
+
+  @Test
+  void queriesAndWritesMatchPostgres() throws Exception {
+    assertNoDifferences(Workloads::compareStatements);
+  }
+
+  @Test
+  void readCommittedSchedulesMatchPostgres() throws Exception {
+    try (ConcurrentSchedule schedule =
+        new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {
+      for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
+        schedule.run(seed);
+      }
+      assertThat(schedule.getWaitCount()).isPositive();
+    }
+  }
+
+  private static void assertNoDifferences(Workload workload) throws IOException, SQLException {
+    for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
+      try (DatabasePair databases =
+          new DatabasePair(postgres.getJdbcUrl(), selectUrl(seed), seed)) {
+        workload.run(databases, seed);
+        assertThat(databases.getDifferences()).as("seed %d", seed).isEmpty();
+        assertThat(databases.getErrorRate()).as("seed %d", seed).isLessThan(0.75);
+      }
+    }
+  }
+
+  /** Rotates through the nodes, so both local and forwarded sessions are compared. */
+  private static String selectUrl(long index) {
+    return cluster.getJdbcUrl(1 + (int) (index % cluster.getNodeIds().size()));
+  }
+}

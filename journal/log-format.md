@@ -59,3 +59,11 @@ wastes the rest of one segment, once for each failover or restart.
 
 The first sketch named each file after its first LSN. That puts a rename and a directory sync, and
 so a journal commit, on the commit path at each new segment. Files are numbered in advance instead.
+
+## Cost at startup
+
+A node checks every frame of its retained log, then decodes every event for the protocol's index.
+For the default 512 MiB, 3.0 million events in the page cache, the first pass took 0.55 to 0.64 s and
+the second 1.06 to 1.34 s, over three runs in a new JVM at a load average of 28. Skipping the part
+that the rows no longer need would save most of that, but would leave its damage to be found by a
+laggard.

@@ -38,6 +38,9 @@ final class ServerCommand implements Callable<Integer> {
   /** 60% is heap, and the last 10% is for the JVM itself and for network buffers. */
   private static final int ROW_STORE_PERCENT = 30;
 
+  /** Part of the heap. It matters only for a node with under 1 GB. */
+  private static final int LOG_CACHE_PERCENT = 10;
+
   @Option(names = "--node-id", paramLabel = "N", required = true, description = "This node's ID.")
   int nodeId;
 
@@ -148,6 +151,7 @@ final class ServerCommand implements Callable<Integer> {
         maxConnections,
         ReplicaSettings.DEFAULTS
             .withElectionTimeout(electionTimeoutMillis)
+            .withCacheLimit(budgetBytes / 100 * LOG_CACHE_PERCENT)
             .withLogRetention(
                 retainedLogBytes,
                 Math.max(retainedLogBytes, ReplicaSettings.DEFAULTS.maxLogBytes())),

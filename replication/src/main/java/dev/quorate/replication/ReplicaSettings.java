@@ -56,6 +56,20 @@ public record ReplicaSettings(
         maxApplyLagEvents);
   }
 
+  /** Lowers {@code maxCacheBytes} to {@code limitBytes}, but not below two windows in flight. */
+  public ReplicaSettings withCacheLimit(long limitBytes) {
+    return new ReplicaSettings(
+        electionTimeoutMillis,
+        stallTimeoutMillis,
+        maxBatchBytes,
+        maxInFlightBytes,
+        retainedCacheBytes,
+        Math.min(maxCacheBytes, Math.max(limitBytes, 2 * maxInFlightBytes)),
+        retainedLogBytes,
+        maxLogBytes,
+        maxApplyLagEvents);
+  }
+
   public long getHeartbeatIntervalMillis() {
     return electionTimeoutMillis / 10;
   }

@@ -15,8 +15,14 @@ import picocli.CommandLine.Parameters;
 public final class MemberCommand {
   private static final String REFUSED = "55000";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
-  private static final String TIMEOUT_DESCRIPTION =
-      "How long to wait for the learner to catch up. Default: ${DEFAULT-VALUE}.";
+
+  static final class CatchUpOptions {
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "How long to wait for the learner to catch up. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 86_400;
+  }
 
   @Command(name = "list", description = "Lists the members.")
   void listMembers(@Mixin ClusterOptions cluster) throws SQLException, IOException {
@@ -48,15 +54,10 @@ public final class MemberCommand {
   @Command(name = "promote", description = "Makes a learner a voter, once it has caught up.")
   void promoteLearner(
       @Parameters(paramLabel = "N", description = "The learner's ID.") int nodeId,
-      @Option(
-              names = "--timeout",
-              paramLabel = "SECONDS",
-              defaultValue = "86400",
-              description = TIMEOUT_DESCRIPTION)
-          int timeoutSeconds,
+      @Mixin CatchUpOptions catchUp,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(catchUp.timeoutSeconds).toNanos();
     ProgressPrinter progress = new ProgressPrinter();
     try (AdminConnection connection = cluster.connect()) {
       while (!findMember(connection.fetchStatus(), nodeId).voter()) {
@@ -95,12 +96,7 @@ public final class MemberCommand {
           int oldNodeId,
       @Parameters(paramLabel = "NEW", description = "The new node's ID.") int newNodeId,
       @Parameters(paramLabel = "HOST:PORT", description = "Its peer address.") String address,
-      @Option(
-              names = "--timeout",
-              paramLabel = "SECONDS",
-              defaultValue = "86400",
-              description = TIMEOUT_DESCRIPTION)
-          int timeoutSeconds,
+      @Mixin CatchUpOptions catchUp,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
     if (oldNodeId == newNodeId) {
@@ -118,7 +114,7 @@ public final class MemberCommand {
       addLearner(newNodeId, address, cluster);
     }
     if (voter) {
-      promoteLearner(newNodeId, timeoutSeconds, cluster);
+      promoteLearner(newNodeId, catchUp, cluster);
     }
     removeMember(oldNodeId, cluster);
   }

@@ -61,8 +61,11 @@ class BackupIT {
     assertThat(runQuorate(secondRestore).output()).contains("another backup or other --members");
     secondRestore[2] = "--members=1,2,3";
     runQuorate(secondRestore).assertSuccess();
-    // Node 3 starts empty, and is rebuilt from the other two.
-    try (LocalCluster cluster = AdminCommands.startCluster(restored)) {
+    // Node 3 starts empty, and is rebuilt from the other two, over TLS.
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(restored)
+            .environment("QUORATE_CLUSTER_SECRET", "0123456789abcdef")
+            .start()) {
       assertThat(cluster.getStatus(3).orElseThrow().clusterId())
           .isEqualTo(clusterId)
           .isNotEqualTo(originalClusterId);

@@ -94,6 +94,11 @@ final class ChannelStreams implements AutoCloseable {
       return ended ? -1 : size;
     }
 
+    @Override
+    public void close() {
+      ChannelStreams.this.close();
+    }
+
     private ByteBuffer takeBuffer() throws IOException {
       if (received.isEmpty()) {
         channel.read();

@@ -1,5 +1,6 @@
 package dev.quorate.server.replica;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -54,13 +55,12 @@ public final class DataDirectory implements Closeable {
   /** Refuses another node's directory, whose votes and log this node would take for its own. */
   public void claimForNode(int nodeId) throws IOException {
     Path file = root.resolve(NODE_FILE);
-    if (!Files.exists(file)) {
+    String owner = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+    if (!owner.matches("[0-9]+")) {
       Path temporaryFile = Files.writeString(root.resolve(NODE_FILE + ".tmp"), nodeId + "\n");
       DurableFiles.syncPath(temporaryFile);
       DurableFiles.renameDurably(temporaryFile, file);
-    }
-    String owner = Files.readString(file).strip();
-    if (!owner.equals(Integer.toString(nodeId))) {
+    } else if (!owner.equals(Integer.toString(nodeId))) {
       throw new IOException(root + " belongs to node " + owner + ", but --node-id is " + nodeId);
     }
   }

@@ -112,7 +112,8 @@ final class HighWaterMarkFile {
     }
     int slotOffset =
         mapping.getInt(CURRENT_SLOT_OFFSET) == SLOT_BYTES ? 2 * SLOT_BYTES : SLOT_BYTES;
-    mapping.putInt(slotOffset, mark.length).put(slotOffset + Integer.BYTES, mark);
+    int size = mark.length <= SLOT_BYTES - Integer.BYTES ? mark.length : 0; // No mark is safe too.
+    mapping.putInt(slotOffset, size).put(slotOffset + Integer.BYTES, mark, 0, size);
     VarHandle.releaseFence();
     mapping.putInt(CURRENT_SLOT_OFFSET, slotOffset);
   }

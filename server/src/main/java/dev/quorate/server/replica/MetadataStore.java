@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.HighWaterMark;
+import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.Metadata;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.RecordFile;
@@ -37,8 +38,16 @@ final class MetadataStore implements Closeable {
     clusterId = initialMetadata.clusterId();
     if (clusterId != Configuration.NO_CLUSTER) {
       markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, clusterId, nodeId);
-      byte[] mark = markFile.loadMark();
-      initialMark = mark == null ? null : HighWaterMark.decode(ByteBuffer.wrap(mark));
+      initialMark = decodeMark(markFile.loadMark());
+    }
+  }
+
+  private static @Nullable HighWaterMark decodeMark(byte @Nullable [] mark) {
+    try {
+      return mark == null ? null : HighWaterMark.decode(ByteBuffer.wrap(mark));
+    } catch (MalformedDataException e) {
+      LOGGER.warn("ignoring the high-water mark: {}", e.getMessage());
+      return null;
     }
   }
 

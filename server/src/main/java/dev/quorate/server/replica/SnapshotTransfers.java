@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class SnapshotTransfers {
   private final ProtocolThread protocolThread;
   private final ApplyThread applyThread;
   private final Semaphore receivePermit = new Semaphore(1);
+  private final AtomicReference<@Nullable InputStream> latestInput = new AtomicReference<>();
   private volatile @Nullable String receiveProgress;
 
   SnapshotTransfers(
@@ -87,7 +89,7 @@ final class SnapshotTransfers {
   private void sendSnapshot(int followerId, InputStream input, OutputStream output)
       throws IOException {
     writeSignal(output);
-    readSignal(input, "it is receiving another snapshot");
+    readSignal(input, "it is not ready for a snapshot");
     Path checkpoint = directory.createTemporaryPath("checkpoint");
     try {
       long appliedLsn = database.createCheckpoint(checkpoint).appliedLsn();
@@ -106,9 +108,12 @@ final class SnapshotTransfers {
   private void receiveSnapshot(int senderId, InputStream input, OutputStream output)
       throws IOException {
     readSignal(input, "it sent no request");
-    if (!receivePermit.tryAcquire()) {
-      return;
+    // The previous sender is a deposed coordinator, or has given up, and may never close its end.
+    InputStream previousInput = latestInput.getAndSet(input);
+    if (previousInput != null) {
+      previousInput.close();
     }
+    receivePermit.acquireUninterruptibly();
     Path staged = directory.createTemporaryPath("snapshot");
     try {
       writeSignal(output);

@@ -4,18 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.quorate.replication.ReplicaSettings;
-import dev.quorate.server.NodeConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.nio.file.Path;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,13 +26,11 @@ class PeerEndpointTest {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(3, EpollIoHandler.newFactory());
   private final CompletableFuture<ChannelStreams> accepted = new CompletableFuture<>();
-  private InetSocketAddress address;
+  private TestEndpoints endpoints;
 
   @BeforeEach
   void chooseAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort());
-    }
+    endpoints = TestEndpoints.createOnFreePort();
   }
 
   @AfterEach
@@ -52,7 +43,7 @@ class PeerEndpointTest {
   @ValueSource(strings = SECRET)
   void carriesAStreamInBothDirections(String secret) throws Exception {
     startAcceptor(7, secret);
-    ChannelStreams opener = openStreams(createEndpoint(2, 0, secret), 1);
+    ChannelStreams opener = openStreams(endpoints.createEndpoint(2, 0, secret), 1);
     ChannelStreams acceptor = accepted.get(10, SECONDS);
     opener.getOutput().write(42);
     opener.getOutput().flush();
@@ -74,7 +65,7 @@ class PeerEndpointTest {
   @CsvSource({SECRET + ", another secret value", SECRET + ",", "," + SECRET})
   void refusesADifferentSecret(String acceptorSecret, String openerSecret) throws IOException {
     startAcceptor(7, acceptorSecret);
-    assertThatThrownBy(() -> openStreams(createEndpoint(2, 7, openerSecret), 1))
+    assertThatThrownBy(() -> openStreams(endpoints.createEndpoint(2, 7, openerSecret), 1))
         .isInstanceOf(ExecutionException.class);
     assertThat(accepted).isNotDone();
   }
@@ -82,7 +73,7 @@ class PeerEndpointTest {
   @Test
   void refusesAnotherCluster() throws IOException {
     startAcceptor(7, null);
-    assertThatThrownBy(() -> openStreams(createEndpoint(2, 8, null), 1))
+    assertThatThrownBy(() -> openStreams(endpoints.createEndpoint(2, 8, null), 1))
         .hasMessageContaining("node 1 belongs to cluster 0000000000000007");
     assertThat(accepted).isNotDone();
   }
@@ -90,19 +81,20 @@ class PeerEndpointTest {
   @Test
   void refusesAnUnexpectedNode() throws IOException {
     startAcceptor(7, null);
-    assertThatThrownBy(() -> openStreams(createEndpoint(2, 7, null), 3))
+    assertThatThrownBy(() -> openStreams(endpoints.createEndpoint(2, 7, null), 3))
         .hasMessageContaining("expected node 3, found node 1");
     assertThat(accepted).isNotDone();
   }
 
   @Test
   void refusesAnUnknownFormatVersion() {
-    ByteBuf hello = new Hello(ChannelKind.LOG, 1, 2, 7, 9, address, 80).encode().setShort(4, 99);
+    ByteBuf hello =
+        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80).encode().setShort(4, 99);
     assertThatThrownBy(() -> Hello.decode(hello)).hasMessageContaining("format version 99");
   }
 
   private void startAcceptor(long clusterId, String secret) throws IOException {
-    PeerEndpoint endpoint = createEndpoint(1, clusterId, secret);
+    PeerEndpoint endpoint = endpoints.createEndpoint(1, clusterId, secret);
     endpoint.setAcceptor(
         ChannelKind.SNAPSHOT,
         eventLoops,
@@ -120,23 +112,5 @@ class PeerEndpointTest {
             (_, channel) -> streams.complete(new ChannelStreams(channel)))
         .get(20, SECONDS);
     return streams.get();
-  }
-
-  private PeerEndpoint createEndpoint(int nodeId, long clusterId, String secret) {
-    Map<Integer, InetSocketAddress> cluster = Map.of(1, address, 2, address, 3, address);
-    NodeConfig config =
-        new NodeConfig(
-            nodeId,
-            Path.of("unused"),
-            cluster,
-            InetAddress.getLoopbackAddress(),
-            1,
-            2,
-            false,
-            0,
-            1,
-            ReplicaSettings.DEFAULTS,
-            new NodeConfig.Secrets(null, secret, null, null));
-    return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
   }
 }

@@ -1,0 +1,50 @@
+package dev.quorate.cli.local;
+
+import dev.quorate.server.NodeConfig;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The options of every command that opens SQL sessions. The defaults are the local cluster's. */
+public abstract class ConnectionOptions {
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      defaultValue = "127.0.0.1:5441,127.0.0.1:5442,127.0.0.1:5443,127.0.0.1:5444,127.0.0.1:5445",
+      showDefaultValue = Visibility.NEVER,
+      description = "SQL addresses of one or more nodes. Default: those of quorate dev.")
+  public List<String> hosts = List.of();
+
+  @Option(names = "--user", description = "User name. QUORATE_PASSWORD holds the password.")
+  String user = "quorate";
+
+  @Option(names = "--database", description = "Database name.")
+  String database = "quorate";
+
+  private final @Nullable String password = NodeConfig.Secrets.readFrom(System.getenv()).password();
+  private final String applicationName;
+
+  protected ConnectionOptions(String applicationName) {
+    this.applicationName = applicationName;
+  }
+
+  protected Connection connect(
+      String scheme, String addresses, Map<String, String> driverProperties) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("user", user);
+    properties.setProperty("PGDBNAME", database);
+    properties.setProperty("ApplicationName", applicationName);
+    if (password != null) {
+      properties.setProperty("password", password);
+    }
+    properties.putAll(driverProperties);
+    return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.quorate.server.peer;
+
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.server.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Endpoints of nodes 1 to 3, which all have one address. Only one of them listens. */
+record TestEndpoints(InetSocketAddress address) {
+  static TestEndpoints createOnFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new TestEndpoints(
+          InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort()));
+    }
+  }
+
+  PeerEndpoint createEndpoint(int nodeId, long clusterId, String secret) {
+    Map<Integer, InetSocketAddress> cluster = Map.of(1, address, 2, address, 3, address);
+    NodeConfig config =
+        new NodeConfig(
+            nodeId,
+            Path.of("unused"),
+            cluster,
+            InetAddress.getLoopbackAddress(),
+            1,
+            2,
+            false,
+            0,
+            1,
+            ReplicaSettings.DEFAULTS,
+            new NodeConfig.Secrets(null, secret, null, null));
+    return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
+  }
+}

@@ -7,11 +7,13 @@ import dev.quorate.sql.settings.Settings;
 /**
  * A plan with what it was made for.
  *
+ * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param tableOids the tables that it uses
  */
 record CompiledStatement(
     Catalog catalog,
     Settings.Environment environment,
     StatementDescription description,
+    long expiryTimestamp,
     int[] tableOids,
     StatementPlan plan) {}

@@ -208,7 +208,7 @@ public final class SqlEngine {
     CompiledStatement plan =
         statement.findPlan(
             context.getCatalog(), context.getSession().getSettings().getEnvironment());
-    if (plan == null) {
+    if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
       plan = new StatementCompiler(catalogStore, context, statement).compile();
       statement.addPlan(plan);
     }

@@ -4,6 +4,8 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.settings.Settings;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement with its declared parameter types and its plans. It is thread-safe. */
@@ -63,14 +65,13 @@ public final class SqlStatement {
   }
 
   void addPlan(CompiledStatement plan) {
-    CompiledStatement[] old = plans;
-    int keptCount =
-        old.length > 0 && old[0].catalog() == plan.catalog()
-            ? Math.min(old.length, MAX_PLAN_COUNT - 1)
-            : 0;
-    CompiledStatement[] updated = new CompiledStatement[keptCount + 1];
-    updated[0] = plan;
-    System.arraycopy(old, 0, updated, 1, keptCount);
-    plans = updated;
+    Stream<CompiledStatement> kept =
+        Arrays.stream(plans)
+            .filter(old ->
+                old.catalog() == plan.catalog() && !old.environment().equals(plan.environment()));
+    plans =
+        Stream.concat(Stream.of(plan), kept)
+            .limit(MAX_PLAN_COUNT)
+            .toArray(CompiledStatement[]::new);
   }
 }

@@ -21,6 +21,7 @@ import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,9 @@ import java.util.List;
 final class StatementCompiler {
   /** Planning this many characters costs about as much as reading one row. */
   private static final int CHARACTERS_PER_WORK_UNIT = 16;
+
+  private static final long MIN_LIFETIME_MICROS = 2 * DateTimes.MICROSECONDS_PER_SECOND;
+  private static final long MAX_LIFETIME_MICROS = 60 * DateTimes.MICROSECONDS_PER_SECOND;
 
   private final CatalogStore store;
   private final ExecutionContext context;
@@ -42,18 +46,26 @@ final class StatementCompiler {
 
   CompiledStatement compile() {
     context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
+    long startNanos = System.nanoTime();
     NameResolver resolver = context.createResolver();
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
     Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
     StatementPlan plan = plan(statement.getSyntaxTree(), resolver, binder, store);
     boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
+    // A thousand times as long as planning took, so that planning again costs at most 0.1%.
+    long lifetimeMicros =
+        Math.clamp(System.nanoTime() - startNanos, MIN_LIFETIME_MICROS, MAX_LIFETIME_MICROS);
     return new CompiledStatement(
         context.getCatalog(),
         context.getSession().getSettings().getEnvironment(),
         new StatementDescription(
             binder.getParameterTypes(takesParameters ? statement.getParameterCount() : 0),
             plan.getColumns()),
+        // Only the choice of joins depends on the sizes of tables.
+        resolver.getUsedTableOids().size() > 1
+            ? context.getStatementTimestamp() + lifetimeMicros
+            : Long.MAX_VALUE,
         resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
         plan);
   }

@@ -2,11 +2,15 @@ package dev.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +59,19 @@ public abstract class DatabaseTest {
     while (!condition.getAsBoolean()) {
       assertThat(Thread.interrupted()).isFalse();
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+
+  protected Catalog readCatalog() {
+    return readInTransaction(database.getEngine()::getCatalog);
+  }
+
+  protected <T> T readInTransaction(Function<Transaction, T> reader) {
+    Transaction transaction = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
+    try {
+      return transaction.runStatement(() -> reader.apply(transaction));
+    } finally {
+      transaction.rollback().join();
     }
   }
 }

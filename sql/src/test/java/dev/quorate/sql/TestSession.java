@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** A minimal session: autocommit, BEGIN, COMMIT, ROLLBACK and savepoints, in blocking mode. */
@@ -85,11 +86,16 @@ public final class TestSession implements AutoCloseable {
   private final TestDatabase database;
   private final SessionState state;
   private final Map<String, Integer> savepoints = new HashMap<>();
+  private UnaryOperator<Transaction> transactionDecorator = UnaryOperator.identity();
   private Transaction transaction;
 
   TestSession(TestDatabase database, String user) {
     this.database = database;
     state = new SessionState("quorate", 1, SessionSettings.create(user, Map.of()));
+  }
+
+  public void setTransactionDecorator(UnaryOperator<Transaction> decorator) {
+    transactionDecorator = decorator;
   }
 
   public SessionState getState() {
@@ -200,7 +206,7 @@ public final class TestSession implements AutoCloseable {
   }
 
   private void begin(Transaction newTransaction, boolean isReadOnly, boolean isBlock) {
-    transaction = newTransaction;
+    transaction = transactionDecorator.apply(newTransaction);
     state.beginTransaction(database.readClock());
     state.setTransactionModes("serializable", isReadOnly, isBlock);
   }

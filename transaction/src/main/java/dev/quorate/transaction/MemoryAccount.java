@@ -22,6 +22,10 @@ final class MemoryAccount {
     return usedBytes;
   }
 
+  double getUsedFraction() {
+    return (double) usedBytes / limits.transactionBytes();
+  }
+
   void add(long deltaBytes) {
     usedBytes += deltaBytes;
   }

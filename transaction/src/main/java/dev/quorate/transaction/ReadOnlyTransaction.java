@@ -156,6 +156,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public double getUsedSizeFraction() {
+    return 0;
+  }
+
+  @Override
   public boolean hasEffects() {
     return false;
   }

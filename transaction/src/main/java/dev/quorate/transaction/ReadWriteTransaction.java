@@ -434,6 +434,11 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public double getUsedSizeFraction() {
+    return memory.getUsedFraction();
+  }
+
+  @Override
   public boolean hasEffects() {
     return idRevealed || writes.size() > 0;
   }

@@ -183,6 +183,9 @@ public interface Transaction {
   /** Returns whether the transaction has written or revealed its ID. */
   boolean hasEffects();
 
+  /** Returns how much of its size limit the transaction's locks and writes take, from 0 to 1. */
+  double getUsedSizeFraction();
+
   /** Returns the newest known outcome of any transaction, whatever the snapshot. */
   Outcome getOutcome(long transactionId);
 

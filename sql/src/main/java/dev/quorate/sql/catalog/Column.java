@@ -1,7 +1,6 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +63,6 @@ public record Column(
 
   /** Returns this column hidden from name resolution and from {@code *}. */
   public Column asDropped() {
-    // Its own type may be dropped later.
-    return new Column(name, Types.TEXT, false, Generation.NONE, null, null, true);
+    return new Column(name, type, false, Generation.NONE, null, null, true);
   }
 }

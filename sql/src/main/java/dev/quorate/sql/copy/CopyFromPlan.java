@@ -16,7 +16,6 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
-import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.TransactionException;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
 public final class CopyFromPlan implements StatementPlan {
+  /** The part of the transaction size limit at which COPY turns into a {@link BulkLoad}. */
+  private static final double BULK_LOAD_SIZE_FRACTION = 0.5;
+
   private final CatalogStore store;
   private final Table table;
   private final int[] positions;
@@ -93,7 +95,7 @@ public final class CopyFromPlan implements StatementPlan {
     context.requireWritable("COPY FROM");
     context.requireBlocking();
     context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
-    BulkLoad bulkLoad = BulkLoad.tryStart(context, store, table);
+    Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
     boolean isBinary = options.format == CopyOptions.Format.BINARY;
     InputStream input = sink.startCopyInput(isBinary, columns.size());
@@ -102,13 +104,8 @@ public final class CopyFromPlan implements StatementPlan {
             ? new BinaryReader(input, columns, context)
             : new DelimitedReader(input, options, columns, context);
     try {
-      long rowCount;
-      if (bulkLoad == null) {
-        rowCount = copyRows(context, reader, row -> inserter.insert(context, row));
-      } else {
-        rowCount = copyRows(context, reader, row -> bulkLoad.addRow(row, reader.getLineNumber()));
-        bulkLoad.finish((error, lineNumber) -> addLocation(error, lineNumber, ""));
-      }
+      long rowCount = copyRows(context, reader, destination);
+      destination.finish();
       input.transferTo(OutputStream.nullOutputStream());
       context.runEndActions();
       return new CommandResult("COPY", rowCount);
@@ -121,7 +118,7 @@ public final class CopyFromPlan implements StatementPlan {
     }
   }
 
-  private long copyRows(ExecutionContext context, RowReader reader, RowConsumer output)
+  private long copyRows(ExecutionContext context, RowReader reader, Destination destination)
       throws IOException {
     Object[] values = new Object[positions.length];
     long rowCount = 0;
@@ -131,7 +128,7 @@ public final class CopyFromPlan implements StatementPlan {
         Object[] row = completeRow(context, values);
         if (condition == null || condition.test(row, context)) {
           inserter.prepare(context, row);
-          output.addRow(row);
+          destination.addRow(row, reader.getLineNumber());
           rowCount++;
         }
       } catch (SqlException e) {
@@ -174,6 +171,43 @@ public final class CopyFromPlan implements StatementPlan {
             "")
         .with(
             SqlException.Field.HINT,
-            "Split the input, or create or truncate the table in the same transaction (psql --single-transaction), which has no such limit.");
+            "Split the input, or load an empty table that has no foreign key, which has no such limit.");
+  }
+
+  /**
+   * Inserts rows, which lets other writers go on. If the table was empty, it bulk-loads instead
+   * when the transaction holds the schema lock anyway, or once it is about to grow too large.
+   */
+  private final class Destination {
+    private final ExecutionContext context;
+    private final boolean mayBulkLoad;
+    private @Nullable BulkLoad bulkLoad;
+
+    Destination(ExecutionContext context) {
+      this.context = context;
+      mayBulkLoad = BulkLoad.isSuitable(context.getTransaction(), table);
+      if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
+        bulkLoad = new BulkLoad(context, store, table);
+      }
+    }
+
+    void addRow(Object[] row, long lineNumber) {
+      if (bulkLoad == null
+          && mayBulkLoad
+          && context.getTransaction().getUsedSizeFraction() > BULK_LOAD_SIZE_FRACTION) {
+        bulkLoad = new BulkLoad(context, store, table);
+      }
+      if (bulkLoad == null) {
+        inserter.insert(context, row);
+      } else {
+        bulkLoad.addRow(row, lineNumber);
+      }
+    }
+
+    void finish() {
+      if (bulkLoad != null) {
+        bulkLoad.finish((error, lineNumber) -> addLocation(error, lineNumber, ""));
+      }
+    }
   }
 }

@@ -10,35 +10,38 @@ import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Loads an empty table by replacing its storage, so that the transaction size limit is no bound.
+ * Loads a table by replacing its storage, which the transaction size limit does not bound. It holds
+ * the schema lock and the table's exclusive lock until the transaction ends.
  */
 public final class BulkLoad {
   private final DdlContext ddl;
   private final BulkWriter output;
 
-  private BulkLoad(ExecutionContext context, CatalogStore store, Table table) {
-    ddl = new DdlContext(context, context.getTransaction(), store);
-    ddl.discardStorage(table);
+  /** Starts with the rows that {@code table} has, those of the running statement included. */
+  public BulkLoad(ExecutionContext context, CatalogStore store, Table table) {
+    Transaction transaction = context.getTransaction();
+    ddl = new DdlContext(context, transaction, store);
+    transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
+    StorageBuilder.scanAllColumns(ddl, table, row -> output.addRow(row, 0));
+    ddl.discardStorage(table);
   }
 
   /**
-   * Starts a load if {@code table} is empty and has no foreign key. It needs the schema lock, so it
-   * is used only by a transaction that holds that already, as after CREATE TABLE or TRUNCATE.
+   * Returns whether {@code table} is empty and has no foreign key, which a load would not check.
    */
-  public static @Nullable BulkLoad tryStart(
-      ExecutionContext context, CatalogStore store, Table table) {
-    Transaction transaction = context.getTransaction();
-    if (transaction.getSchemaVersion() >= 0
-        || !table.getConstraints(Constraint.ForeignKey.class).isEmpty()
-        || !isEmpty(transaction, table)) {
-      return null;
+  public static boolean isSuitable(Transaction transaction, Table table) {
+    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()) {
+      return false;
     }
-    transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
-    return isEmpty(transaction, table) ? new BulkLoad(context, store, table) : null;
+    TableLayout layout = new TableLayout(table);
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
+      return !cursor.next();
+    }
   }
 
   /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */
@@ -51,13 +54,5 @@ public final class BulkLoad {
     output.finish((context, index, row, lineNumber) ->
         addLineNumber.apply(index.createViolation(context, row), lineNumber));
     ddl.editor.publish();
-  }
-
-  private static boolean isEmpty(Transaction transaction, Table table) {
-    TableLayout layout = new TableLayout(table);
-    try (KeyCursor cursor =
-        transaction.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
-      return !cursor.next();
-    }
   }
 }

@@ -25,6 +25,8 @@ import java.util.Set;
 
 /** The state of one schema-changing statement. Its lookups see its own changes. */
 final class DdlContext {
+  private static final String POSTGRESQL_SUPERUSER = "postgres";
+
   final CatalogEditor editor;
   final Transaction transaction;
   private final ExecutionContext statementContext;
@@ -74,6 +76,20 @@ final class DdlContext {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
     }
     return role;
+  }
+
+  /**
+   * Resolves an owner or a grantee. A dump names PostgreSQL's bootstrap superuser, so unless such a
+   * role has been created, that name stands for the one here.
+   */
+  Role resolveOwnerOrGrantee(String name) {
+    if (!name.equals(POSTGRESQL_SUPERUSER) || getCatalog().findRole(name) != null) {
+      return resolveRole(name);
+    }
+    addNotice(
+        SqlState.SUCCESSFUL_COMPLETION,
+        "role \"" + name + "\" does not exist, using role \"" + Catalog.BOOTSTRAP_ROLE_NAME + "\"");
+    return resolveRole(Catalog.BOOTSTRAP_ROLE_NAME);
   }
 
   /** Returns the table {@code name}, which the current role must own, locked in {@code mode}. */

@@ -15,6 +15,7 @@ import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,9 @@ final class Dropper {
   }
 
   static void drop(DdlContext context, DdlStatement.Drop statement) {
+    if (statement.concurrently()) {
+      context.createExecutionContext().requireNoTransactionBlock("DROP INDEX CONCURRENTLY");
+    }
     List<Item> targets = new ArrayList<>();
     for (QualifiedName name : statement.names()) {
       CatalogObject object =
@@ -167,7 +171,8 @@ final class Dropper {
     for (int position : table.getLivePositions()) {
       Column column = table.columns().get(position);
       if (items.contains(Item.ofColumn(table, position))) {
-        changed = changed.withColumn(position, column.asDropped());
+        // The column's own type may be dropped later.
+        changed = changed.withColumn(position, column.asDropped().withType(Types.TEXT));
         context.editor.setComment(table.oid(), position + 1, null);
       } else if (items.contains(new Item(table.oid(), Part.DEFAULT, position))) {
         changed = changed.withColumn(position, column.withGeneration(Column.Generation.NONE, null));

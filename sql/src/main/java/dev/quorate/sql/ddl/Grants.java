@@ -34,7 +34,8 @@ final class Grants {
     }
     List<Integer> granteeOids =
         statement.grantees().stream()
-            .map(name -> name.equals("public") ? Acl.PUBLIC : context.resolveRole(name).oid())
+            .map(name ->
+                name.equals("public") ? Acl.PUBLIC : context.resolveOwnerOrGrantee(name).oid())
             .toList();
     for (CatalogObject target : resolveTargets(context, statement)) {
       if (statement.revoke()

@@ -45,7 +45,7 @@ final class ObjectAlteration {
         case AlterAction.SetSchema move ->
             changeName(context, () -> move(context, object, move.schema()));
         case AlterAction.SetOwner owner ->
-            setOwner(context, object, context.resolveRole(owner.role()));
+            setOwner(context, object, context.resolveOwnerOrGrantee(owner.role()));
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
         case AlterAction.SetSequenceOptions set when object instanceof Sequence sequence ->

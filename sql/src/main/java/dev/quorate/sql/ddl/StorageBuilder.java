@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
@@ -49,15 +50,13 @@ final class StorageBuilder {
       context.editor.put(newTable);
       return;
     }
-    BitSet columns = new BitSet();
-    oldTable.getLivePositions().forEach(columns::set);
+
     ExecutionContext execution = context.createExecutionContext();
     BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
-    scanRows(
+    scanAllColumns(
         context,
         oldTable,
-        columns,
-        (_, oldRow) -> {
+        oldRow -> {
           Object[] row = transform.apply(oldRow);
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
@@ -149,6 +148,12 @@ final class StorageBuilder {
       throw Violations.create(context, SqlState.NOT_NULL_VIOLATION, table, message, null)
           .with(SqlException.Field.COLUMN, column.name());
     }
+  }
+
+  static void scanAllColumns(DdlContext context, Table table, Consumer<Object[]> visitor) {
+    BitSet columns = new BitSet();
+    table.getLivePositions().forEach(columns::set);
+    scanRows(context, table, columns, (_, row) -> visitor.accept(row));
   }
 
   /** Passes {@code visitor} each row's key and a new array with the given {@code columns} set. */

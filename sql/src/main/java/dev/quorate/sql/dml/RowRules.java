@@ -62,10 +62,11 @@ final class RowRules {
             .toArray();
     List<Check> affected = new ArrayList<>();
     for (Constraint.Check check : table.getConstraints(Constraint.Check.class)) {
+      Scalar condition = expressions.compileCheck(check.expression());
       if (isNewRow
           || !check.validated()
-          || check.columns().stream().anyMatch(changedColumns::get)) {
-        Scalar condition = expressions.compileCheck(check.expression());
+          || !Scalars.isImmutable(condition)
+          || Scalars.getSlots(condition).intersects(changedColumns)) {
         affected.add(new Check(check.name(), condition));
         condition.collectSlots(readColumns);
       }

@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.transaction.Transaction;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,5 +140,47 @@ class CopyTest extends DatabaseTest {
       }
       session.execute("ROLLBACK");
     }
+  }
+
+  @Test
+  void loadOfAnEmptyTableReplacesItsStorageWhenTheTransactionNearsItsLimit() {
+    session.execute("CREATE UNIQUE INDEX ON t (note)");
+    int oldStorageId = getStorageId();
+    session.setTransactionDecorator(CopyTest::reachLimitAtThirdRow);
+
+    SqlException error =
+        catchThrowableOfType(
+            SqlException.class,
+            () -> session.copyIn("COPY t FROM STDIN", "1\ta\n2\tb\n3\tc\n4\ta\n".getBytes(UTF_8)));
+    assertThat(error.getFields())
+        .containsEntry(SqlException.Field.CONTEXT, "COPY t, line 4")
+        .containsEntry(SqlException.Field.DETAIL, "Key (note)=(a) already exists.");
+    session.copyIn("COPY t FROM STDIN", "1\ta\n2\tb\n3\tc\n4\td\n".getBytes(UTF_8));
+
+    assertThat(getStorageId()).isNotEqualTo(oldStorageId);
+    assertThat(other.query("SELECT id FROM t WHERE note IN ('a', 'd') ORDER BY id"))
+        .containsExactly("1", "4");
+    assertThat(other.query("SELECT count(*) FROM t")).containsExactly("4");
+  }
+
+  private int getStorageId() {
+    return readCatalog().list(Table.class).getFirst().storageId();
+  }
+
+  private static Transaction reachLimitAtThirdRow(Transaction transaction) {
+    AtomicInteger rowCount = new AtomicInteger();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("getUsedSizeFraction")
+                ? rowCount.incrementAndGet() / 5.0
+                : method.invoke(transaction, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Transaction)
+        Proxy.newProxyInstance(
+            Transaction.class.getClassLoader(), new Class<?>[] {Transaction.class}, handler);
   }
 }

@@ -8,13 +8,10 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.table.KeySpace;
-import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
-import dev.quorate.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,7 +61,7 @@ class LargeTableTest extends DatabaseTest {
 
   @Test
   void addingAColumnWithAConstantDefaultWritesNoRow() {
-    int storageId = read(catalog -> catalog.list(Table.class).getFirst().storageId());
+    int storageId = readCatalog().list(Table.class).getFirst().storageId();
     session.execute("ALTER TABLE big ADD extra int NOT NULL DEFAULT 2, ALTER value TYPE bigint");
 
     assertThat(session.query("SELECT sum(extra) FROM big")).containsExactly("80000");
@@ -108,8 +105,7 @@ class LargeTableTest extends DatabaseTest {
     }
 
     assertThat(build.join()).isEqualTo("00000");
-    Index index =
-        read(catalog -> (Index) catalog.findRelation(Catalog.PUBLIC_SCHEMA_OID, "by_value"));
+    Index index = (Index) readCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, "by_value");
     String rowCount = session.query("SELECT count(*) FROM big").getFirst();
     assertThat(index.valid()).isTrue();
     assertThat(countKeys(index.storageId(), index.storageId() + 1))
@@ -136,11 +132,6 @@ class LargeTableTest extends DatabaseTest {
         .containsExactly("-1", "1");
   }
 
-  private <T> T read(Function<Catalog, T> reader) {
-    return readInTransaction(
-        transaction -> reader.apply(database.getEngine().getCatalog(transaction)));
-  }
-
   private long countDataKeys() {
     return countKeys(0, -1);
   }
@@ -159,14 +150,5 @@ class LargeTableTest extends DatabaseTest {
       }
       return count;
     });
-  }
-
-  private <T> T readInTransaction(Function<Transaction, T> reader) {
-    Transaction transaction = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
-    try {
-      return transaction.runStatement(() -> reader.apply(transaction));
-    } finally {
-      transaction.rollback().join();
-    }
   }
 }

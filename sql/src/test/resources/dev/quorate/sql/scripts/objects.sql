@@ -131,3 +131,20 @@ CREATE TABLE homeless (a int)
   ERROR 3F000
 CREATE SCHEMA public
 CREATE TABLE diary (a int)
+-- A view's table gains an indexed column, a new primary key and a check on the time
+CREATE VIEW dated AS SELECT * FROM diary WHERE a > 0
+INSERT INTO diary VALUES (1)
+  INSERT 0 1
+ALTER TABLE diary ADD later int DEFAULT 5, ADD PRIMARY KEY (later)
+CREATE INDEX ON diary ((later + 1), a) WHERE later > 0
+CREATE INDEX ON diary (a, later)
+SELECT * FROM dated WHERE a = 1 FOR UPDATE
+  1
+SET app.limit = '9'
+  ERROR 42601
+ALTER TABLE diary ADD CHECK (later < current_setting('app.limit')::int)
+  ERROR 42704
+SET app.limit = '1'
+  ERROR 42601
+UPDATE diary SET a = 2
+  UPDATE 1

@@ -1,0 +1,57 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A plan's column list is one instance for as long as the plan lasts, which identifies the plan.
+ */
+class PlanCacheTest extends DatabaseTest {
+  private static final String QUERY = "SELECT * FROM t";
+
+  @BeforeEach
+  void createTable() {
+    session.execute("CREATE TABLE t AS SELECT 1 AS a");
+  }
+
+  @Test
+  void sessionsShareAPlanUntilItExpires() {
+    session.execute("CREATE TABLE u (a int)");
+    String join = "SELECT * FROM t JOIN u USING (a)";
+    database.setClockOffset(Duration.ofHours(1));
+    List<?> columns = session.execute(join).columns;
+    database.setClockOffset(Duration.ZERO);
+    assertThat((Object) other.execute(join).columns).isSameAs(columns);
+    database.setClockOffset(Duration.ofHours(2));
+    assertThat((Object) other.execute(join).columns).isNotSameAs(columns).isEqualTo(columns);
+  }
+
+  @Test
+  void uncommittedSchemaChangeAffectsOnlyItsOwnTransaction() {
+    session.execute("BEGIN; ALTER TABLE t ADD b int DEFAULT 2");
+    assertThat(session.query(QUERY)).containsExactly("1|2");
+    assertThat(other.query(QUERY)).containsExactly("1");
+    session.execute("COMMIT");
+    assertThat(other.query(QUERY)).containsExactly("1|2");
+  }
+
+  @Test
+  void planIsSpecificToItsSearchPathRoleAndTimeZone() {
+    session.execute("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 2; CREATE ROLE guest");
+    String noon = "SELECT extract(epoch FROM '1970-01-01 12:00'::timestamptz)::int";
+    assertThat(session.query(QUERY)).containsExactly("1");
+    assertThat(session.query(noon)).containsExactly("43200");
+
+    session.execute("SET search_path = s");
+    assertThat(session.query(QUERY)).containsExactly("2");
+    other.execute("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(other.query(noon)).containsExactly("10800");
+    assertThatThrownBy(() -> database.connect("guest").execute(QUERY))
+        .hasMessage("permission denied for table t");
+  }
+}

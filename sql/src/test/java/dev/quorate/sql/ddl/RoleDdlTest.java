@@ -1,0 +1,49 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import org.junit.jupiter.api.Test;
+
+class RoleDdlTest extends DatabaseTest {
+  @Test
+  void storesASaltedVerifierAndAcceptsOneAsThePassword() {
+    session.execute("CREATE USER first PASSWORD 'secret'; CREATE USER second PASSWORD 'secret'");
+    String verifier = readCatalog().findRole("first").passwordVerifier();
+    assertThat(verifier)
+        .startsWith("SCRAM-SHA-256$4096:")
+        .isNotEqualTo(readCatalog().findRole("second").passwordVerifier());
+
+    session.execute("ALTER ROLE second PASSWORD '" + verifier + "'");
+    assertThat(readCatalog().findRole("second").passwordVerifier()).isEqualTo(verifier);
+  }
+
+  @Test
+  void createRoleDoesNotLeadToSuperuser() {
+    session.execute("CREATE USER manager CREATEROLE; CREATE USER deputy IN ROLE quorate");
+    try (TestSession manager = database.connect("manager")) {
+      assertThat(manager.getSqlState("CREATE USER clerk IN ROLE pg_read_all_data"))
+          .isEqualTo("00000");
+      for (String sql :
+          new String[] {
+            "ALTER ROLE manager SUPERUSER",
+            "GRANT quorate TO manager",
+            "GRANT deputy TO manager",
+            "ALTER ROLE deputy PASSWORD 'known'",
+            "SET SESSION AUTHORIZATION quorate",
+            "SELECT set_config('session_authorization', 'quorate', false)"
+          }) {
+        assertThat(manager.getSqlState(sql)).as(sql).isEqualTo("42501");
+      }
+      assertThat(manager.query("SELECT current_user")).containsExactly("manager");
+    }
+  }
+
+  @Test
+  void dumpedOwnerStandsForTheBootstrapRole() {
+    assertThat(session.execute("CREATE TABLE t (a int); ALTER TABLE t OWNER TO postgres").notices)
+        .hasSize(1);
+    assertThat(session.getSqlState("ALTER TABLE t OWNER TO missing")).isEqualTo("42704");
+  }
+}

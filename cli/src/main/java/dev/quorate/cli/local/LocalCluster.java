@@ -63,6 +63,11 @@ public final class LocalCluster implements AutoCloseable {
     return new Builder(directory);
   }
 
+  /** Chooses the loopback port at which one node reaches another, such as that of a proxy. */
+  public interface PeerRouter {
+    int getPort(int sourceNodeId, int targetNodeId, int targetPeerPort);
+  }
+
   /** The options of a cluster. */
   public static final class Builder {
     private final Path directory;
@@ -71,6 +76,8 @@ public final class LocalCluster implements AutoCloseable {
     private int sqlPort;
     private @Nullable String memory = "1g";
     private IntFunction<List<String>> serverArguments = _ -> List.of();
+    private IntFunction<Map<String, String>> nodeEnvironment = _ -> Map.of();
+    private PeerRouter peerRouter = (_, _, targetPeerPort) -> targetPeerPort;
 
     private Builder(Path directory) {
       this.directory = directory.toAbsolutePath();
@@ -99,6 +106,17 @@ public final class LocalCluster implements AutoCloseable {
 
     public Builder environment(String name, String value) {
       environment.put(name, value);
+      return this;
+    }
+
+    /** Sets a function from node ID to further environment variables. */
+    public Builder nodeEnvironment(IntFunction<Map<String, String>> nodeEnvironment) {
+      this.nodeEnvironment = nodeEnvironment;
+      return this;
+    }
+
+    public Builder peerRouter(PeerRouter peerRouter) {
+      this.peerRouter = peerRouter;
       return this;
     }
 
@@ -193,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
     String members =
         IntStream.concat(IntStream.rangeClosed(1, options.nodeCount), IntStream.of(nodeId))
             .distinct()
-            .mapToObj(id -> id + "=127.0.0.1:" + getPeerPort(id))
+            .mapToObj(id -> id + "=127.0.0.1:" + getRoutedPort(nodeId, id))
             .collect(Collectors.joining(","));
     List<String> arguments = new ArrayList<>();
     arguments.add("server");
@@ -209,6 +227,13 @@ public final class LocalCluster implements AutoCloseable {
     return arguments;
   }
 
+  private int getRoutedPort(int sourceNodeId, int targetNodeId) {
+    int peerPort = getPeerPort(targetNodeId);
+    return sourceNodeId == targetNodeId
+        ? peerPort
+        : options.peerRouter.getPort(sourceNodeId, targetNodeId, peerPort);
+  }
+
   /** Starts a node that is not running, and returns without waiting for it. */
   public void start(int nodeId, String... extraArguments) throws IOException {
     if (processes.containsKey(nodeId)) {
@@ -222,6 +247,7 @@ public final class LocalCluster implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(getLogFile(nodeId).toFile()));
     builder.environment().putAll(options.environment);
+    builder.environment().putAll(options.nodeEnvironment.apply(nodeId));
     processes.put(nodeId, builder.start());
   }
 

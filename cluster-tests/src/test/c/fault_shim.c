@@ -1,0 +1,118 @@
+/*
+ * An LD_PRELOAD library that injects disk and wall clock faults into one node. It maps the file
+ * named by FAULT_SHIM_CONTROL_FILE, which FaultShim.java writes while the node runs.
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <time.h>
+#include <unistd.h>
+
+/* In the order of FaultShim.DiskState. */
+enum disk_state { HEALTHY, SYNC_STALLED, STALLED, SYNC_FAILING, FULL };
+
+struct control {
+    int32_t disk_state;
+    int32_t clock_offset_seconds;
+};
+
+static struct control no_faults;
+static volatile struct control *control = &no_faults;
+
+/* Calls the C library's definition of the function. */
+#define CALL_NEXT(function, ...)                      \
+    ({                                                \
+        static typeof(function) *next;                \
+        if (!next) next = dlsym(RTLD_NEXT, #function); \
+        next(__VA_ARGS__);                            \
+    })
+
+__attribute__((constructor)) static void map_control_file(void) {
+    const char *path = getenv("FAULT_SHIM_CONTROL_FILE");
+    int fd = path ? open(path, O_RDONLY) : -1;
+    void *mapping = mmap(NULL, sizeof(struct control), PROT_READ, MAP_SHARED, fd, 0);
+    if (mapping == MAP_FAILED) {
+        perror("cannot map FAULT_SHIM_CONTROL_FILE");
+        _exit(1);
+    }
+    close(fd);
+    control = mapping;
+}
+
+/* Excludes sockets and the node's own output. */
+static bool is_data_file(int fd, struct stat *status) {
+    return fd > STDERR_FILENO && fstat(fd, status) == 0 && S_ISREG(status->st_mode);
+}
+
+static void wait_while_stalled(int fd) {
+    struct stat status;
+    while (control->disk_state == STALLED && is_data_file(fd, &status)) usleep(1000);
+}
+
+static bool admit_sync(void) {
+    while (control->disk_state == STALLED || control->disk_state == SYNC_STALLED) usleep(1000);
+    if (control->disk_state != SYNC_FAILING) return true;
+    errno = EIO;
+    return false;
+}
+
+/* A full disk still permits overwrites. An offset of -1 is the file's position. */
+static bool admit_write(int fd, off_t offset, size_t count) {
+    struct stat status;
+    wait_while_stalled(fd);
+    if (control->disk_state != FULL || !is_data_file(fd, &status)) return true;
+    if (offset < 0) offset = lseek(fd, 0, SEEK_CUR);
+    if (offset + (off_t) count <= status.st_size) return true;
+    errno = ENOSPC;
+    return false;
+}
+
+int fsync(int fd) {
+    return admit_sync() ? CALL_NEXT(fsync, fd) : -1;
+}
+
+int fdatasync(int fd) {
+    return admit_sync() ? CALL_NEXT(fdatasync, fd) : -1;
+}
+
+ssize_t write(int fd, const void *buffer, size_t count) {
+    return admit_write(fd, -1, count) ? CALL_NEXT(write, fd, buffer, count) : -1;
+}
+
+ssize_t pwrite(int fd, const void *buffer, size_t count, off_t offset) {
+    return admit_write(fd, offset, count) ? CALL_NEXT(pwrite, fd, buffer, count, offset) : -1;
+}
+
+ssize_t pwrite64(int fd, const void *buffer, size_t count, off64_t offset) {
+    return pwrite(fd, buffer, count, offset);
+}
+
+ssize_t pread(int fd, void *buffer, size_t count, off_t offset) {
+    wait_while_stalled(fd);
+    return CALL_NEXT(pread, fd, buffer, count, offset);
+}
+
+ssize_t pread64(int fd, void *buffer, size_t count, off64_t offset) {
+    return pread(fd, buffer, count, offset);
+}
+
+int statvfs64(const char *path, struct statvfs64 *status) {
+    int result = CALL_NEXT(statvfs64, path, status);
+    if (result == 0 && control->disk_state == FULL) status->f_bavail = status->f_bfree = 0;
+    return result;
+}
+
+/* The JVM reads the wall clock here. Monotonic clocks do not jump. */
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = CALL_NEXT(clock_gettime, clock, time);
+    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += control->clock_offset_seconds;
+    return result;
+}

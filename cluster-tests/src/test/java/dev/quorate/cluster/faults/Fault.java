@@ -1,0 +1,52 @@
+package dev.quorate.cluster.faults;
+
+/** The fault scenarios. {@link FaultInjector} implements them. */
+enum Fault {
+  KILL_COORDINATOR(Election.EXPECTED),
+  KILL_COORDINATOR_AND_FOLLOWER(Election.EXPECTED),
+  KILL_TWO_FOLLOWERS(Election.FORBIDDEN),
+  /** Kills or pauses the coordinator, and then the first node that enters a later term. */
+  FAIL_SUCCESSOR_DURING_TAKEOVER(Election.EXPECTED),
+  KILL_ALL(Election.EXPECTED),
+  /** Kills all nodes and erases their memory-backed marks. */
+  REBOOT_ALL(Election.EXPECTED),
+  /** For 2 s, or for 4 s. */
+  PAUSE_COORDINATOR(Election.EXPECTED),
+  PAUSE_FOLLOWERS(Election.FORBIDDEN),
+  /** Cuts the coordinator, alone or with one follower, off from the rest. */
+  ISOLATE_COORDINATOR(Election.EXPECTED),
+  ISOLATE_FOLLOWERS(Election.FORBIDDEN),
+  /** Cuts the coordinator's links to three followers; the fourth reaches everyone. */
+  BRIDGE_COORDINATOR(Election.EXPECTED),
+  /** Cuts the links between the coordinator and two followers, which reach everyone else. */
+  CUT_TWO_LINKS(Election.FORBIDDEN),
+  BLOCK_COORDINATOR_INPUT(Election.EXPECTED),
+  BLOCK_COORDINATOR_OUTPUT(Election.EXPECTED),
+  STALL_COORDINATOR_DISK(Election.FORBIDDEN),
+  STALL_FOLLOWER_DISKS(Election.FORBIDDEN),
+  /** Stalls only the syncs of three nodes, so that a commit without them would be acknowledged. */
+  STALL_THREE_SYNCS(Election.PERMITTED),
+  FAIL_COORDINATOR_SYNC(Election.EXPECTED),
+  FILL_DISK(Election.PERMITTED),
+  /** Moves each node's wall clock by up to 30 days in either direction, until the next jump. */
+  JUMP_CLOCKS(Election.FORBIDDEN),
+  WIPE_COORDINATOR_DISK(Election.EXPECTED),
+  RESTORE_OLD_COORDINATOR_DISK(Election.EXPECTED),
+  /**
+   * Commits on exactly three nodes, gives one of them an old or empty disk, and lets it reach only
+   * the two nodes that lack those commits.
+   */
+  FORM_STALE_MAJORITY(Election.PERMITTED);
+
+  enum Election {
+    EXPECTED,
+    PERMITTED,
+    FORBIDDEN
+  }
+
+  final Election election;
+
+  Fault(Election election) {
+    this.election = election;
+  }
+}

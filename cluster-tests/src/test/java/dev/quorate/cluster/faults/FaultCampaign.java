@@ -1,0 +1,148 @@
+package dev.quorate.cluster.faults;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.faults.Attempt.Result;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs every fault in seeded orders, each order on a new cluster, and prints a summary. */
+@Command(name = "scripts/fault-test", showDefaultValues = true, sortOptions = false)
+public final class FaultCampaign implements Callable<Integer> {
+  @Option(names = "--failovers", description = "Start runs until this many failovers are planned.")
+  int targetFailoverCount = 200;
+
+  @Option(names = "--seed", description = "The seed of the first run; each later run adds 1.")
+  long firstSeed = 1;
+
+  @Option(names = "--clusters", description = "The number of runs at a time.")
+  int clusterCount = 3;
+
+  @Option(names = "--faults", split = ",", description = "The faults of each run.")
+  List<Fault> faults = List.of(Fault.values());
+
+  @Option(names = "--output-directory", description = "Keeps the files of the runs that fail.")
+  Path outputDirectory = Path.of("cluster-tests/target/faults");
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean helpRequested;
+
+  private final AtomicLong startedRunCount = new AtomicLong();
+
+  /** The failovers of finished runs, and the expected ones of runs in progress. */
+  private long plannedFailoverCount;
+
+  private final Map<Fault, List<Duration>> outages = new EnumMap<>(Fault.class);
+  private final Map<Result, Long> attemptCounts = new EnumMap<>(Result.class);
+  private final DoubleSummaryStatistics loadAverages = new DoubleSummaryStatistics();
+  private final List<Long> failedSeeds = new ArrayList<>();
+  private long failoverCount;
+  private long roundCount;
+  private long statusQueryCount;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new FaultCampaign()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    long startNanos = System.nanoTime();
+    try (ExecutorService threads = Executors.newFixedThreadPool(clusterCount)) {
+      Callable<Boolean> worker = this::executeRuns;
+      for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(clusterCount, worker))) {
+        result.get();
+      }
+    }
+    printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
+    return failedSeeds.isEmpty() ? 0 : 1;
+  }
+
+  private boolean executeRuns() throws IOException, InterruptedException {
+    while (planRun()) {
+      long seed = firstSeed + startedRunCount.getAndIncrement();
+      List<Fault> shuffledFaults = new ArrayList<>(faults);
+      Collections.shuffle(shuffledFaults, new SplittableRandom(seed));
+      Files.createDirectories(outputDirectory);
+      Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
+      FaultRun run = FaultRun.execute(directory, seed, shuffledFaults);
+      addResult(seed, run);
+      if (run.failure().isEmpty()) {
+        LocalCluster.deleteRecursively(directory);
+      }
+    }
+    return true;
+  }
+
+  private synchronized boolean planRun() {
+    if (plannedFailoverCount >= targetFailoverCount) {
+      return false;
+    }
+    plannedFailoverCount += getExpectedFailoverCount();
+    return true;
+  }
+
+  private long getExpectedFailoverCount() {
+    return Math.max(1, faults.stream().filter(f -> f.election == Fault.Election.EXPECTED).count());
+  }
+
+  private synchronized void addResult(long seed, FaultRun run) {
+    History history = run.history();
+    if (run.getFailoverCount() > 0) {
+      plannedFailoverCount += run.getFailoverCount() - getExpectedFailoverCount();
+    }
+    failoverCount += run.getFailoverCount();
+    roundCount += history.rounds.size();
+    statusQueryCount += history.outcomeQueries.size() + (long) history.idempotencyQueries.size();
+    history.attempts.forEach(attempt -> attemptCounts.merge(attempt.result(), 1L, Long::sum));
+    run.getOutages()
+        .forEach((round, outage) ->
+            outages.computeIfAbsent(round.fault(), _ -> new ArrayList<>()).add(outage));
+    loadAverages.accept(ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
+    if (run.failure().isEmpty()) {
+      System.out.printf("seed %d passed, with %d failovers%n", seed, run.getFailoverCount());
+    } else {
+      failedSeeds.add(seed);
+      System.out.printf("seed %d FAILED, see %s%n%s%n", seed, run.directory(), run.failure());
+    }
+  }
+
+  private void printSummary(Duration duration) {
+    System.out.printf("%n%-32s %6s %10s %10s%n", "Write outage", "rounds", "median ms", "max ms");
+    outages.forEach((fault, durations) -> {
+      Collections.sort(durations);
+      System.out.printf(
+          "%-32s %6d %10d %10d%n",
+          fault,
+          durations.size(),
+          durations.get(durations.size() / 2).toMillis(),
+          durations.getLast().toMillis());
+    });
+    System.out.printf(
+        "%d runs, %d faults and %d failovers in %d s, at load average %.0f to %.0f%n",
+        startedRunCount.get(),
+        roundCount,
+        failoverCount,
+        duration.toSeconds(),
+        loadAverages.getMin(),
+        loadAverages.getMax());
+    System.out.printf("Transactions: %s; outcome queries: %d%n", attemptCounts, statusQueryCount);
+    System.out.println(failedSeeds.isEmpty() ? "PASSED" : "FAILED: seeds " + failedSeeds);
+  }
+}

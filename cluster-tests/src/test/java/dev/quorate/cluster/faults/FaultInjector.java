@@ -1,0 +1,369 @@
+package dev.quorate.cluster.faults;
+
+import static dev.quorate.cluster.faults.Timing.sleepMillis;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.faults.FaultShim.DiskState;
+import dev.quorate.cluster.faults.History.QuorumLoss;
+import dev.quorate.cluster.faults.History.Round;
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Injects one fault at a time, repairs it, and waits for the cluster to recover. A fault that needs
+ * a failover stays until the other nodes serve writes, so that its repair cannot end the outage.
+ */
+final class FaultInjector {
+  private static final int SHORT_FAULT_MILLIS = 2_000;
+  private static final int LONG_FAULT_MILLIS = 4_000;
+  private static final int HALT_EXIT_CODE = 70;
+  private static final List<Duration> CLOCK_JUMPS =
+      List.of(Duration.ofSeconds(2), Duration.ofHours(1), Duration.ofDays(30));
+
+  private final LocalCluster cluster;
+  private final PeerNetwork network;
+  private final FaultShim shim;
+  private final Workload workload;
+  private final History history;
+  private final SplittableRandom seeds;
+  private final String clusterId;
+
+  // The state of the current round.
+  private final Set<Integer> faultyNodeIds = new TreeSet<>();
+  private SplittableRandom random;
+  private int coordinatorId;
+  private List<Integer> followerIds = List.of();
+  private long startTerm;
+
+  FaultInjector(
+      LocalCluster cluster,
+      PeerNetwork network,
+      FaultShim shim,
+      Workload workload,
+      History history,
+      SplittableRandom seeds) {
+    this.cluster = cluster;
+    this.network = network;
+    this.shim = shim;
+    this.workload = workload;
+    this.history = history;
+    this.seeds = seeds;
+    this.random = seeds;
+    this.clusterId = String.valueOf(cluster.getStatus(1).orElseThrow().clusterId());
+  }
+
+  /** Runs one fault during a batch, and records the round even if the cluster does not recover. */
+  Round runRound(Fault fault) throws IOException, InterruptedException {
+    random = seeds.split();
+    faultyNodeIds.clear();
+    long startNanos = System.nanoTime();
+    coordinatorId = cluster.waitForCoordinator();
+    startTerm = getHighestTerm();
+    followerIds = new ArrayList<>(getOtherNodeIds(List.of(coordinatorId)));
+    Collections.shuffle(followerIds, random);
+    Round round;
+    try {
+      workload.waitForBatch(random.nextInt(1, Workload.BATCH_STATEMENT_COUNT + 1));
+      injectAndRepair(fault);
+      cluster.waitUntilCaughtUp();
+      workload.waitForProgress(Set.of());
+    } finally {
+      long endTerm = getHighestTerm();
+      round =
+          new Round(
+              fault, Set.copyOf(faultyNodeIds), startNanos, System.nanoTime(), startTerm, endTerm);
+      history.rounds.add(round);
+    }
+    return round;
+  }
+
+  private void injectAndRepair(Fault fault) throws IOException, InterruptedException {
+    List<Integer> coordinator = List.of(coordinatorId);
+    List<Integer> coordinatorAndFollower = List.of(coordinatorId, followerIds.getFirst());
+    List<Integer> twoFollowers = followerIds.subList(0, 2);
+    List<Integer> someFollowers = followerIds.subList(0, random.nextInt(1, 3));
+    switch (fault) {
+      case KILL_COORDINATOR -> crashAndRestart(coordinator);
+      case KILL_COORDINATOR_AND_FOLLOWER -> crashAndRestart(coordinatorAndFollower);
+      case KILL_TWO_FOLLOWERS -> crashAndRestart(twoFollowers);
+      case FAIL_SUCCESSOR_DURING_TAKEOVER -> failSuccessor();
+      case KILL_ALL -> crashAll(false);
+      case REBOOT_ALL -> crashAll(true);
+      case PAUSE_COORDINATOR -> pauseAndResume(coordinator);
+      case PAUSE_FOLLOWERS -> pauseAndResume(someFollowers);
+      case ISOLATE_COORDINATOR ->
+          isolate(random.nextBoolean() ? coordinator : coordinatorAndFollower);
+      case ISOLATE_FOLLOWERS -> isolate(someFollowers);
+      case BRIDGE_COORDINATOR -> {
+        network.blockBothWays(coordinator, followerIds.subList(0, 3));
+        holdPartition(coordinator, List.of());
+      }
+      case CUT_TWO_LINKS -> {
+        network.blockBothWays(coordinator, twoFollowers);
+        holdPartition(twoFollowers, List.of());
+      }
+      case BLOCK_COORDINATOR_INPUT -> {
+        network.blockOneWay(followerIds, coordinator);
+        holdPartition(coordinator, coordinator);
+      }
+      case BLOCK_COORDINATOR_OUTPUT -> {
+        network.blockOneWay(coordinator, followerIds);
+        holdPartition(coordinator, coordinator);
+      }
+      case STALL_COORDINATOR_DISK -> stallDisks(coordinator);
+      case STALL_FOLLOWER_DISKS -> stallDisks(someFollowers);
+      case STALL_THREE_SYNCS -> stallThreeSyncs();
+      case FAIL_COORDINATOR_SYNC -> failSync();
+      case FILL_DISK -> fillDisk(coordinatorAndFollower.get(random.nextInt(2)));
+      case JUMP_CLOCKS -> jumpClocks();
+      case WIPE_COORDINATOR_DISK -> loseCoordinatorDisk(false);
+      case RESTORE_OLD_COORDINATOR_DISK -> loseCoordinatorDisk(true);
+      case FORM_STALE_MAJORITY -> formStaleMajority();
+    }
+  }
+
+  private void crashAndRestart(List<Integer> nodeIds) throws IOException {
+    kill(nodeIds);
+    waitForHealthyWriters();
+    for (int nodeId : nodeIds) {
+      if (random.nextBoolean()) {
+        deleteMemoryMark(nodeId);
+      }
+      cluster.start(nodeId);
+    }
+  }
+
+  private void crashAll(boolean reboot) throws IOException {
+    kill(cluster.getNodeIds());
+    for (int nodeId : cluster.getNodeIds()) {
+      if (reboot) {
+        deleteMemoryMark(nodeId);
+      }
+      cluster.start(nodeId);
+    }
+  }
+
+  private void failSuccessor() throws IOException, InterruptedException {
+    boolean killCoordinator = random.nextBoolean();
+    boolean killSuccessor = random.nextBoolean();
+    fail(coordinatorId, killCoordinator);
+    List<Integer> successorIds = new ArrayList<>();
+    Timing.waitUntil(
+        "a follower stands for election",
+        () -> {
+          followerIds.stream()
+              .flatMap(nodeId -> cluster.getStatus(nodeId).stream())
+              .filter(status -> status.term() > startTerm && !status.role().equals("follower"))
+              .findFirst()
+              .ifPresent(status -> successorIds.add(status.nodeId()));
+          return !successorIds.isEmpty();
+        });
+    fail(successorIds.getFirst(), killSuccessor);
+    waitForHealthyWriters();
+    repair(coordinatorId, killCoordinator);
+    repair(successorIds.getFirst(), killSuccessor);
+  }
+
+  private void fail(int nodeId, boolean kill) throws IOException, InterruptedException {
+    faultyNodeIds.add(nodeId);
+    if (kill) {
+      cluster.kill(nodeId);
+    } else {
+      cluster.pause(nodeId);
+    }
+  }
+
+  private void repair(int nodeId, boolean killed) throws IOException, InterruptedException {
+    if (killed) {
+      cluster.start(nodeId);
+    } else {
+      cluster.resume(nodeId);
+    }
+  }
+
+  private void pauseAndResume(List<Integer> nodeIds) throws IOException, InterruptedException {
+    for (int nodeId : nodeIds) {
+      fail(nodeId, false);
+    }
+    sleepMillis(chooseFaultMillis());
+    waitForHealthyWriters();
+    for (int nodeId : nodeIds) {
+      cluster.resume(nodeId);
+    }
+  }
+
+  private void isolate(List<Integer> nodeIds) {
+    network.blockBothWays(nodeIds, getOtherNodeIds(nodeIds));
+    holdPartition(nodeIds, nodeIds);
+  }
+
+  /** Keeps the partition, in which {@code minorityNodeIds} cannot commit, and then heals it. */
+  private void holdPartition(List<Integer> affectedNodeIds, List<Integer> minorityNodeIds) {
+    faultyNodeIds.addAll(affectedNodeIds);
+    long startNanos = System.nanoTime();
+    sleepMillis(chooseFaultMillis());
+    waitForHealthyWriters();
+    recordQuorumLoss(minorityNodeIds, startNanos);
+    if (random.nextBoolean()) {
+      network.closeBlockedConnections();
+    }
+    network.unblock(cluster.getNodeIds());
+  }
+
+  private void stallDisks(List<Integer> nodeIds) throws IOException {
+    setDiskState(nodeIds, DiskState.STALLED);
+    sleepMillis(SHORT_FAULT_MILLIS);
+    setDiskState(nodeIds, DiskState.HEALTHY);
+  }
+
+  private void stallThreeSyncs() throws IOException {
+    List<Integer> nodeIds = new ArrayList<>(cluster.getNodeIds());
+    Collections.shuffle(nodeIds, random);
+    setDiskState(nodeIds.subList(0, 3), DiskState.SYNC_STALLED);
+    long startNanos = System.nanoTime();
+    sleepMillis(SHORT_FAULT_MILLIS);
+    nodeIds.add(Attempt.WRAPPER);
+    recordQuorumLoss(nodeIds, startNanos);
+    setDiskState(nodeIds.subList(0, 3), DiskState.HEALTHY);
+  }
+
+  private void failSync() throws IOException {
+    Process process = cluster.getProcess(coordinatorId);
+    setDiskState(List.of(coordinatorId), DiskState.SYNC_FAILING);
+    Timing.waitUntil("node " + coordinatorId + " halts at a failed sync", () -> !process.isAlive());
+    if (process.exitValue() != HALT_EXIT_CODE) {
+      throw new IOException("a failed sync gave exit code " + process.exitValue());
+    }
+    setDiskState(List.of(coordinatorId), DiskState.HEALTHY);
+    crashAndRestart(List.of(coordinatorId));
+  }
+
+  private void fillDisk(int nodeId) throws IOException {
+    setDiskState(List.of(nodeId), DiskState.FULL);
+    sleepMillis(LONG_FAULT_MILLIS);
+    waitForHealthyWriters();
+    setDiskState(List.of(nodeId), DiskState.HEALTHY);
+  }
+
+  private void jumpClocks() throws IOException {
+    for (int nodeId : cluster.getNodeIds()) {
+      Duration offset = CLOCK_JUMPS.get(random.nextInt(CLOCK_JUMPS.size()));
+      shim.setClockOffset(nodeId, random.nextBoolean() ? offset : offset.negated());
+    }
+    sleepMillis(SHORT_FAULT_MILLIS);
+  }
+
+  private void loseCoordinatorDisk(boolean restoreImage) throws IOException, InterruptedException {
+    if (restoreImage) {
+      // The image is of the node that is killed, which the copy's pause may depose first.
+      createDiskImage(coordinatorId);
+      workload.waitForProgress(Set.of());
+    }
+    kill(List.of(coordinatorId));
+    waitForHealthyWriters();
+    restartWithOtherDisk(coordinatorId, restoreImage);
+  }
+
+  private void formStaleMajority() throws IOException, InterruptedException {
+    List<Integer> laggardIds = followerIds.subList(0, 2);
+    List<Integer> staleNodeIds = followerIds.subList(0, 3);
+    int restoredNodeId = followerIds.get(2);
+    boolean restoreImage = random.nextBoolean();
+    if (restoreImage) {
+      createDiskImage(restoredNodeId);
+    }
+    faultyNodeIds.addAll(laggardIds);
+    network.blockBothWays(laggardIds, getOtherNodeIds(laggardIds));
+    waitForHealthyWriters();
+
+    faultyNodeIds.addAll(cluster.getNodeIds());
+    kill(List.of(restoredNodeId));
+    network.blockBothWays(staleNodeIds, getOtherNodeIds(staleNodeIds));
+    network.unblock(staleNodeIds);
+    long startNanos = System.nanoTime();
+    restartWithOtherDisk(restoredNodeId, restoreImage);
+    Timing.waitUntil("the node starts", () -> cluster.getStatus(restoredNodeId).isPresent());
+    sleepMillis(LONG_FAULT_MILLIS);
+    recordQuorumLoss(cluster.getNodeIds(), startNanos);
+    network.unblock(cluster.getNodeIds());
+  }
+
+  /** Copies the data directory while the node is paused, as a disk snapshot would. */
+  private void createDiskImage(int nodeId) throws IOException, InterruptedException {
+    Path source = cluster.getDataDirectory(nodeId);
+    fail(nodeId, false);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, getImageDirectory(nodeId).resolve(source.relativize(path)));
+      }
+    }
+    cluster.resume(nodeId);
+  }
+
+  private void restartWithOtherDisk(int nodeId, boolean restoreImage) throws IOException {
+    cluster.wipe(nodeId);
+    deleteMemoryMark(nodeId);
+    if (restoreImage) {
+      Files.move(getImageDirectory(nodeId), cluster.getDataDirectory(nodeId));
+    }
+    cluster.start(nodeId);
+  }
+
+  private Path getImageDirectory(int nodeId) {
+    return cluster.getDataDirectory(nodeId).resolveSibling("node" + nodeId + ".image");
+  }
+
+  /** Deletes the file with which a node proves its disk current, as a reboot would. */
+  void deleteMemoryMark(int nodeId) throws IOException {
+    Files.deleteIfExists(Path.of("/dev/shm/quorate-" + clusterId + "-" + nodeId));
+  }
+
+  /** Signals all the nodes before it waits for any, so that they fail together. */
+  private void kill(List<Integer> nodeIds) {
+    faultyNodeIds.addAll(nodeIds);
+    nodeIds.forEach(nodeId -> cluster.getProcess(nodeId).toHandle().destroyForcibly());
+    nodeIds.forEach(cluster::kill);
+  }
+
+  private void setDiskState(List<Integer> nodeIds, DiskState state) throws IOException {
+    faultyNodeIds.addAll(nodeIds);
+    for (int nodeId : nodeIds) {
+      shim.setDiskState(nodeId, state);
+    }
+  }
+
+  private void recordQuorumLoss(List<Integer> nodeIds, long startNanos) {
+    history.quorumLosses.add(new QuorumLoss(new HashSet<>(nodeIds), startNanos, System.nanoTime()));
+  }
+
+  private void waitForHealthyWriters() {
+    workload.waitForProgress(faultyNodeIds);
+  }
+
+  private int chooseFaultMillis() {
+    return random.nextInt(4) == 0 ? LONG_FAULT_MILLIS : SHORT_FAULT_MILLIS;
+  }
+
+  private List<Integer> getOtherNodeIds(List<Integer> nodeIds) {
+    return cluster.getNodeIds().stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList();
+  }
+
+  private long getHighestTerm() {
+    return cluster.getRunningNodeIds().stream()
+        .flatMap(nodeId -> cluster.getStatus(nodeId).stream())
+        .mapToLong(NodeStatus::term)
+        .max()
+        .orElse(0);
+  }
+}

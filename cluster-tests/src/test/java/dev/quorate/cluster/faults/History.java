@@ -1,0 +1,71 @@
+package dev.quorate.cluster.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The record of one run. Threads add to it concurrently. */
+final class History {
+  /** The element that a read of a batch returns if the batch has some rows but not all. */
+  static final long PARTIAL_BATCH = -1;
+
+  final Collection<Attempt> attempts = new ConcurrentLinkedQueue<>();
+  final Collection<StatusQuery> outcomeQueries = new ConcurrentLinkedQueue<>();
+  final Collection<StatusQuery> idempotencyQueries = new ConcurrentLinkedQueue<>();
+  final Collection<Round> rounds = new ConcurrentLinkedQueue<>();
+  final Collection<QuorumLoss> quorumLosses = new ConcurrentLinkedQueue<>();
+
+  /** The node ID, by client ID, of each client that writes many times a second. */
+  final Map<Integer, Integer> writerNodeIds = new ConcurrentSkipListMap<>();
+
+  /** By node ID, every list as that node returned it after the last fault and the last write. */
+  final Map<Integer, Map<Long, List<Long>>> finalStates = new ConcurrentSkipListMap<>();
+
+  /** An answered query for the status of {@code subject}, a transaction ID or idempotency key. */
+  record StatusQuery(
+      int nodeId, String subject, long startNanos, long endNanos, @Nullable String answer) {}
+
+  /** One fault, from its injection until every node and client had recovered from it. */
+  record Round(
+      Fault fault,
+      Set<Integer> faultyNodeIds,
+      long startNanos,
+      long endNanos,
+      long startTerm,
+      long endTerm) {
+
+    boolean isFailover() {
+      return endTerm > startTerm;
+    }
+
+    /** The wrapper is faulty only if the cluster as a whole may be unavailable. */
+    boolean isFaulty(int nodeId) {
+      return faultyNodeIds.size() > 2 || faultyNodeIds.contains(nodeId);
+    }
+  }
+
+  /** An interval in which the given nodes could not reach three working, current disks. */
+  record QuorumLoss(Set<Integer> nodeIds, long startNanos, long endNanos) {}
+
+  void writeTo(Path file) throws IOException {
+    Files.write(
+        file,
+        Stream.of(
+                rounds,
+                quorumLosses,
+                attempts,
+                outcomeQueries,
+                idempotencyQueries,
+                finalStates.entrySet())
+            .flatMap(records -> records.stream().map(Object::toString))
+            .toList());
+  }
+}

@@ -1,0 +1,33 @@
+package dev.quorate.cluster.faults;
+
+/** What the documentation promises to clients. Each constant is one check. */
+enum Promise {
+  /** Every write of an acknowledged commit is in the final state. */
+  DURABILITY,
+  /** No write is acknowledged by a minority, or while three disks cannot sync. */
+  QUORUM,
+  /** Neither a reader nor the final state has part of a transaction. */
+  ATOMICITY,
+  /** A transaction that was rolled back or refused, as with 40001, leaves nothing. */
+  NO_ABORTED_WRITE,
+  /** No statement, autocommit included, takes effect twice. */
+  EXACTLY_ONCE,
+  /** A read is a prefix of the final list, followed by the reader's own appends. */
+  SINGLE_ORDER,
+  /** A read sees every commit that was acknowledged before its transaction began. */
+  NO_STALE_READ,
+  /** A read sees everything that an earlier read saw, on any node. */
+  NO_BACKWARD_READ,
+  /** Dependencies and real-time order form no cycle. */
+  STRICT_SERIALIZABILITY,
+  /** All nodes give one outcome for a transaction ID, and the data agrees with it. */
+  SINGLE_OUTCOME,
+  /** An idempotency key commits at most once, and its status is true on every node. */
+  IDEMPOTENCY,
+  /** With at most two faulty nodes, no client of another node or of the wrapper waits over 3 s. */
+  WRITE_AVAILABILITY,
+  /** A session on a healthy node stays open and gets only the documented errors. */
+  SESSION_SURVIVAL,
+  /** A disk stall, a clock jump or a follower's failure causes no election. */
+  NO_NEEDLESS_ELECTION
+}

@@ -1,0 +1,256 @@
+package dev.quorate.cluster.faults;
+
+import dev.quorate.cluster.faults.Attempt.Append;
+import dev.quorate.cluster.faults.Attempt.Failure;
+import dev.quorate.cluster.faults.Attempt.Kind;
+import dev.quorate.cluster.faults.Attempt.Operation;
+import dev.quorate.cluster.faults.Attempt.Read;
+import dev.quorate.cluster.faults.Attempt.Result;
+import dev.quorate.cluster.faults.History.StatusQuery;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection, which adds each transaction to the history and reconnects when needed. A
+ * key of 0 or more is a row that holds a list. A negative key is a batch, which reads as a list of
+ * one element once all its rows exist.
+ */
+final class RecordingSession implements AutoCloseable {
+  static final int BATCH_ROW_COUNT = 5_000;
+  static final String SCHEMA =
+      """
+      CREATE TABLE list (id bigint PRIMARY KEY, elements text NOT NULL);
+      CREATE TABLE batch_row (
+        batch_id bigint, row_index int, element bigint NOT NULL, PRIMARY KEY (batch_id, row_index))
+      """;
+
+  private static final String APPEND =
+      "INSERT INTO list VALUES (?, ?)"
+          + " ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements";
+  private static final String BATCH_LIST =
+      "CASE count(*) WHEN 0 THEN '' WHEN %d THEN max(element)::text ELSE '%d' END"
+          .formatted(BATCH_ROW_COUNT, History.PARTIAL_BATCH);
+  static final String READ_ALL_LISTS =
+      "SELECT id, elements FROM list UNION ALL SELECT batch_id, "
+          + BATCH_LIST
+          + " FROM batch_row GROUP BY batch_id";
+
+  /** The errors that promise that nothing committed. */
+  private static final Set<String> ABORT_STATES =
+      Set.of("40001", "40P01", "57P03", OutcomeChecker.DUPLICATE_KEY);
+
+  private static final int RECONNECT_DELAY_MILLIS = 50;
+
+  private final History history;
+  private final int clientId;
+  private final int nodeId;
+  private final String url;
+  private @Nullable Connection connection;
+  private long sessionStartNanos;
+
+  private final List<Operation> operations = new ArrayList<>();
+  private @Nullable String transactionId;
+  private @Nullable String idempotencyKey;
+  private boolean rollbackRequested;
+
+  interface Statements {
+    void run() throws SQLException;
+  }
+
+  RecordingSession(History history, int clientId, int nodeId, String url) {
+    this.history = history;
+    this.clientId = clientId;
+    this.nodeId = nodeId;
+    this.url = url;
+  }
+
+  /** Runs and records one transaction, whose statements are calls of this session's methods. */
+  Attempt runTransaction(Kind kind, Statements statements) {
+    operations.clear();
+    transactionId = null;
+    idempotencyKey = null;
+    rollbackRequested = false;
+    long startNanos = System.nanoTime();
+    Result result = Result.ABORTED;
+    Failure failure = null;
+    try {
+      begin(kind);
+      result = kind == Kind.AUTOCOMMIT ? Result.UNKNOWN : Result.ABORTED;
+      statements.run();
+      if (rollbackRequested) {
+        getConnection().rollback();
+      } else {
+        result = Result.UNKNOWN;
+        if (kind != Kind.AUTOCOMMIT) {
+          getConnection().commit();
+        }
+        result = Result.ACKNOWLEDGED;
+      }
+    } catch (SQLException e) {
+      failure = new Failure(String.valueOf(e.getSQLState()), String.valueOf(e.getMessage()));
+      result = ABORT_STATES.contains(failure.sqlState()) ? Result.ABORTED : result;
+    }
+    Attempt attempt = record(kind, startNanos, result, failure);
+    if (failure != null) {
+      recoverConnection();
+    }
+    return attempt;
+  }
+
+  private Attempt record(Kind kind, long startNanos, Result result, @Nullable Failure failure) {
+    Attempt attempt =
+        new Attempt(
+            clientId,
+            nodeId,
+            kind,
+            sessionStartNanos,
+            startNanos,
+            System.nanoTime(),
+            result,
+            failure,
+            List.copyOf(operations),
+            transactionId,
+            idempotencyKey);
+    history.attempts.add(attempt);
+    return attempt;
+  }
+
+  private void begin(Kind kind) throws SQLException {
+    if (connection == null) {
+      sessionStartNanos = System.nanoTime();
+      connection = DriverManager.getConnection(url);
+    }
+    connection.setAutoCommit(kind == Kind.AUTOCOMMIT);
+    connection.setReadOnly(kind == Kind.READ_ONLY);
+  }
+
+  /** Ends the failed transaction, or drops the connection if that is impossible. */
+  private void recoverConnection() {
+    long startNanos = System.nanoTime();
+    try {
+      if (connection != null && !connection.isClosed()) {
+        if (!connection.getAutoCommit()) {
+          connection.rollback();
+        }
+        return;
+      }
+    } catch (SQLException e) {
+      operations.clear();
+      transactionId = null;
+      idempotencyKey = null;
+      Failure failure = new Failure(String.valueOf(e.getSQLState()), "ROLLBACK: " + e.getMessage());
+      record(Kind.AUTOCOMMIT, startNanos, Result.ABORTED, failure);
+    }
+    close();
+    Timing.sleepMillis(RECONNECT_DELAY_MILLIS);
+  }
+
+  void append(long key, long element) throws SQLException {
+    operations.add(new Append(key, element));
+    execute(APPEND, key, element + ",");
+  }
+
+  /** Appends an element and rolls it back. It is not recorded, so any read of it is a violation. */
+  void appendAndRollBack(long key, long element) throws SQLException {
+    Savepoint savepoint = getConnection().setSavepoint();
+    execute(APPEND, key, element + ",");
+    getConnection().rollback(savepoint);
+  }
+
+  /** Inserts the rows of a batch from {@code firstIndex}. The first call records the append. */
+  void insertBatchRows(long key, long element, int firstIndex, int rowCount) throws SQLException {
+    if (firstIndex == 0) {
+      operations.add(new Append(key, element));
+    }
+    execute(
+        "INSERT INTO batch_row SELECT ?, n, ? FROM generate_series(?, ?) AS n",
+        key,
+        element,
+        firstIndex,
+        firstIndex + rowCount - 1);
+  }
+
+  void read(long key) throws SQLException {
+    String sql =
+        key < 0
+            ? "SELECT " + BATCH_LIST + " FROM batch_row WHERE batch_id = ?"
+            : "SELECT elements FROM list WHERE id = ?";
+    operations.add(new Read(key, parseList(Objects.requireNonNullElse(execute(sql, key), ""))));
+  }
+
+  static List<Long> parseList(String text) {
+    return text.isEmpty() ? List.of() : Arrays.stream(text.split(",")).map(Long::valueOf).toList();
+  }
+
+  String readTransactionId() throws SQLException {
+    transactionId = Objects.requireNonNull(execute("SELECT pg_current_xact_id()"));
+    return transactionId;
+  }
+
+  void setIdempotencyKey(String key) throws SQLException {
+    idempotencyKey = key;
+    execute("SELECT quorate_set_idempotency_key(?)", key);
+  }
+
+  /** Makes the transaction end with ROLLBACK. */
+  void requestRollback() {
+    rollbackRequested = true;
+  }
+
+  void queryOutcome(String id) throws SQLException {
+    queryStatus("SELECT pg_xact_status(?::xid8)", id, history.outcomeQueries);
+  }
+
+  void queryIdempotencyStatus(String key) throws SQLException {
+    queryStatus("SELECT quorate_idempotency_status(?)", key, history.idempotencyQueries);
+  }
+
+  private void queryStatus(String sql, String subject, Collection<StatusQuery> queries)
+      throws SQLException {
+    long startNanos = System.nanoTime();
+    String answer = execute(sql, subject);
+    queries.add(new StatusQuery(nodeId, subject, startNanos, System.nanoTime(), answer));
+  }
+
+  /** Runs a statement and returns the first value of its result, if there is one. */
+  private @Nullable String execute(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      if (!statement.execute()) {
+        return null;
+      }
+      try (ResultSet rows = statement.getResultSet()) {
+        return rows.next() ? rows.getString(1) : null;
+      }
+    }
+  }
+
+  private Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException _) {
+      // The connection had already failed, and that failure is recorded.
+    }
+    connection = null;
+  }
+}

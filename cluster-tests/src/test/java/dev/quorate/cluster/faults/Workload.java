@@ -1,0 +1,237 @@
+package dev.quorate.cluster.faults;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.faults.Attempt.Kind;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Rate-limited clients that append to and read a few contended lists, on every node. */
+final class Workload implements AutoCloseable {
+  static final int BATCH_STATEMENT_COUNT = 5;
+
+  private static final int WRITERS_PER_NODE = 2;
+  private static final int IDLE_READERS_PER_NODE = 3;
+  private static final int WRAPPER_WRITER_COUNT = 5;
+  private static final int MAX_WRITER_DELAY_MILLIS = 80;
+  private static final int MAX_READER_DELAY_MILLIS = 2_000;
+  private static final int BATCH_STATEMENT_DELAY_MILLIS = 100;
+  private static final int ACTIVE_KEY_COUNT = 12;
+  private static final int ELEMENTS_PER_KEY = 24;
+
+  private final LocalCluster cluster;
+  private final History history;
+  private final SplittableRandom seeds;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Future<?>> clients = new ArrayList<>();
+  private final AtomicLong lastElement = new AtomicLong();
+  private final AtomicLong lastIdempotencyKey = new AtomicLong();
+
+  /** By client ID, when the latest acknowledged write of a writer began. */
+  private final Map<Integer, Long> lastWriteStartNanos = new ConcurrentHashMap<>();
+
+  private final AtomicLong batchKey = new AtomicLong(-2);
+  private volatile int finishedBatchStatementCount;
+  private volatile @Nullable String latestTransactionId;
+  private volatile @Nullable String latestUncertainTransactionId;
+  private volatile boolean stopped;
+
+  private interface Step {
+    void run(RecordingSession session, SplittableRandom random);
+  }
+
+  Workload(LocalCluster cluster, History history, SplittableRandom seeds) {
+    this.cluster = cluster;
+    this.history = history;
+    this.seeds = seeds;
+  }
+
+  void start() {
+    for (int nodeId : cluster.getNodeIds()) {
+      for (int index = 0; index < WRITERS_PER_NODE; index++) {
+        startWriter(nodeId);
+      }
+      for (int index = 0; index < IDLE_READERS_PER_NODE; index++) {
+        startClient(nodeId, this::runIdleReaderStep);
+      }
+    }
+    for (int index = 0; index < WRAPPER_WRITER_COUNT; index++) {
+      startWriter(Attempt.WRAPPER);
+    }
+    startClient(Attempt.WRAPPER, this::runBatch);
+  }
+
+  /** Waits until each writer, except those on the given nodes, begins and commits a write. */
+  void waitForProgress(Set<Integer> excludedNodeIds) {
+    long startNanos = System.nanoTime();
+    history.writerNodeIds.forEach((clientId, nodeId) ->
+        Timing.waitUntil(
+            "client " + clientId + " of node " + nodeId + " commits a write",
+            () ->
+                excludedNodeIds.contains(nodeId)
+                    || lastWriteStartNanos.getOrDefault(clientId, startNanos) > startNanos));
+  }
+
+  /** Waits until an uncommitted batch has finished at least {@code statementCount} statements. */
+  void waitForBatch(int statementCount) {
+    Timing.waitUntil("a batch is in flight", () -> finishedBatchStatementCount >= statementCount);
+  }
+
+  private void startWriter(int nodeId) {
+    history.writerNodeIds.put(clients.size(), nodeId);
+    startClient(nodeId, this::runWriterStep);
+  }
+
+  private void startClient(int nodeId, Step step) {
+    int clientId = clients.size();
+    SplittableRandom random = seeds.split();
+    // A direct client outwaits every pause, and so records what its node answers on waking.
+    String url =
+        nodeId == Attempt.WRAPPER
+            ? "jdbc:quorate://"
+                + String.join(",", cluster.getSqlAddresses())
+                + "/quorate?user=quorate"
+            : cluster.getJdbcUrl(nodeId) + "&socketTimeout=30";
+    clients.add(
+        threads.submit(() -> {
+          try (RecordingSession session = new RecordingSession(history, clientId, nodeId, url)) {
+            while (!stopped) {
+              step.run(session, random);
+            }
+          }
+        }));
+  }
+
+  private void runWriterStep(RecordingSession session, SplittableRandom random) {
+    Timing.sleepMillis(random.nextInt(MAX_WRITER_DELAY_MILLIS));
+    int percentile = random.nextInt(100);
+    Attempt attempt;
+    if (percentile < 25) {
+      attempt = session.runTransaction(Kind.AUTOCOMMIT, () -> append(session, random));
+    } else if (percentile < 70) {
+      attempt = session.runTransaction(Kind.READ_WRITE, () -> readAndWrite(session, random));
+    } else {
+      attempt = runRead(session, random);
+    }
+    if (attempt.isAcknowledgedWrite()) {
+      lastWriteStartNanos.put(attempt.clientId(), attempt.startNanos());
+    } else if (attempt.result() == Attempt.Result.UNKNOWN && attempt.transactionId() != null) {
+      latestUncertainTransactionId = attempt.transactionId();
+    }
+  }
+
+  /**
+   * A busy client blocks as soon as its node is paused or cut off. An idle one sends its read
+   * later, when the others have committed more, which is when a stale answer would show.
+   */
+  private void runIdleReaderStep(RecordingSession session, SplittableRandom random) {
+    Timing.sleepMillis(random.nextInt(MAX_READER_DELAY_MILLIS));
+    runRead(session, random);
+  }
+
+  private Attempt runRead(RecordingSession session, SplittableRandom random) {
+    int percentile = random.nextInt(100);
+    if (percentile < 35) {
+      return session.runTransaction(Kind.AUTOCOMMIT, () -> session.read(chooseKey(random)));
+    }
+    if (percentile < 65) {
+      return session.runTransaction(Kind.AUTOCOMMIT, () -> queryStatus(session, random));
+    }
+    return session.runTransaction(
+        Kind.READ_ONLY,
+        () -> {
+          if (random.nextInt(4) == 0) {
+            session.read(batchKey.get() + random.nextInt(2));
+          }
+          for (int count = random.nextInt(2, 5); count > 0; count--) {
+            session.read(chooseKey(random));
+          }
+        });
+  }
+
+  private void queryStatus(RecordingSession session, SplittableRandom random) throws SQLException {
+    String id = random.nextBoolean() ? latestTransactionId : latestUncertainTransactionId;
+    if (id == null || random.nextInt(3) == 0) {
+      session.queryIdempotencyStatus("key-" + lastIdempotencyKey.get());
+    } else {
+      session.queryOutcome(id);
+    }
+  }
+
+  private void readAndWrite(RecordingSession session, SplittableRandom random) throws SQLException {
+    if (random.nextInt(4) == 0) {
+      // A quarter of the keys repeat a recent one, which may be committed, aborted or in flight.
+      long number =
+          random.nextInt(4) == 0
+              ? lastIdempotencyKey.get() - random.nextInt(3)
+              : lastIdempotencyKey.incrementAndGet();
+      session.setIdempotencyKey("key-" + number);
+    }
+    int operationCount = random.nextInt(2, 6);
+    int requiredAppendIndex = random.nextInt(operationCount);
+    for (int index = 0; index < operationCount; index++) {
+      if (index == requiredAppendIndex || random.nextBoolean()) {
+        append(session, random);
+      } else if (random.nextInt(10) == 0) {
+        session.appendAndRollBack(chooseKey(random), lastElement.incrementAndGet());
+      } else {
+        session.read(chooseKey(random));
+      }
+    }
+    if (random.nextInt(3) > 0) {
+      latestTransactionId = session.readTransactionId();
+    }
+    if (random.nextInt(20) == 0) {
+      session.requestRollback();
+    }
+  }
+
+  private void runBatch(RecordingSession session, SplittableRandom random) {
+    long key = batchKey.decrementAndGet();
+    long element = lastElement.incrementAndGet();
+    int rowCount = RecordingSession.BATCH_ROW_COUNT / BATCH_STATEMENT_COUNT;
+    session.runTransaction(
+        Kind.READ_WRITE,
+        () -> {
+          for (int index = 0; index < BATCH_STATEMENT_COUNT; index++) {
+            Timing.sleepMillis(BATCH_STATEMENT_DELAY_MILLIS);
+            session.insertBatchRows(key, element, index * rowCount, rowCount);
+            finishedBatchStatementCount = index + 1;
+          }
+          append(session, random);
+          latestTransactionId = session.readTransactionId();
+        });
+    finishedBatchStatementCount = 0;
+  }
+
+  private void append(RecordingSession session, SplittableRandom random) throws SQLException {
+    session.append(chooseKey(random), lastElement.incrementAndGet());
+  }
+
+  /** Chooses from a window that slides, so lists stay short. Its first keys are the busiest. */
+  private long chooseKey(SplittableRandom random) {
+    return lastElement.get() / ELEMENTS_PER_KEY
+        + random.nextInt(1 + random.nextInt(ACTIVE_KEY_COUNT));
+  }
+
+  /** Lets each client finish its transaction, and rethrows the exception of one that crashed. */
+  @Override
+  public void close() {
+    stopped = true;
+    threads.close();
+    for (Future<?> client : clients) {
+      if (client.state() == Future.State.FAILED) {
+        throw new IllegalStateException("a client crashed", client.exceptionNow());
+      }
+    }
+  }
+}

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 
 /** The certificate and key with which the server accepts TLS 1.2 and 1.3 connections. */
-public final class ServerTls {
+public final class ServerTls implements AutoCloseable {
   private static final Duration SELF_SIGNED_VALIDITY = Duration.ofDays(3650);
 
   private final SslContext context;
@@ -64,6 +65,12 @@ public final class ServerTls {
     } catch (Exception error) {
       throw new IllegalStateException("cannot create a self-signed TLS certificate", error);
     }
+  }
+
+  /** Frees the native context once its last connection has closed. */
+  @Override
+  public void close() {
+    ReferenceCountUtil.release(context);
   }
 
   SslHandler createHandler(ByteBufAllocator allocator) {

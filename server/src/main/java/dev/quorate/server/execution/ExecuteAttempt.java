@@ -90,7 +90,7 @@ final class ExecuteAttempt extends ResultEncoder {
       }
       return createFinalReply(tag);
     } catch (RunningStatement.Stopped stopped) {
-      // Ending normally keeps the reads so far in the transaction's read set.
+      // A write that was cut short must fail, so that it is undone.
       if (statement.getKind() == StatementKind.WRITE) {
         throw stopped;
       }

@@ -59,7 +59,12 @@ final class ActivityExtension implements Extension {
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
     defineSignal(builder, "pg_cancel_backend(int4) bool", Session::requestCancel);
-    defineSignal(builder, "pg_terminate_backend(int4) bool", Session::requestTermination);
+    defineSignal(
+        builder,
+        "pg_terminate_backend(int4) bool",
+        target -> {
+          var _ = target.requestTermination();
+        });
   }
 
   private void defineSignal(

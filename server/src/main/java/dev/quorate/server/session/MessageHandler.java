@@ -74,8 +74,7 @@ final class MessageHandler {
   }
 
   /** Reports the failure of the current step, and aborts what the protocol says it aborts. */
-  CompletableFuture<?> handleFailure(Throwable failure) {
-    SqlException error = Errors.toSqlException(failure);
+  CompletableFuture<?> handleFailure(SqlException error) {
     script = Collections.emptyIterator();
     isSkippingUntilSync = !isReadyDue;
     return session

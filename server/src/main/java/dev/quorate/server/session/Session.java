@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 // A step's callback only resumes the session, and closing a channel needs no handling.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Session extends ChannelInboundHandlerAdapter implements SessionTimer.Listener {
+  /** How long a session that is being terminated may take to finish its step. */
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
+
   /** A longer pipeline yields to the other sessions of the event loop. */
   private static final int MAX_STEPS_PER_TASK = 256;
 
@@ -55,6 +59,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** A cancel that came too late for one statement of a pipeline or script fails the next. */
   private @Nullable SqlException pendingCancel;
+
+  private @Nullable SqlException terminationReason;
 
   Session(
       SessionServices services,
@@ -130,12 +136,15 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     });
   }
 
-  /** Ends the session with 57P01. It is thread-safe. */
-  void requestTermination() {
-    eventLoop.execute(() ->
-        terminate(
-            new SqlException(
-                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command")));
+  /**
+   * Ends the session with 57P01, once a commit under way has been answered. It is thread-safe, and
+   * the result completes when the session has ended.
+   */
+  CompletableFuture<?> requestTermination() {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    channel.closeFuture().addListener(_ -> ended.complete(null));
+    eventLoop.execute(this::startTermination);
+    return ended;
   }
 
   void checkNotCanceled() {
@@ -145,7 +154,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   void clearCancel() {
-    pendingCancel = null;
+    pendingCancel = terminationReason;
   }
 
   void disconnect() {
@@ -246,6 +255,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         isBusy = false;
         output.flushIfRequested();
         timer.startIdle();
+        if (terminationReason != null) {
+          terminate(terminationReason);
+        }
         return;
       }
       if (!step.isDone()) {
@@ -283,12 +295,36 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     if (isClosed) {
       return Steps.DONE;
     }
+    SqlException error = Errors.toSqlException(failure);
+    services
+        .meters()
+        .counter("quorate.sql.errors", "sqlstate", error.getState().getCode())
+        .increment();
+    if (error.getState() == SqlState.ADMIN_SHUTDOWN) {
+      terminate(error);
+      return Steps.DONE;
+    }
     return Steps.DONE
-        .thenCompose(_ -> messages.handleFailure(failure))
+        .thenCompose(_ -> messages.handleFailure(error))
         .exceptionally(defect -> {
           terminate(Errors.toSqlException(defect));
           return null;
         });
+  }
+
+  private void startTermination() {
+    SqlException reason =
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    if (!isBusy) {
+      terminate(reason);
+      return;
+    }
+    terminationReason = reason;
+    pendingCancel = reason;
+    transaction.interrupt(reason);
+    // No error is sent then, because a commit may still succeed.
+    eventLoop.schedule(this::disconnect, TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void terminate(SqlException reason) {

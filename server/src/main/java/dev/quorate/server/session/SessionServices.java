@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.server.execution.ExecutionServices;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 
@@ -14,4 +15,5 @@ record SessionServices(
     ExecutionServices execution,
     SessionRegistry registry,
     Path temporaryDirectory,
-    Semaphore largeMessageBudget) {}
+    Semaphore largeMessageBudget,
+    MeterRegistry meters) {}

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class SqlServer implements AutoCloseable {
 
   private final SessionServices services;
   private final Map<EventLoop, Router> routers = new HashMap<>();
+  private final @Nullable ServerTls tls;
   private final Channel listener;
   private volatile boolean isClosed;
 
@@ -66,6 +68,7 @@ public final class SqlServer implements AutoCloseable {
         (peerId, channel) -> getRouter(channel).acceptChannel(peerId, channel));
     node.addCoordinatorListener(_ -> refreshViews());
     refreshViews();
+    tls = createTls(node.getConfig().secrets());
     listener = bindListener(node);
     Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
         .description("Client sessions on this node")
@@ -82,9 +85,16 @@ public final class SqlServer implements AutoCloseable {
   public void close() {
     isClosed = true;
     listener.close().syncUninterruptibly();
-    services.registry().getSessions().forEach(Session::requestTermination);
+    CompletableFuture<?>[] endings =
+        services.registry().getSessions().stream()
+            .map(Session::requestTermination)
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.allOf(endings).join();
     routers.forEach((eventLoop, router) -> eventLoop.submit(router::close).syncUninterruptibly());
     services.execution().workers().close();
+    if (tls != null) {
+      tls.close();
+    }
   }
 
   private static SessionServices createServices(NodeContext node, List<Extension> extensions)
@@ -106,7 +116,11 @@ public final class SqlServer implements AutoCloseable {
             new StatementMemory(heapBytes / 4));
     int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 8);
     return new SessionServices(
-        execution, registry, temporaryDirectory, new Semaphore(largeMessageBytes));
+        execution,
+        registry,
+        temporaryDirectory,
+        new Semaphore(largeMessageBytes),
+        node.getMeterRegistry());
   }
 
   private static Transaction beginIndependentTransaction(NodeContext node) {
@@ -132,7 +146,7 @@ public final class SqlServer implements AutoCloseable {
   private Channel bindListener(NodeContext node) throws IOException {
     NodeConfig config = node.getConfig();
     NodeConfig.Secrets secrets = config.secrets();
-    ServerTls tls = createTls(secrets);
+
     Login.Policy policy =
         new Login.Policy(
             secrets.password() == null ? null : ScramVerifier.derive(secrets.password()),

@@ -102,6 +102,32 @@ class InterruptionTest {
   }
 
   @Test
+  void terminationEndsALockWait() throws Exception {
+    Future<?> update = startBlockedUpdate();
+    try (Connection administrator = cluster.connect(nodeId)) {
+      queryValue(administrator, "SELECT pg_terminate_backend(" + getProcessId() + ")");
+    }
+
+    assertSqlState("57P01", update::get);
+  }
+
+  @Test
+  void terminationNeverReportsAnErrorForACommitThatMaySucceed() throws Exception {
+    try (WireClient committer = new WireClient(cluster.getPort(nodeId))) {
+      committer.query("SET application_name = 'committer'; BEGIN; " + UPDATE);
+      cluster.database.setStalled(true);
+      committer.add('Q', "COMMIT").readUntil('S');
+      queryValue(
+          other,
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'committer'");
+      cluster.database.setStalled(false);
+
+      assertThat(committer.readUntil('\0')).isIn("C(COMMIT) Z(I) E(57P01) EOF", "EOF");
+      assertThat(queryValue(other, "SELECT v FROM t")).isEqualTo("1");
+    }
+  }
+
+  @Test
   void statementTimeoutEndsALongScan() throws SQLException {
     execute(connection, "SET statement_timeout = 100");
     String endlessQuery = "SELECT count(*) FROM generate_series(1, 100000000000)";

@@ -88,5 +88,8 @@ once skips the round, since its execution describes it.
 ## Keep-alive messages
 
 They let a 1 s socket timeout coexist with long statements. The first version sent them until the
-node gave up on its quorum, which would have held the clients of a cut-off node for 5 s. They now stop
-0.75 s after the node loses its coordinator.
+node gave up on its quorum, which would have held the clients of a cut-off node for 5 s. The second
+stopped them 0.75 s after the node lost its coordinator. Under partitions the fault suite then saw
+clients wait 2.4 to 2.7 s, and once 4.2 s, because the next node that the client tried was cut off too
+and held its login. They now stop after 0.25 s, and a node that has had no coordinator for 0.75 s
+refuses logins at once.

@@ -10,6 +10,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Coordinator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,6 +87,14 @@ public final class Router {
   /** Returns for how long this event loop has had no working coordinator, or 0 if it has one. */
   public long getOutageNanos() {
     return isAvailable ? 0 : System.nanoTime() - unavailableSinceNanos;
+  }
+
+  /** Throws 57P03 if the node knows no coordinator, and has had none for {@code timeout}. */
+  public void checkOutage(Duration timeout) {
+    if (getOutageNanos() > timeout.toNanos()
+        && node.getCoordinatorView().coordinatorId() == CoordinatorView.NO_COORDINATOR) {
+      throw createUnavailableError();
+    }
   }
 
   /** Follows the node's current view of the coordinator. */

@@ -16,6 +16,7 @@ import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,10 @@ final class Login implements HandshakeListener {
   record Policy(@Nullable ScramVerifier superuserVerifier, ConnectionLimit connectionLimit) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
+
+  /** A login waits through an ordinary failover. After that, its client should try another node. */
+  private static final Duration MAX_OUTAGE = Duration.ofMillis(750);
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Policy policy;
@@ -50,6 +55,11 @@ final class Login implements HandshakeListener {
   /** Reads the role at a read index, so a dropped role or an old password never logs in. */
   @Override
   public CompletableFuture<Authentication> getAuthentication(String user) {
+    try {
+      router.checkOutage(MAX_OUTAGE);
+    } catch (SqlException unavailable) {
+      return CompletableFuture.failedFuture(toRefusal(unavailable));
+    }
     ExecutionServices execution = services.execution();
     return execution
         .readCurrentData(

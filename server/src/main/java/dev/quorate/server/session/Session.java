@@ -31,7 +31,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private static final int MAX_STEPS_PER_TASK = 256;
 
   private static final int MAX_RECORDED_QUERY_LENGTH = 1_024;
-  private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   final SessionServices services;
   final EventLoop eventLoop;

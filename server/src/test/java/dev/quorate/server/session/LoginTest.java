@@ -75,6 +75,16 @@ class LoginTest {
   }
 
   @Test
+  void nodeWithoutACoordinatorRefusesLoginsUntilItHasOne() throws Exception {
+    cluster.announceElection(false);
+    assertSqlState(
+        "57P03", () -> TestCluster.waitUntil(() -> queryAs(SUPERUSER, "SELECT 1").isEmpty()));
+
+    cluster.announceCoordinator(TestCluster.COORDINATOR);
+    assertThat(queryAs(SUPERUSER, "SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
   void otherDatabaseIsRefused() {
     String url = "jdbc:postgresql://127.0.0.1:" + cluster.getPort(FOLLOWER) + "/other?" + SUPERUSER;
 

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc;
 
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
@@ -85,6 +84,7 @@ final class NodeConnector {
       SQLException failure = new SQLException("no node is available at " + addresses, "08001");
       boolean timedOut = false;
       for (String address : orderAddresses()) {
+        long startNanos = System.nanoTime();
         try {
           return new NodeConnection(connect(address, timeoutSeconds), address);
         } catch (SQLException e) {
@@ -92,7 +92,8 @@ final class NodeConnector {
             throw e;
           }
           recordFailure(address);
-          timedOut |= e.getCause() instanceof SocketTimeoutException;
+          timedOut |=
+              System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(timeoutSeconds) / 2;
           failure.addSuppressed(e);
         }
       }
@@ -117,11 +118,24 @@ final class NodeConnector {
   private BaseConnection connect(String address, int timeoutSeconds) throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
+    // With sslmode=prefer, pgjdbc answers a read timeout by trying the same node again without TLS.
+    attempt.setProperty("loginTimeout", Integer.toString(timeoutSeconds));
     attempt.setProperty("socketFactory", PromptCloseSocketFactory.class.getName());
     attempt.putAll(properties);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
-    BaseConnection connection =
-        pgjdbc.connect("jdbc:postgresql://" + address + "/", attempt).unwrap(BaseConnection.class);
+    BaseConnection connection;
+    try {
+      connection =
+          pgjdbc
+              .connect("jdbc:postgresql://" + address + "/", attempt)
+              .unwrap(BaseConnection.class);
+    } catch (RuntimeException e) {
+      // pgjdbc reports an interrupt during a timed login as an unchecked exception.
+      if (Thread.currentThread().isInterrupted()) {
+        throw new SQLException("interrupted while connecting to " + address, "08001", e);
+      }
+      throw e;
+    }
     connection.setNetworkTimeout(Runnable::run, getSilenceTimeoutMillis());
     return connection;
   }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,25 @@ public final class RowBatch {
     }
   }
 
-  byte[] serialize() {
+  /** Orders the writes by key, which {@link #findFirstPut} and {@link #serialize} require. */
+  void sort() {
     writes.sort(null);
+  }
+
+  /** Returns the lowest key at or above {@code from} that the batch puts, if any. */
+  byte @Nullable [] findFirstPut(byte[] from) {
+    // The comparator never reports a match, so the search ends before any equal keys.
+    int index =
+        -1
+            - Collections.binarySearch(
+                writes, createWrite(from, null), (write, key) -> write.compareTo(key) < 0 ? -1 : 1);
+    while (index < writes.size() && writes.get(index).value() == null) {
+      index++;
+    }
+    return index < writes.size() ? writes.get(index).key() : null;
+  }
+
+  byte[] serialize() {
     ByteBuffer buffer =
         ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN).position(HEADER_BYTES);
     int recordCount = deletedRanges.size();
@@ -95,8 +113,12 @@ public final class RowBatch {
   }
 
   private void add(byte[] key, byte @Nullable [] value) {
-    writes.add(new Write(readPadded(key, 0), readPadded(key, Long.BYTES), key, value));
+    writes.add(createWrite(key, value));
     addSize(key, value);
+  }
+
+  private static Write createWrite(byte[] key, byte @Nullable [] value) {
+    return new Write(readPadded(key, 0), readPadded(key, Long.BYTES), key, value);
   }
 
   private void addSize(byte[] key, byte @Nullable [] value) {

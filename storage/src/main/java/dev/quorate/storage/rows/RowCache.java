@@ -143,7 +143,9 @@ final class RowCache implements AutoCloseable {
       long bucket = getBucket(hash);
       long oldestOffset = 0;
       long oldestSlot = -1;
-      for (long offset = bucket + Long.BYTES; offset < bucket + BUCKET_BYTES; offset += Long.BYTES) {
+      for (long offset = bucket + Long.BYTES;
+          offset < bucket + BUCKET_BYTES;
+          offset += Long.BYTES) {
         long slot = index.get(JAVA_LONG, offset);
         if (slot != 0 && (short) slot == (short) hash) {
           return offset;
@@ -171,7 +173,8 @@ final class RowCache implements AutoCloseable {
       chunk.set(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET, (short) key.length);
       chunk.set(JAVA_SHORT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, (short) value.length);
       MemorySegment.copy(key, 0, chunk, JAVA_BYTE, offset + KEY_OFFSET, key.length);
-      MemorySegment.copy(value, 0, chunk, JAVA_BYTE, offset + KEY_OFFSET + key.length, value.length);
+      MemorySegment.copy(
+          value, 0, chunk, JAVA_BYTE, offset + KEY_OFFSET + key.length, value.length);
       head += entryBytes;
       return head - entryBytes;
     }

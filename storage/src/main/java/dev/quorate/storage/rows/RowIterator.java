@@ -12,7 +12,12 @@ import org.rocksdb.Slice;
  * tombstones outside the range.
  */
 public final class RowIterator implements AutoCloseable {
+  /** The time to step over a few hundred tombstones. */
+  private static final long SLOW_SEEK_NANOS = 100_000;
+
   private final RowSnapshot snapshot;
+  private final byte[] from;
+  private final byte[] to;
   private final ReadOptions readOptions;
   private final Slice lowerBound;
   private final Slice upperBound;
@@ -34,8 +39,11 @@ public final class RowIterator implements AutoCloseable {
     this.snapshot = snapshot;
     this.readOptions = readOptions;
     this.reverse = reverse;
-    exhausted = Arrays.compareUnsigned(from, to) >= 0;
-    lowerBound = new Slice(from);
+    this.from = from;
+    this.to = to;
+    byte[] start = snapshot.skipEmptyPrefix(from);
+    exhausted = Arrays.compareUnsigned(start, to) >= 0;
+    lowerBound = new Slice(start);
     upperBound = new Slice(to);
     iterator =
         rocksDb.newIterator(
@@ -47,16 +55,33 @@ public final class RowIterator implements AutoCloseable {
     if (exhausted) {
       return false;
     }
-    if (!started && reverse) {
-      iterator.seekToLast();
-    } else if (!started) {
-      iterator.seekToFirst();
-    } else if (reverse) {
+    if (!started) {
+      started = true;
+      return seekFirstRow();
+    }
+    if (reverse) {
       iterator.prev();
     } else {
       iterator.next();
     }
-    started = true;
+    return checkPosition();
+  }
+
+  private boolean seekFirstRow() {
+    if (reverse) {
+      iterator.seekToLast();
+      return checkPosition();
+    }
+    long startNanos = System.nanoTime();
+    iterator.seekToFirst();
+    boolean found = checkPosition();
+    if (System.nanoTime() - startNanos >= SLOW_SEEK_NANOS) {
+      snapshot.recordEmptyPrefix(from, found ? iterator.key() : to);
+    }
+    return found;
+  }
+
+  private boolean checkPosition() {
     positioned = iterator.isValid();
     if (!positioned) {
       exhausted = true;
@@ -70,17 +95,17 @@ public final class RowIterator implements AutoCloseable {
   }
 
   public byte[] getKey() {
-    checkPositioned();
+    requireRow();
     return iterator.key();
   }
 
   public byte[] getValue() {
-    checkPositioned();
+    requireRow();
     return iterator.value();
   }
 
   /** Reading an invalid native iterator would crash the process. */
-  private void checkPositioned() {
+  private void requireRow() {
     if (!positioned) {
       throw new IllegalStateException("the iterator is not on a row");
     }

@@ -51,6 +51,14 @@ public final class RowSnapshot extends ReferenceCounted {
     return value;
   }
 
+  byte[] skipEmptyPrefix(byte[] from) {
+    return store.emptyPrefixes.skip(from, batchNumber);
+  }
+
+  void recordEmptyPrefix(byte[] from, byte[] end) {
+    store.emptyPrefixes.record(from, end, batchNumber);
+  }
+
   RowStoreException recordReadFailure(RocksDBException cause) {
     return store.recordReadFailure(cause);
   }

@@ -17,6 +17,8 @@ public final class RowStore extends ReferenceCounted {
     RocksDB.loadLibrary();
   }
 
+  final EmptyPrefixes emptyPrefixes = new EmptyPrefixes();
+
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
   private final RowCache cache;
@@ -52,7 +54,9 @@ public final class RowStore extends ReferenceCounted {
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */
   public void write(RowBatch batch) {
+    batch.sort();
     batch.updateCache(cache, ++lastBatchNumber);
+    emptyPrefixes.update(batch, lastBatchNumber);
     try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
       rocksDb.write(writeOptions, writeBatch);
     } catch (RocksDBException e) {

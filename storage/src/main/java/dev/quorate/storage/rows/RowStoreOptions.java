@@ -9,6 +9,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB's settings, derived from one memory budget. See journal/row-store.md. */
 final class RowStoreOptions implements AutoCloseable {
@@ -17,6 +18,11 @@ final class RowStoreOptions implements AutoCloseable {
 
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
+
+  /** Compacts a file early if it has a long run of tombstones, as a queue or a purge leaves. */
+  private final TablePropertiesCollectorFactory deletionCollector =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(65_536, 60_000, 0);
+
   private final Options options;
 
   RowStoreOptions(long memoryBytes) {
@@ -52,6 +58,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(2);
+    options.setTablePropertiesCollectorFactory(List.of(deletionCollector));
   }
 
   Options get() {
@@ -61,6 +68,7 @@ final class RowStoreOptions implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    deletionCollector.close();
     bloomFilter.close();
     blockCache.close();
   }

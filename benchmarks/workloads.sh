@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# Times workloads other than the ledger on any PostgreSQL-protocol server, one figure to a line.
+#
+#   workloads.sh HOST PORT USER [SECONDS] [CLIENTS]    default 20 s, 128 clients
+set -euo pipefail
+export PGHOST=${1:?usage: workloads.sh HOST PORT USER [SECONDS] [CLIENTS]} PGPORT=$2 PGUSER=$3 PGDATABASE=$3
+seconds=${4:-20}
+client_count=${5:-128}
+export PGOPTIONS='-c client_min_messages=error'
+
+run_sql() { psql -X -q -At -v ON_ERROR_STOP=1 -c "$1" >/dev/null; }
+
+print_duration() {
+    local start_millis
+    start_millis=$(date +%s%3N)
+    "${@:2}"
+    echo "$1_ms=$(($(date +%s%3N) - start_millis))"
+}
+
+print_pgbench_rate() {
+    pgbench -n -M prepared -j 8 -T "$seconds" --max-tries 100 "${@:2}" |
+        awk -v name="$1" '$1 == "tps" { printf "%s_tps=%.0f\n", name, $3 }'
+}
+
+run_sysbench() {
+    sysbench oltp_read_write --db-driver=pgsql --pgsql-host="$PGHOST" --pgsql-port="$PGPORT" --pgsql-user="$PGUSER" \
+        --pgsql-db="$PGDATABASE" --pgsql-password="${PGPASSWORD:-}" --tables=8 --table-size=100000 --rand-type=uniform "$@"
+}
+
+initialize_pgbench() { pgbench -i -q -s 30 2>/dev/null; }
+
+print_duration load_3m_rows initialize_pgbench
+print_duration index_3m_rows run_sql 'CREATE INDEX accounts_branch ON pgbench_accounts (bid, aid)'
+run_sql 'DROP INDEX accounts_branch'
+print_duration group_3m_rows run_sql 'SELECT bid, count(*), sum(abalance) FROM pgbench_accounts GROUP BY bid'
+print_pgbench_rate tpcb -c "$client_count" -b tpcb-like
+print_pgbench_rate select_only -c "$client_count" -b select-only
+
+run_sysbench --threads=8 prepare >/dev/null
+run_sysbench --threads="$client_count" --time="$seconds" run |
+    awk -F'[( ]+' '$2 == "transactions:" { printf "sysbench_tps=%.0f\n", $4 }'
+run_sysbench cleanup >/dev/null
+
+run_sql 'CREATE TABLE job (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, payload text NOT NULL)'
+run_sql 'INSERT INTO job (payload) SELECT md5(n::text) FROM generate_series(1, 1000) AS n'
+print_pgbench_rate queue -c 32 -f - <<'SQL'
+INSERT INTO job (payload) VALUES ('payload');
+DELETE FROM job WHERE id = (SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING payload;
+SQL
+run_sql 'DROP TABLE job'
+pgbench -i -I d 2>/dev/null

@@ -38,9 +38,10 @@ public sealed interface MessageBody {
    * Asserts the term and starts a confirmation round.
    *
    * @param logEndLsn the end of the coordinator's in-memory log: a recovering node's target
+   * @param neededLsn where the laggards need the log from, so that a successor still has it
    * @param unanimous whether every voter, the recipient's incarnation included, elected the sender
    */
-  record Heartbeat(long round, long commitLsn, long logEndLsn, boolean unanimous)
+  record Heartbeat(long round, long commitLsn, long logEndLsn, long neededLsn, boolean unanimous)
       implements MessageBody {}
 
   /**

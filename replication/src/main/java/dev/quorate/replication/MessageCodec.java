@@ -104,6 +104,7 @@ public final class MessageCodec {
               .putLong(body.round())
               .putLong(body.commitLsn())
               .putLong(body.logEndLsn())
+              .putLong(body.neededLsn())
               .putBoolean(body.unanimous());
       case Acknowledgment body ->
           putType(out, Type.ACKNOWLEDGMENT)
@@ -144,6 +145,7 @@ public final class MessageCodec {
       case APPEND_REJECTION -> new AppendRejection(in.getNonNegativeLong(), in.getPosition());
       case HEARTBEAT ->
           new Heartbeat(
+              in.getNonNegativeLong(),
               in.getNonNegativeLong(),
               in.getNonNegativeLong(),
               in.getNonNegativeLong(),

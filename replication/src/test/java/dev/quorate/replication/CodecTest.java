@@ -40,7 +40,7 @@ class CodecTest {
           new MessageBody.Vote(BALLOT, List.of(ENTRY)),
           new MessageBody.Append(2, POSITION, List.of(EVENT), 39),
           new MessageBody.AppendRejection(2, POSITION),
-          new MessageBody.Heartbeat(1, 2, 3, true),
+          new MessageBody.Heartbeat(1, 2, 3, 4, true),
           new MessageBody.Acknowledgment(1, 2, 3, 4, true),
           new MessageBody.Resignation(4),
           new MessageBody.ReadRequest(-5, 6),

@@ -165,7 +165,7 @@ final class Candidate implements Role {
     node.state.advanceTerm(node.state.getTerm() + 1);
     node.state.setVote(node.nodeId);
     if (node.log.getLastLsn() == 0) {
-      node.state.markFounder();
+      node.state.setFounder(true);
     }
     election = new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion());
     responses.clear();

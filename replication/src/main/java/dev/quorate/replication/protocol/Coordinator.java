@@ -105,7 +105,7 @@ final class Coordinator implements Role {
       resign("no majority was heard for " + timeoutMillis + " ms", Member.NO_NODE);
       return;
     }
-    String stall = watchdog.findStall(ready);
+    String stall = watchdog.findStall(ready, getBackpressure());
     if (stall != null) {
       node.degradedUntilMillis = node.nowMillis + 2 * node.settings.stallTimeoutMillis();
       resign(stall, Member.NO_NODE);
@@ -184,12 +184,17 @@ final class Coordinator implements Role {
       return;
     }
     long round = readConfirmer.startRound();
+    if (ready) {
+      // Before that, the streams do not yet know where their followers are.
+      node.retention.setNeededLsn(followers.getNeededLsn());
+    }
+    long neededLsn = node.retention.getNeededLsn();
     ReplicatedLog log = node.log;
     for (FollowerStream stream :
         intervalElapsed ? followers.getStreams() : followers.getVoterStreams()) {
       node.send(
           stream.followerId,
-          new Heartbeat(round, log.getCommitLsn(), log.getLastLsn(), stream.unanimous));
+          new Heartbeat(round, log.getCommitLsn(), log.getLastLsn(), neededLsn, stream.unanimous));
     }
     if (intervalElapsed) {
       nextHeartbeatMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();

@@ -88,9 +88,9 @@ final class DurableState {
     return metadata.founder();
   }
 
-  /** Records a vote for a candidate with an empty log, which only a bootstrap has. */
-  void markFounder() {
-    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), getIncarnations(), true));
+  /** Set by a vote for an empty log, which only a bootstrap has, and cleared by the first sync. */
+  void setFounder(boolean founder) {
+    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), getIncarnations(), founder));
   }
 
   void setClusterId(long clusterId) {
@@ -119,6 +119,9 @@ final class DurableState {
     if (!position.equals(durableEnd)) {
       durableEnd = position;
       writeMark();
+      if (isFounder() && position.lsn() > 0) {
+        setFounder(false);
+      }
     }
   }
 

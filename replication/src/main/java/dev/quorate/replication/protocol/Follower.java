@@ -118,6 +118,7 @@ final class Follower implements Role {
     deadlineMillis = node.nowMillis + node.settings.electionTimeoutMillis();
     round = Math.max(round, heartbeat.round());
     heartbeatUnanswered = true;
+    node.retention.setNeededLsn(heartbeat.neededLsn());
     coordinatorCommitLsn = Math.max(coordinatorCommitLsn, heartbeat.commitLsn());
     if (node.recovery != null) {
       node.recovery.onHeartbeat(message, heartbeat);

@@ -40,6 +40,7 @@ final class FollowerGroup {
       if (stream == null || !isCurrent) {
         stream = new FollowerStream(node, id, unanimous && member.voter());
       }
+      stream.setVoter(member.voter());
       rebuilt.add(stream);
     }
     streams = rebuilt;

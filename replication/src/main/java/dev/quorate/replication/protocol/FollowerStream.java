@@ -24,6 +24,7 @@ final class FollowerStream {
   private final NodeContext node;
   private final LogCursor cursor;
 
+  private boolean voter;
   private long streamId;
   private long matchedLsn;
   private long durableLsn;
@@ -41,6 +42,10 @@ final class FollowerStream {
     incarnation = node.getIncarnation(followerId);
     cursor = new LogCursor(node.log, node.settings, node.log.getWrittenLsn() + 1, this::sendEvents);
     lastHeardMillis = node.nowMillis;
+  }
+
+  void setVoter(boolean voter) {
+    this.voter = voter;
   }
 
   boolean isProven() {
@@ -145,9 +150,13 @@ final class FollowerStream {
     cursor.onLogRead(readId, events);
   }
 
+  /**
+   * Sends what is due. A learner gets only committed events: with an uncommitted one it could
+   * outrank, and so refuse, a candidate that needs its vote, while being unable to stand itself.
+   */
   void flush() {
     if (isStreaming()) {
-      cursor.feed(node.log.getWrittenLsn());
+      cursor.feed(voter ? node.log.getWrittenLsn() : node.log.getCommitLsn());
     } else if (isResponsive() && !isReceivingSnapshot() && node.nowMillis >= nextSnapshotMillis) {
       node.effects.logNotice(
           "sending a snapshot to node %d, which needs the trimmed LSN %d"

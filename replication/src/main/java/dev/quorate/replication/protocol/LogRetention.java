@@ -16,6 +16,7 @@ final class LogRetention {
 
   private long flushedReplayLsn;
   private long firstKeptLsn;
+  private long neededLsn;
 
   LogRetention(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
     this.log = log;
@@ -41,14 +42,26 @@ final class LogRetention {
     return pinnedLsnsByFollower.containsKey(followerId);
   }
 
-  /** Trims the log, sparing the events from {@code neededLsn} on up to the size limit. */
-  void trim(long neededLsn) {
+  /** Records where the laggards need the log from. It holds through an election. */
+  void setNeededLsn(long lsn) {
+    neededLsn = lsn;
+  }
+
+  long getNeededLsn() {
+    long lsn = Math.min(neededLsn, log.getLastLsn() + 1);
+    for (long pinnedLsn : pinnedLsnsByFollower.values()) {
+      lsn = Math.min(lsn, pinnedLsn);
+    }
+    return lsn;
+  }
+
+  /** Trims the log, sparing what laggards need up to the size limit. */
+  void trim() {
     LogIndex index = log.getIndex();
-    long laggardLsn = pinnedLsnsByFollower.values().stream().reduce(neededLsn, Math::min);
     long lsn =
         Math.min(
             Math.min(flushedReplayLsn, index.findLsnRetaining(settings.retainedLogBytes())),
-            Math.max(laggardLsn, index.findLsnRetaining(settings.maxLogBytes())));
+            Math.max(getNeededLsn(), index.findLsnRetaining(settings.maxLogBytes())));
     if (lsn > firstKeptLsn) {
       firstKeptLsn = lsn;
       index.advanceBase(lsn - 1);

@@ -130,7 +130,7 @@ final class NodeContext {
   }
 
   Ballot getBallot() {
-    boolean blank = log.getLastLsn() == 0 && (state.isInitialized() || !state.isFounder());
+    boolean blank = log.getLastLsn() == 0 && !state.isFounder();
     return new Ballot(log.getEnd(), state.isProven(), state.isInitialized(), blank);
   }
 

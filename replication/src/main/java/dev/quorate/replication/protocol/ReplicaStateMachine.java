@@ -86,7 +86,7 @@ public final class ReplicaStateMachine implements Replica {
     node.log.evict(Math.min(neededLsn, node.applyFeed.getNextLsn()));
     if (node.nowMillis >= nextTrimMillis && !node.applyFeed.isInstalling()) {
       nextTrimMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
-      node.retention.trim(neededLsn);
+      node.retention.trim();
     }
   }
 

@@ -50,7 +50,7 @@ final class Voter {
     if (votedFor == Member.NO_NODE) {
       node.state.setVote(candidateId);
       if (request.logEnd().lsn() == 0) {
-        node.state.markFounder();
+        node.state.setFounder(true);
       }
       node.transitionTo(Follower.ofCandidate(node, candidateId));
     }

@@ -1,5 +1,6 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.Backpressure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ final class Watchdog {
   private final StallTimer shippingTimer = new StallTimer();
   private final StallTimer commitTimer = new StallTimer();
   private final StallTimer applyTimer = new StallTimer();
-  private final StallTimer majorityApplyTimer = new StallTimer();
+  private final StallTimer peersApplyTimer = new StallTimer();
   private long receivedLsn;
 
   /** Keeps the commit timer running between the end of a backlog and the next write. */
@@ -37,18 +38,18 @@ final class Watchdog {
   }
 
   /** Returns a description of the stall, if there is one that another node might not have. */
-  @Nullable String findStall(boolean ready) {
+  @Nullable String findStall(boolean ready, Backpressure backpressure) {
     long nowMillis = node.nowMillis;
-    updateTimers(nowMillis);
+    updateTimers(nowMillis, ready, backpressure);
     // Clients have already waited for the election, so a takeover gets less time.
-    long takeoverTimeoutMillis = node.settings.electionTimeoutMillis();
+    long electionTimeoutMillis = node.settings.electionTimeoutMillis();
     long stallTimeoutMillis = node.settings.stallTimeoutMillis();
     long shippingMillis = shippingTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    if (shippingMillis >= (ready ? stallTimeoutMillis / 2 : takeoverTimeoutMillis)) {
+    if (shippingMillis >= (ready ? electionTimeoutMillis * 3 / 2 : electionTimeoutMillis)) {
       return "no majority received its events for " + shippingMillis + " ms";
     }
     long applyMillis = applyTimer.getStallMillis(nowMillis);
-    if (applyMillis >= (ready ? stallTimeoutMillis : takeoverTimeoutMillis)) {
+    if (applyMillis >= (ready ? stallTimeoutMillis : electionTimeoutMillis)) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
     long commitMillis = commitTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
@@ -57,50 +58,52 @@ final class Watchdog {
         : null;
   }
 
-  private void updateTimers(long nowMillis) {
+  private void updateTimers(long nowMillis, boolean ready, Backpressure backpressure) {
     ReplicatedLog log = node.log;
     long writtenLsn = log.getWrittenLsn();
-    boolean majorityStalled = isMajorityStalled(nowMillis);
+    boolean majorityStalled = isMajorityStalled(nowMillis) || (!ready && isAwaitingSnapshot());
     receivedLsn =
         followers.getMajorityValue(
             writtenLsn, stream -> stream.isWaitingForDisk() ? writtenLsn : stream.getMatchedLsn());
     shippingTimer.update(nowMillis, receivedLsn < writtenLsn && !majorityStalled, receivedLsn);
 
     // A stalled disk shows here too, since only durable events are applied.
-    long appliedLsn = node.applyFeed.getAppliedLsn();
-    long majorityAppliedLsn = followers.getMajorityValue(appliedLsn, FollowerStream::getAppliedLsn);
-    majorityApplyTimer.update(
-        nowMillis, majorityAppliedLsn < log.getCommitLsn(), majorityAppliedLsn);
-    boolean trailsMajority =
-        majorityAppliedLsn > appliedLsn
+    long commitLsn = log.getCommitLsn();
+    long peersAppliedLsn = followers.getMajorityValue(commitLsn, FollowerStream::getAppliedLsn);
+    peersApplyTimer.update(nowMillis, peersAppliedLsn < commitLsn, peersAppliedLsn);
+    boolean trailsPeers =
+        peersAppliedLsn > node.applyFeed.getAppliedLsn()
+            && !followers.getVoterStreams().isEmpty()
             && !majorityStalled
-            && majorityApplyTimer.getStallMillis(nowMillis)
-                < node.settings.stallTimeoutMillis() / 2;
-    applyTimer.update(nowMillis, trailsMajority, node.applyFeed.getConsumedLsn());
+            && peersApplyTimer.getStallMillis(nowMillis) < node.settings.stallTimeoutMillis() / 2;
+    applyTimer.update(nowMillis, trailsPeers, node.applyFeed.getConsumedLsn());
 
     // This timer also spans a series of different stalls, each shorter than its own timeout.
-    if (trailsMajority && node.applyFeed.isBacklogFull()) {
+    if (trailsPeers && backpressure == Backpressure.ALL_WORK) {
       backlogGraceEndMillis = nowMillis + node.settings.getHeartbeatIntervalMillis() * 4;
     }
-    boolean delaysWrites = log.getCommitLsn() < writtenLsn || nowMillis < backlogGraceEndMillis;
+    boolean delaysWrites = commitLsn < writtenLsn || nowMillis < backlogGraceEndMillis;
     long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
-    commitTimer.update(nowMillis, delaysWrites && !majorityStalled, log.getCommitLsn() + syncedLsn);
+    commitTimer.update(nowMillis, delaysWrites && !majorityStalled, commitLsn + syncedLsn);
   }
 
-  /**
-   * Returns true if no coordinator could commit, since every majority waits for a disk or a
-   * snapshot.
-   */
+  /** Returns true if no coordinator could commit, because every majority has a stalled disk. */
   private boolean isMajorityStalled(long nowMillis) {
     boolean ownDiskStalled =
         node.log.getSyncWaitMillis(nowMillis) >= node.settings.electionTimeoutMillis();
     int stalledCount =
         (ownDiskStalled ? 1 : 0)
             + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
-    int streamingCount =
-        1 + followers.countVoters(stream -> stream.isResponsive() && !stream.needsSnapshot());
-    int voterCount = followers.getVoterStreams().size() + 1;
-    return Math.min(voterCount - stalledCount, streamingCount) < followers.getMajority();
+    return followers.getVoterStreams().size() + 1 - stalledCount < followers.getMajority();
+  }
+
+  /**
+   * Returns true if a majority needs a snapshot to finish. That excuses only a takeover: an
+   * established coordinator first lets another node try, which may reach other followers.
+   */
+  private boolean isAwaitingSnapshot() {
+    return followers.countVoters(stream -> stream.isResponsive() && !stream.needsSnapshot()) + 1
+        < followers.getMajority();
   }
 
   /** A huge event shows no progress until all of it has arrived. */

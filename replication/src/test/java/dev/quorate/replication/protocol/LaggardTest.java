@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.ReplicaStatus.Source;
 import dev.quorate.replication.protocol.Scenario.Transaction;
+import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LaggardTest {
@@ -39,6 +41,17 @@ class LaggardTest {
     open.write().commit();
     scenario.waitForConvergence(ALL_NODES);
     assertThat(open.isCommitted()).isTrue();
+  }
+
+  @Test
+  void followersKeepLogThatLaggardWillNeedFromSuccessor() {
+    Cut cut = scenario.blockEventsTo(5);
+    scenario.commitTransactions(1, 1_000);
+    List.of(1, 2, 3, 4).forEach(this::trimLog);
+    scenario.getNode(1).kill();
+    scenario.network.removeCut(cut);
+    scenario.waitForConvergence(2, 3, 4, 5);
+    assertThat(scenario.cluster.getCounters()).doesNotContainKey("snapshots");
   }
 
   @Test

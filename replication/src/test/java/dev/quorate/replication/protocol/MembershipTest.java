@@ -107,6 +107,22 @@ class MembershipTest {
   }
 
   @Test
+  void learnerNeverOutranksVoterThatCountsOnItsVote() throws RequestRefusedException {
+    addCurrentLearner();
+    Cut cut = scenario.blockEventsTo(3, 4, 5, 6);
+    getReplica(1).changeMembership(new Promote(6));
+    scenario.runFor(30);
+    scenario.getNode(1).kill();
+    scenario.network.removeCut(cut);
+    scenario.blockEventsTo(2, 4, 5);
+    scenario.elect(3);
+    scenario.runFor(30);
+    scenario.getNode(3).kill();
+    scenario.network.heal();
+    scenario.waitForCoordinator(2);
+  }
+
+  @Test
   void removedNodeDisturbsNothing() throws RequestRefusedException {
     commitChange(new Remove(5));
     scenario.runFor(5_000);

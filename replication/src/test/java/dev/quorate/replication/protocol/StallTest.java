@@ -53,10 +53,18 @@ class StallTest {
   }
 
   @Test
+  void coordinatorWithHungRowStoreResignsThoughItHearsOnlyTwoFollowers() {
+    startLoad();
+    scenario.network.addCut((from, to, _) -> from == 1 && to >= 4);
+    scenario.getNode(1).setApplierStalled(true);
+    scenario.waitForCoordinator(2, 3, 4, 5);
+  }
+
+  @Test
   void coordinatorThatCannotShipEventsResigns() {
     startLoad();
     scenario.network.addCut((from, _, bulk) -> from == 1 && bulk);
-    assertReplacedWithoutOutageOver(1_300);
+    assertReplacedWithoutOutageOver(1_000);
   }
 
   @ParameterizedTest

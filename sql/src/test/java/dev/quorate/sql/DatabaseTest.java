@@ -3,7 +3,9 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,12 +68,26 @@ public abstract class DatabaseTest {
     return readInTransaction(database.getEngine()::getCatalog);
   }
 
-  protected <T> T readInTransaction(Function<Transaction, T> reader) {
+  private <T> T readInTransaction(Function<Transaction, T> reader) {
     Transaction transaction = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
     try {
       return transaction.runStatement(() -> reader.apply(transaction));
     } finally {
       transaction.rollback().join();
     }
+  }
+
+  protected long countKeys(KeySpace space, int firstId, int endId) {
+    return readInTransaction(transaction -> {
+      long count = 0;
+      try (KeyCursor cursor =
+          transaction.scanWithoutValidation(
+              space.getPrefix(firstId), space.getPrefix(endId), false)) {
+        while (cursor.next()) {
+          count++;
+        }
+      }
+      return count;
+    });
   }
 }

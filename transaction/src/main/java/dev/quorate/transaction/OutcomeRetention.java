@@ -25,18 +25,27 @@ final class OutcomeRetention {
     return ByteBuffer.wrap(readMarks(rows)).getLong();
   }
 
+  /** Returns the number of marks that have ever been taken. */
+  static long readMarkCount(RowSnapshot rows) {
+    byte[] stored = rows.get(ReservedKeys.RETENTION_MARK_COUNT);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+
   static List<Change> addMark(RowSnapshot rows, long nextTransactionId) {
     byte[] stored = readMarks(rows);
     int droppedBytes = stored.length > MARK_COUNT * Long.BYTES ? Long.BYTES : 0;
     ByteBuffer marks = ByteBuffer.allocate(stored.length - droppedBytes + Long.BYTES);
     marks.put(stored, droppedBytes, stored.length - droppedBytes).putLong(nextTransactionId);
     Change markChange = Change.put(ReservedKeys.OUTCOME_RETENTION, marks.array());
+    byte[] count = ByteBuffer.allocate(Long.BYTES).putLong(readMarkCount(rows) + 1).array();
+    Change countChange = Change.put(ReservedKeys.RETENTION_MARK_COUNT, count);
     if (droppedBytes == 0) {
-      return List.of(markChange);
+      return List.of(markChange, countChange);
     }
     long floorChunk = OutcomeBitmaps.getChunkIndex(marks.getLong(0));
     return List.of(
         markChange,
+        countChange,
         Change.deleteRange(
             ReservedKeys.forOutcomeChunk(0), ReservedKeys.forOutcomeChunk(floorChunk)));
   }

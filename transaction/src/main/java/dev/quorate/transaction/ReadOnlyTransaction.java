@@ -141,6 +141,16 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public long getUptimeHours() {
+    AppliedSnapshot newest = database.acquireSnapshot();
+    try {
+      return OutcomeRetention.readMarkCount(newest.rows());
+    } finally {
+      newest.rows().close();
+    }
+  }
+
+  @Override
   public Outcome getOutcome(long transactionId) {
     AppliedSnapshot newest = database.acquireSnapshot();
     try {

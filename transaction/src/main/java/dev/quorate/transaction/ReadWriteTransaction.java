@@ -444,6 +444,13 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public long getUptimeHours() {
+    try (View view = coordinator.history.acquireView()) {
+      return OutcomeRetention.readMarkCount(view.rows);
+    }
+  }
+
+  @Override
   public Outcome getOutcome(long transactionId) {
     return coordinator.getOutcome(transactionId);
   }

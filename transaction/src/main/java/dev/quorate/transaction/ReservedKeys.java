@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 final class ReservedKeys {
   static final byte[] APPLIED_STATE = {0, 'A'};
   static final byte[] OUTCOME_RETENTION = {0, 'R'};
+  static final byte[] RETENTION_MARK_COUNT = {0, 'U'};
   static final byte[] SCHEMA_VERSION = {0, 'V'};
 
   private ReservedKeys() {}

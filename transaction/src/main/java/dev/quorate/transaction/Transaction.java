@@ -189,6 +189,12 @@ public interface Transaction {
   /** Returns the newest known outcome of any transaction, whatever the snapshot. */
   Outcome getOutcome(long transactionId);
 
+  /**
+   * Returns a count of whole hours that coordinators have run, whatever the snapshot. It is
+   * replicated, never decreases and never runs fast, so it can expire data where a clock cannot.
+   */
+  long getUptimeHours();
+
   // Between statements
 
   /** Returns a savepoint, which needs no release. Savepoint 0 is the transaction's start. */

@@ -202,4 +202,12 @@ public final class EmbeddedDatabase implements AutoCloseable {
       drainQueue().forEach(this::enqueue);
     }
   }
+
+  /** Takes the retention marks of {@code hourCount} hours of uptime. */
+  public void advanceUptime(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      getCoordinator().addRetentionMark();
+      waitUntilApplied();
+    }
+  }
 }

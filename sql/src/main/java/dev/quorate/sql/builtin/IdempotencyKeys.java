@@ -2,13 +2,11 @@ package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.TableLayout;
-import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
@@ -21,15 +19,21 @@ import org.jspecify.annotations.Nullable;
  * Idempotency keys: at most one transaction commits with a given key during the retention period.
  *
  * <p>A key is an ordinary write of its transaction, so it is present exactly if that transaction
- * committed. Keys are stored under their epoch, a week of the statement's timestamp, and expire a
- * whole epoch at a time. A lookup covers the previous epoch, which gives a retention of 7 to 14
- * days, and the next one, in case another node's clock was ahead.
+ * committed. Keys are stored under an epoch of the cluster's uptime, never of a clock, and expire a
+ * whole epoch at a time. A lookup covers the previous epoch too.
+ *
+ * <p>Every use of a key first locks it under epoch 0, where nothing is stored, and only then reads
+ * the epoch. So no earlier holder has written under a later epoch.
  */
 public final class IdempotencyKeys implements Extension {
-  private static final long EPOCH_MICROSECONDS = 7 * DateTimes.MICROSECONDS_PER_DAY;
+  /** Seven days, and a day for the transaction that writes a key to commit. */
+  private static final int EPOCH_HOURS = 8 * 24;
+
+  private static final int LOCK_EPOCH = 0;
+  private static final int FIRST_EPOCH = 3;
   private static final int MAX_KEY_BYTES = 255;
 
-  private volatile int purgedEpoch;
+  private volatile int purgedEpoch = FIRST_EPOCH;
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
@@ -43,18 +47,14 @@ public final class IdempotencyKeys implements Extension {
         .define("quorate_idempotency_status(text) text")
         .markVolatile()
         .asUnary((context, key) ->
-            getStatus(
-                ExecutionContext.from(context).getTransaction(),
-                encodeKey((String) key),
-                getEpoch(context)));
+            getStatus(ExecutionContext.from(context).getTransaction(), encodeKey((String) key)));
     builder
         .define("quorate_idempotency_xact_id(text) xid8")
         .markVolatile()
         .asUnary((context, key) ->
-            findOwner(
+            waitForOwner(
                 ExecutionContext.from(context).getTransaction(),
                 encodeKey((String) key),
-                getEpoch(context),
                 LockMode.SHARE));
   }
 
@@ -69,8 +69,8 @@ public final class IdempotencyKeys implements Extension {
     context.requireWritable("quorate_set_idempotency_key()");
     Transaction transaction = context.getTransaction();
     byte[] key = encodeKey(text);
-    int epoch = getEpoch(context);
-    Long ownerId = findOwner(transaction, key, epoch, LockMode.UPDATE);
+    Long ownerId = waitForOwner(transaction, key, LockMode.UPDATE);
+    int epoch = getEpoch(transaction);
     long transactionId = transaction.revealId();
     if (ownerId != null && ownerId != transactionId) {
       throw new SqlException(
@@ -85,34 +85,39 @@ public final class IdempotencyKeys implements Extension {
         ColumnMasks.ALL);
     if (purgedEpoch < epoch) {
       // If this transaction aborts, the next epoch's purge covers the same range. One unused epoch
-      // is kept, so that a node whose clock is behind reads nothing that was discarded.
+      // is kept, so that a lookup that has just read the previous epoch finds nothing discarded.
       transaction.discardRange(
-          KeySpace.IDEMPOTENCY.getPrefix(0), KeySpace.IDEMPOTENCY.getPrefix(epoch - 2));
+          KeySpace.IDEMPOTENCY.getPrefix(LOCK_EPOCH + 1),
+          KeySpace.IDEMPOTENCY.getPrefix(epoch - 2));
       purgedEpoch = epoch;
     }
     return transactionId;
   }
 
-  private static String getStatus(Transaction transaction, byte[] key, int epoch) {
-    for (int candidate = epoch - 1; candidate <= epoch + 1; candidate++) {
-      if (!transaction.tryLock(toStoredKey(candidate, key), LockMode.SHARE)) {
-        return "in progress";
-      }
-    }
-    Long ownerId = findOwner(transaction, key, epoch, LockMode.SHARE);
+  private static String getStatus(Transaction transaction, byte[] key) {
+    // The holder of the lock may be a duplicate of a transaction that has committed.
+    boolean isFree = transaction.tryLock(toStoredKey(LOCK_EPOCH, key), LockMode.SHARE);
+    Long ownerId = findOwner(transaction, key);
     if (ownerId == null) {
-      return "not committed";
+      return isFree ? "not committed" : "in progress";
     }
     return transaction.hasEffects() && ownerId == transaction.revealId()
         ? "in progress"
         : "committed";
   }
 
-  /** Locks {@code key} and returns the ID of the transaction that wrote it, or null. */
-  private static @Nullable Long findOwner(
-      Transaction transaction, byte[] key, int epoch, LockMode mode) {
-    for (int candidate = epoch - 1; candidate <= epoch + 1; candidate++) {
-      byte[] value = transaction.getForUpdate(toStoredKey(candidate, key), mode, ColumnMasks.ALL);
+  private static @Nullable Long waitForOwner(Transaction transaction, byte[] key, LockMode mode) {
+    transaction.getForUpdate(toStoredKey(LOCK_EPOCH, key), mode, ColumnMasks.NONE);
+    return findOwner(transaction, key);
+  }
+
+  /** Returns the ID of the transaction that wrote {@code key}, whatever the snapshot, or null. */
+  private static @Nullable Long findOwner(Transaction transaction, byte[] key) {
+    int epoch = getEpoch(transaction);
+    for (int candidate = epoch - 1; candidate <= epoch; candidate++) {
+      byte[] value =
+          transaction.getForUpdate(
+              toStoredKey(candidate, key), LockMode.KEY_SHARE, ColumnMasks.ALL);
       if (value != null) {
         return ByteBuffer.wrap(value).getLong();
       }
@@ -120,8 +125,8 @@ public final class IdempotencyKeys implements Extension {
     return null;
   }
 
-  private static int getEpoch(FunctionContext context) {
-    return (int) (context.getStatementTimestamp() / EPOCH_MICROSECONDS);
+  private static int getEpoch(Transaction transaction) {
+    return FIRST_EPOCH + (int) (transaction.getUptimeHours() / EPOCH_HOURS);
   }
 
   private static byte[] toStoredKey(int epoch, byte[] key) {

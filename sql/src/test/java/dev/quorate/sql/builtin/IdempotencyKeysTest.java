@@ -3,6 +3,7 @@ package dev.quorate.sql.builtin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.table.KeySpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -35,20 +36,36 @@ class IdempotencyKeysTest extends DatabaseTest {
   }
 
   @Test
-  void keyLastsSevenDaysAndIsThenDiscarded() {
+  void keyIsCommittedWhileADuplicateHoldsItsLock() {
     session.execute(CLAIM);
-    for (int offsetDays : new int[] {-7, 7}) {
+    assertThat(other.getSqlState("BEGIN;" + CLAIM)).isEqualTo("23505");
+    assertThat(session.query(STATUS)).containsExactly("committed");
+  }
+
+  @Test
+  void clockJumpsDoNotAffectAKey() {
+    session.execute(CLAIM);
+    for (int offsetDays : new int[] {-30, 30, 0}) {
       database.setClockOffset(Duration.ofDays(offsetDays));
-      session.execute("SELECT quorate_set_idempotency_key('purge" + offsetDays + "')");
+      session.execute("SELECT quorate_set_idempotency_key('other" + offsetDays + "')");
       assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
     }
-    database.setClockOffset(Duration.ofDays(21));
-    session.execute("SELECT quorate_set_idempotency_key('purge')");
-    database.getStorage().waitUntilApplied();
-    database.failOver();
+  }
 
-    database.setClockOffset(Duration.ZERO);
+  @Test
+  void keyLastsEightDaysOfUptimeAndIsLaterDiscarded() {
+    int epochHours = 8 * 24;
+    database.getStorage().advanceUptime(epochHours - 1);
+    session.execute(CLAIM);
+    database.getStorage().advanceUptime(epochHours);
+    session.execute("SELECT quorate_set_idempotency_key('second')");
+    assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
+
+    database.getStorage().advanceUptime(1);
     assertThat(session.query(STATUS)).containsExactly("not committed");
+    database.getStorage().advanceUptime(epochHours);
+    session.execute("SELECT quorate_set_idempotency_key('third')");
+    assertThat(countKeys(KeySpace.IDEMPOTENCY, 0, -1)).isEqualTo(2);
   }
 
   @Test

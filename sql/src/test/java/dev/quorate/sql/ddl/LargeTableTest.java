@@ -8,7 +8,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.table.KeySpace;
-import dev.quorate.transaction.KeyCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +64,7 @@ class LargeTableTest extends DatabaseTest {
     session.execute("ALTER TABLE big ADD extra int NOT NULL DEFAULT 2, ALTER value TYPE bigint");
 
     assertThat(session.query("SELECT sum(extra) FROM big")).containsExactly("80000");
-    assertThat(countKeys(storageId, storageId + 1)).isEqualTo(ROW_COUNT);
+    assertThat(countKeys(KeySpace.DATA, storageId, storageId + 1)).isEqualTo(ROW_COUNT);
   }
 
   @Test
@@ -108,7 +107,7 @@ class LargeTableTest extends DatabaseTest {
     Index index = (Index) readCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, "by_value");
     String rowCount = session.query("SELECT count(*) FROM big").getFirst();
     assertThat(index.valid()).isTrue();
-    assertThat(countKeys(index.storageId(), index.storageId() + 1))
+    assertThat(countKeys(KeySpace.DATA, index.storageId(), index.storageId() + 1))
         .isEqualTo(Long.parseLong(rowCount));
     String lookUpEachRow =
         "SELECT count(*) FROM big a WHERE id = (SELECT id FROM big b WHERE b.value = a.value)";
@@ -133,22 +132,6 @@ class LargeTableTest extends DatabaseTest {
   }
 
   private long countDataKeys() {
-    return countKeys(0, -1);
-  }
-
-  private long countKeys(int firstStorageId, int endStorageId) {
-    return readInTransaction(transaction -> {
-      long count = 0;
-      try (KeyCursor cursor =
-          transaction.scanWithoutValidation(
-              KeySpace.DATA.getPrefix(firstStorageId),
-              KeySpace.DATA.getPrefix(endStorageId),
-              false)) {
-        while (cursor.next()) {
-          count++;
-        }
-      }
-      return count;
-    });
+    return countKeys(KeySpace.DATA, 0, -1);
   }
 }

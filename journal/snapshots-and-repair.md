@@ -21,6 +21,12 @@ second; it was not tuned. The one measurement so far is not a benchmark: at a lo
 on 32 cores, with TLS and the ledger running, a wiped node received and installed its rows, 150 to
 220 MB, in 4.7 s, and no election took place.
 
+In a later run, with 200,000 shipments (a 77 MiB checkpoint), 500 transactions a second and a load
+average of about 35, four transfers took 0.74 to 1.03 s. A fifth had its sender paused midway. As
+first written, the receiver would have waited 60 s for the silent sender and refused the new
+coordinator meanwhile; now a new transfer closes the previous one, and the node was ready 2.0 s after
+the pause.
+
 A transfer is not resumable. At 2 TB it takes over two hours, so that is the first thing to add for
 unreliable networks: table files are immutable, and a receiver could list the ones it has.
 

@@ -8,6 +8,7 @@ import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -33,6 +34,7 @@ public final class Node implements AutoCloseable {
   private final CloseStack resources = new CloseStack();
   private final NodeMetrics metrics;
   private final AtomicBoolean reopening = new AtomicBoolean();
+  private @Nullable CompletableFuture<Void> warmUpResult;
   private volatile @Nullable NodeRuntime runtime;
   private volatile String waitingReason = "opening the data directory";
   private volatile boolean closed;
@@ -70,7 +72,7 @@ public final class Node implements AutoCloseable {
       }
       handleFailure(e);
     }
-    resources.addAction(Thread.ofPlatform().name("warm-up").daemon().start(this::warmUp)::join);
+
     LOGGER.info(
         "node {} listens on {}: SQL port {}, peer port {}, HTTP port {}",
         config.nodeId(),
@@ -91,6 +93,11 @@ public final class Node implements AutoCloseable {
   private synchronized void openRuntime() throws IOException {
     if (!closed) {
       runtime = NodeRuntime.start(config, directory, metrics.getRegistry(), this::handleFailure);
+      if (warmUpResult == null) {
+        warmUpResult =
+            CompletableFuture.runAsync(
+                this::warmUp, Thread.ofPlatform().name("warm-up").daemon()::start);
+      }
     }
   }
 
@@ -100,6 +107,9 @@ public final class Node implements AutoCloseable {
     if (current != null) {
       current.close();
       metrics.removeRuntimeGauges();
+    }
+    if (warmUpResult != null) {
+      warmUpResult.join(); // It uses the temporary directory.
     }
   }
 

@@ -62,8 +62,7 @@ final class StatementCompiler {
         new StatementDescription(
             binder.getParameterTypes(takesParameters ? statement.getParameterCount() : 0),
             plan.getColumns()),
-        // Only the choice of joins depends on the sizes of tables.
-        resolver.getUsedTableOids().size() > 1
+        binder.dependsOnTableSizes()
             ? context.getStatementTimestamp() + lifetimeMicros
             : Long.MAX_VALUE,
         resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),

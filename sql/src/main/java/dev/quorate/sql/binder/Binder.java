@@ -193,6 +193,11 @@ public final class Binder {
     return statement.slots.getSlotCount();
   }
 
+  /** Returns whether the plans so far were chosen by the sizes of tables. */
+  public boolean dependsOnTableSizes() {
+    return planner.hasEstimatedSizes();
+  }
+
   /** Returns whether the statement has FOR UPDATE or a weaker form, in a subquery or view too. */
   public boolean locksRows() {
     return statement.locksRows;

@@ -13,14 +13,18 @@ public record Sort(Operator input, RowLayout layout, RowOrder order, int rowLimi
     implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
-    long rowLimit = rowLimitSlot == Slot.NO_INDEX ? Sorter.UNBOUNDED : (Long) frame[rowLimitSlot];
-    Sorter sorter = new Sorter(layout, order, rowLimit, context);
+    Sorter sorter = createSorter(frame, context);
     try (Cursor source = input.open(frame, context)) {
       while (source.next()) {
         sorter.add(layout.captureRow(frame));
       }
     }
     return sorter.createCursor(frame);
+  }
+
+  Sorter createSorter(Object[] frame, QueryContext context) {
+    long rowLimit = rowLimitSlot == Slot.NO_INDEX ? Sorter.UNBOUNDED : (Long) frame[rowLimitSlot];
+    return new Sorter(layout, order, rowLimit, context);
   }
 
   @Override

@@ -48,6 +48,10 @@ final class AccessPlanner {
     unvalidatedTables.add(table);
   }
 
+  boolean hasEstimatedSizes() {
+    return !rowCountsByTableOid.isEmpty();
+  }
+
   Plan planScan(BoundTable table, Request request) {
     List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
@@ -159,7 +163,7 @@ final class AccessPlanner {
   }
 
   private double estimateRowCount(BoundTable table) {
-    if (planner.slots.getTableCount() == 1) {
+    if (!planner.slots.hasSeveralTables()) {
       return SINGLE_TABLE_ROWS;
     }
     TableLayout layout = table.getLayout();

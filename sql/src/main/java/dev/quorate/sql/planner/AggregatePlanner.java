@@ -70,7 +70,7 @@ final class AggregatePlanner {
             && node.calls().stream().anyMatch(call -> call.needsSort() || hasGrowingState(call));
     Plan input =
         needsSort
-            ? planner.planSort(node.input(), order, inputRequest, Slot.NO_INDEX)
+            ? new SortPlanner(planner).planSort(node.input(), order, inputRequest)
             : planner.planNode(node.input(), inputRequest);
     boolean isSorted = input.satisfiesOrder(inputRequest);
     List<Slot> groupSlots = new ArrayList<>(node.keys());

@@ -18,9 +18,9 @@ import java.util.List;
 /** The cost model, in microseconds, and the selectivity of conditions. */
 final class Costs {
   static final double EXPRESSION = 0.02;
-  static final double SCANNED_ROW = 0.3;
+  static final double SCANNED_ROW = 0.4;
   static final double POINT_READ = 2.5;
-  static final double SEEK = 5;
+  static final double SEEK = 8;
   static final double HASHED_ROW = 0.2;
   static final double HASH_PROBE = 0.1;
   private static final double SORT_COMPARISON = 0.03;
@@ -36,7 +36,14 @@ final class Costs {
 
   static final double EQUALITY_SELECTIVITY = 0.02;
   static final double INEQUALITY_SELECTIVITY = 0.33;
-  static final double RANGE_SELECTIVITY = 0.005;
+
+  /**
+   * The most rows that an index range is assumed to have. A low guess is the safer one: it starts a
+   * join from the range, and the probes that follow switch to a hash table if there are many.
+   */
+  static final double CLOSED_RANGE_ROWS = 100;
+
+  static final double OPEN_RANGE_ROWS = 1000;
 
   private Costs() {}
 

@@ -142,11 +142,12 @@ final class IndexMatch {
         entryCount = Math.min(entryCount / 2, Costs.MAX_DUPLICATES);
       }
     }
-    if (lower != null && upper != null) {
-      entryCount *= entryCount > Costs.MAX_DUPLICATES ? Costs.RANGE_SELECTIVITY : 0.25;
-    } else if (lower != null || upper != null) {
-      // Less than the usual guess: an open range on an indexed column mostly selects recent rows.
-      entryCount *= entryCount > Costs.MAX_DUPLICATES ? 10 * Costs.RANGE_SELECTIVITY : 0.5;
+    if (lower != null || upper != null) {
+      boolean isClosed = lower != null && upper != null;
+      entryCount =
+          Math.min(
+              entryCount / (isClosed ? 10 : 3),
+              isClosed ? Costs.CLOSED_RANGE_ROWS : Costs.OPEN_RANGE_ROWS);
     }
     return Math.max(entryCount, 1.1) * estimateSpanCount();
   }

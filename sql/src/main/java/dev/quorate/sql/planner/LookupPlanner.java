@@ -26,6 +26,11 @@ final class LookupPlanner {
 
   private record Lookup(HashLookup operator, Plan build) {}
 
+  /** A run that is this many times cheaper than reading all rows must be using an index. */
+  private static final double INDEX_ADVANTAGE = 4;
+
+  private static final double MAX_PREFERRED_PROBE_COUNT = 10_000;
+
   private final Planner planner;
 
   LookupPlanner(Planner planner) {
@@ -66,7 +71,9 @@ final class LookupPlanner {
     // A row goal assumes that a match comes early. If there is none, each run scans everything.
     Request comparison =
         equalities.isEmpty() ? request : request.withOrder(request.order(), Request.ALL_ROWS);
-    if (direct == null || hashed.getCost(comparison) < direct.getCost(comparison)) {
+    if (direct == null
+        || (hashed.getCost(comparison) < direct.getCost(comparison)
+            && !prefersIndex(direct, lookup.build(), request))) {
       return new Choice(hashed, !equalities.isEmpty());
     }
     boolean mayAdapt = !equalities.isEmpty() && (request.order().isEmpty() || !direct.isOrdered());
@@ -75,6 +82,14 @@ final class LookupPlanner {
             ? addHashFallback(direct, hashed, scan.table())
             : direct,
         false);
+  }
+
+  /**
+   * Probes stay cheap if the table has grown since it was planned for, and a hash table does not.
+   */
+  private static boolean prefersIndex(Plan direct, Plan build, Request request) {
+    boolean isIndexed = direct.totalCost() < build.totalCost() / INDEX_ADVANTAGE;
+    return isIndexed && request.loopCount() <= MAX_PREFERRED_PROBE_COUNT;
   }
 
   private Plan addHashFallback(Plan indexed, Plan hashed, BoundTable table) {

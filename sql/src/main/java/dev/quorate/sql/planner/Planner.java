@@ -5,7 +5,6 @@ import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
-import dev.quorate.sql.executor.Limit;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Project;
@@ -16,7 +15,6 @@ import dev.quorate.sql.executor.Repeat;
 import dev.quorate.sql.executor.RowLayout;
 import dev.quorate.sql.executor.RowOrder;
 import dev.quorate.sql.executor.SetCall;
-import dev.quorate.sql.executor.Sort;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.executor.Unique;
 import dev.quorate.sql.executor.ValuesScan;
@@ -28,7 +26,6 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -99,6 +96,10 @@ public final class Planner {
     return compiler.getSubplans();
   }
 
+  public boolean hasEstimatedSizes() {
+    return access.hasEstimatedSizes();
+  }
+
   boolean isOverBudget() {
     return plannedNodeCount > SEARCH_BUDGET;
   }
@@ -118,7 +119,7 @@ public final class Planner {
           case LogicalNode.Aggregate aggregate ->
               new AggregatePlanner(this).plan(aggregate, request);
           case LogicalNode.Sort sort ->
-              planSort(sort.input(), sort.order(), request, Slot.NO_INDEX);
+              new SortPlanner(this).planSort(sort.input(), sort.order(), request);
           case LogicalNode.Lock lock -> new LockPlanner(this).plan(lock, request);
           case LogicalNode.Append append -> planAppend(append, request);
           case LogicalNode.CommonTableScan(CommonTable table, List<Slot> columns)
@@ -204,7 +205,7 @@ public final class Planner {
       case LogicalNode.RecursiveUnion union -> planRecursiveUnion(union, request);
       case LogicalNode.WindowAggregate window -> planWindow(window, request);
       case LogicalNode.ProjectSet projectSet -> planProjectSet(projectSet, request);
-      case LogicalNode.Limit limit -> planLimit(limit, request);
+      case LogicalNode.Limit limit -> new SortPlanner(this).planLimit(limit, request);
       case LogicalNode.Unique unique -> {
         Plan input = planNode(unique.input(), request.requiring(unique.keys()));
         RowOrder keys = new RowOrder(OrderKey.createAscending(unique.keys()));
@@ -283,61 +284,10 @@ public final class Planner {
         new Project(input.operator(), computedSlots, Scalars.mapAll(values, compiler::compile)), 1);
   }
 
-  /** Plans {@code node} in {@code order}, sorting it unless it has a plan that is in that order. */
-  Plan planSort(LogicalNode node, List<OrderKey> order, Request request, int rowLimitSlot) {
-    List<Scalar> keys = OrderKey.getValues(order);
-    Request inputRequest = request.requiring(keys).withOrder(order, request.rowGoal());
-    Plan input = planNode(node, inputRequest);
-    if (input.satisfiesOrder(inputRequest)) {
-      return input.withOrdered(request.isSatisfiedBy(order));
-    }
-    RowLayout layout = createLayout(keys, node, request);
-    Operator sort = new Sort(input.operator(), layout, new RowOrder(order), rowLimitSlot);
-    double cost = input.getCost(inputRequest);
-    return measure(
-        new Plan(sort, input.rowCount(), cost, cost, request.isSatisfiedBy(order), false));
-  }
-
   /** Returns the layout of {@code keys} and of the other required slots of {@code node}. */
   RowLayout createLayout(List<? extends Scalar> keys, LogicalNode node, Request request) {
     return slots.createLayout(
         keys, SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()));
-  }
-
-  private Plan planLimit(LogicalNode.Limit limit, Request request) {
-    double count = limit.count() == null ? Request.ALL_ROWS : Costs.estimateCount(limit.count());
-    double rowGoal = count + (limit.offset() == null ? 0 : Costs.estimateCount(limit.offset()));
-    Request inputRequest = request.requiring(OrderKey.getValues(limit.ties()));
-    int rowLimitSlot = Slot.NO_INDEX;
-    Plan input;
-    if (limit.input() instanceof LogicalNode.Sort sort) {
-      if (limit.ties().isEmpty()) {
-        rowLimitSlot = slots.allocate(Types.INT8, "row limit").index();
-      }
-      input =
-          planSort(
-              sort.input(),
-              sort.order(),
-              inputRequest.withOrder(request.order(), rowGoal),
-              rowLimitSlot);
-    } else {
-      input =
-          planNode(limit.input(), inputRequest.withOrder(List.of(), rowGoal)).withOrdered(false);
-    }
-    Operator operator =
-        new Limit(
-            input.operator(),
-            limit.count() == null ? null : compiler.compile(limit.count()),
-            limit.offset() == null ? null : compiler.compile(limit.offset()),
-            limit.ties().isEmpty() ? null : new RowOrder(limit.ties()),
-            rowLimitSlot);
-    return new Plan(
-        operator,
-        Math.min(input.rowCount(), count),
-        input.startupCost(),
-        Costs.interpolate(input.startupCost(), input.totalCost(), input.rowCount(), rowGoal),
-        input.isOrdered(),
-        input.isSingleRow() || (count <= 1 && limit.ties().isEmpty()));
   }
 
   private Plan planAppend(LogicalNode.Append append, Request request) {

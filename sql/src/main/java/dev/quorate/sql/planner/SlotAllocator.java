@@ -63,7 +63,10 @@ public final class SlotAllocator {
     tableCount++;
   }
 
-  int getTableCount() {
-    return tableCount;
+  /**
+   * Returns whether the statement reads tables more than once, so that their sizes affect its plan.
+   */
+  boolean hasSeveralTables() {
+    return tableCount > 1;
   }
 }

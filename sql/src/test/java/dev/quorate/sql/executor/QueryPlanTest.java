@@ -56,6 +56,7 @@ class QueryPlanTest {
           SELECT * FROM item ORDER BY a DESC, b DESC LIMIT 3                      | Index Scan Backward using item_pkey
           SELECT * FROM item WHERE (a, b) > (50, 5) ORDER BY a, b LIMIT 3         | Index Scan using item_pkey
           SELECT rank() OVER (ORDER BY a, b) FROM item LIMIT 3                    | Index Scan using item_pkey
+          SELECT (SELECT max(name) FROM emp WHERE dept_id = d.id) FROM dept d WHERE id < 3 | Index Scan using emp_dept
           SELECT min(d), max(c) FROM item                                         | Index Only Scan Backward using item_d
           SELECT * FROM emp WHERE lower(name) = 'bob'                             | Index Scan using emp_name
           SELECT * FROM emp WHERE active AND hired = '2001-01-15'                 | Index Scan using emp_hired
@@ -95,6 +96,13 @@ class QueryPlanTest {
         "SELECT count(*) FROM item x WHERE NOT EXISTS (SELECT FROM item y WHERE y.c = x.a * 100 + x.b)";
     assertThat(explainQuery(sql)).contains("Adaptive Lookup", "using item_c", "Hash Cond");
     assertThat(session.query(sql)).containsExactly("9001");
+  }
+
+  @Test
+  void limitReadsOnlyTheFirstGroupsOfPartlyOrderedInput() {
+    String plan = explainQuery("SELECT * FROM item ORDER BY a DESC, d LIMIT 5");
+    assertThat(plan).contains("Incremental Sort");
+    assertThat(countRows(plan)).as(plan).isLessThan(200);
   }
 
   @Test

@@ -54,8 +54,8 @@ A key with no other condition is locked and read in one call. With another condi
 first, since PostgreSQL does not lock a row that fails it.
 
 SKIP LOCKED scans without validation, or every worker of a queue would conflict with the others.
-The first version rechecked a row only if it differed from the scanned value. Eight clients claiming
-8,000 jobs through a secondary index then claimed 1,381 of them more than once: a lock advanced the
+The first version rechecked a row only if it differed from the scanned value. Eight clients making
+8,000 claims through a secondary index then took 1,381 jobs more than once: a lock advanced the
 snapshot under the open index cursor, so an old entry located a new row, and the index condition was
 no longer part of the filter. An unvalidated index scan now tests the row in full. Each of five queue
 patterns then claimed every job once, at both isolation levels.

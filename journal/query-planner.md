@@ -50,8 +50,8 @@ a million rows in each table, old and new alternating, load average about 32:
 | Seeks, then a hash table | 4,339, 4,587, 4,040 |
 
 A seek costs about 8 µs, since it opens a RocksDB iterator. This is still the widest gap to
-PostgreSQL, which needs 0.2 s. A merge join would need 1.5 s for its two scans alone, so it was not
-built.
+PostgreSQL, which needs 0.2 s. A merge join would need about 1.5 s for its two scans alone, so it
+was not built.
 
 ## Beside PostgreSQL 15
 

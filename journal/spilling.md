@@ -20,14 +20,14 @@ overflow is an index that is probed in place. Two million random probes:
 | A chained hash table in a mapped file | 5,334, 5,023, 4,461 |
 
 The sorted form reused the sorter and looked like less code. But each probe made a system call and
-decoded a whole block. The mapped table decodes one row, and its profile is cache misses. Its pages
+decoded a whole block. The mapped table decodes one row, and its time goes to random loads. Its pages
 belong to the kernel, which can evict them; a table larger than RAM would cost random reads, and that
 case was not measured.
 
 ## Sorts
 
 Runs are merged 64 at a time. Under a LIMIT the buffer is cut back whenever it doubles, and its last
-row rejects later ones. Comparing boxed rows was dominated by cache misses, so a prefix of the first
+row rejects later ones. Each comparison of boxed rows follows several pointers, so a prefix of the first
 key and the row's position are now packed into a `long`, and only ties touch the rows.
 
 | Sort | Comparator, ms | Packed prefix, ms |

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.With;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
@@ -64,6 +65,12 @@ public final class Binder {
   public QueryPlan planStatement(DataStatement dataStatement) {
     Scope scope = createScope();
     statement.topLevelScope = scope;
+    With with = dataStatement.with();
+    if (!(dataStatement instanceof Query)
+        || (with != null
+            && with.ctes().stream().anyMatch(cte -> !(cte.statement() instanceof Query)))) {
+      statement.modifyingStatement = dataStatement;
+    }
     QueryPlan plan =
         dataStatement instanceof Query query
             ? planQuery(

@@ -1,7 +1,9 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -120,11 +122,26 @@ final class CteBinding {
             definition.name(),
             query.node(),
             query.getValues().stream().map(Slot.class::cast).toList(),
-            definition.materialization() != With.Materialization.MATERIALIZED);
+            mayInline());
     if (!(definition.statement() instanceof Query)) {
       definitionScope.statement.modifications.add(table.createScan(List.of()));
     }
     return table;
+  }
+
+  /**
+   * The planner inlines an only scan, but in a modification it may not have seen the later ones.
+   */
+  private boolean mayInline() {
+    if (definition.materialization() == With.Materialization.MATERIALIZED) {
+      return false;
+    }
+    DataStatement root = definitionScope.statement.modifyingStatement;
+    return root == null
+        || Trees.findAll(root, FromItem.Relation.class).stream()
+                .filter(item -> item.name().name().equals(definition.name()))
+                .count()
+            <= 1;
   }
 
   private List<BoundColumn> renameColumns(BoundQuery query) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -36,6 +37,9 @@ final class StatementState {
 
   /** The scope around the statement itself, once it is known. */
   @Nullable Scope topLevelScope;
+
+  /** The statement, if it modifies rows. Its parts are then planned before all are bound. */
+  @Nullable DataStatement modifyingStatement;
 
   boolean locksRows;
 

@@ -28,7 +28,8 @@ class QueryScriptTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"expressions", "access", "joins", "subqueries", "grouping"})
+  @ValueSource(
+      strings = {"expressions", "combinations", "access", "joins", "subqueries", "grouping"})
   void resultsMatchPostgresInMemory(String script) throws IOException {
     runScript(script, "64MB");
   }

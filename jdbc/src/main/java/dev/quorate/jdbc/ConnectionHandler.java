@@ -140,7 +140,7 @@ final class ConnectionHandler implements Invocation.Handler {
         && !hasSessionState
         && openStatementCount.get() == 0
         && !isInTransaction(current.connection())
-        && NodeConnector.hasFailedRecently(current.address())) {
+        && current.hasNodeFailed()) {
       node = null;
       current.connection().abort(Runnable::run);
     }

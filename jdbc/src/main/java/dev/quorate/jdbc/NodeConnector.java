@@ -7,6 +7,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -30,7 +32,12 @@ final class NodeConnector {
       new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   /** A pgjdbc connection and the HOST:PORT that it is on. */
-  record NodeConnection(BaseConnection connection, String address) {}
+  record NodeConnection(BaseConnection connection, String address, long connectedNanos) {
+    /** A failure from before the connection was made says nothing about it. */
+    boolean hasNodeFailed() {
+      return hasFailedRecently(address) && getFailureNanos(address) - connectedNanos > 0;
+    }
+  }
 
   private final Driver pgjdbc;
   private final Properties properties = new Properties();
@@ -68,7 +75,11 @@ final class NodeConnector {
     LAST_FAILURE_NANOS.put(address, System.nanoTime());
   }
 
-  static boolean hasFailedRecently(String address) {
+  private static long getFailureNanos(String address) {
+    return LAST_FAILURE_NANOS.getOrDefault(address, 0L);
+  }
+
+  private static boolean hasFailedRecently(String address) {
     Long failureNanos = LAST_FAILURE_NANOS.get(address);
     return failureNanos != null && System.nanoTime() - failureNanos < AVOID_NANOS;
   }
@@ -86,7 +97,7 @@ final class NodeConnector {
       for (String address : orderAddresses()) {
         long startNanos = System.nanoTime();
         try {
-          return new NodeConnection(connect(address, timeoutSeconds), address);
+          return new NodeConnection(connect(address, timeoutSeconds), address, startNanos);
         } catch (SQLException e) {
           if (!SqlErrors.isNodeFailure(e) && !TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
             throw e;
@@ -110,7 +121,10 @@ final class NodeConnector {
     addresses.forEach(address -> (hasFailedRecently(address) ? failed : healthy).add(address));
     int rotation = NEXT_NODE_INDEX.getAndIncrement();
     Collections.rotate(healthy, rotation);
-    Collections.rotate(failed, rotation);
+    // After an outage of the whole cluster, the oldest failure is the likeliest to be over.
+    Map<String, Long> failureNanos = new HashMap<>();
+    failed.forEach(address -> failureNanos.put(address, getFailureNanos(address)));
+    failed.sort(Comparator.comparing(address -> failureNanos.getOrDefault(address, 0L)));
     healthy.addAll(failed);
     return healthy;
   }

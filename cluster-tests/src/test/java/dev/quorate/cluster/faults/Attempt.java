@@ -51,6 +51,10 @@ record Attempt(
     return operations.stream().filter(Append.class::isInstance).map(Append.class::cast).toList();
   }
 
+  boolean hasRead() {
+    return operations.stream().anyMatch(Read.class::isInstance);
+  }
+
   boolean isAcknowledgedWrite() {
     return result == Result.ACKNOWLEDGED && operations.stream().anyMatch(Append.class::isInstance);
   }

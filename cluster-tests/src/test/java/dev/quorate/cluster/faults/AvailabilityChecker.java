@@ -44,7 +44,7 @@ final class AvailabilityChecker {
         if (loss.nodeIds().contains(attempt.nodeId())
             && attempt.startNanos() > loss.startNanos()
             && attempt.endNanos() < loss.endNanos()
-            && attempt.isAcknowledgedWrite()) {
+            && (attempt.isAcknowledgedWrite() || (loss.affectsReads() && attempt.hasRead()))) {
           violations.add(Promise.QUORUM, "%s during %s", attempt, loss);
         }
       }

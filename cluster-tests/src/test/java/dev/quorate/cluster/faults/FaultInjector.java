@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -214,7 +213,7 @@ final class FaultInjector {
     long startNanos = System.nanoTime();
     sleepMillis(chooseFaultMillis());
     waitForHealthyWriters();
-    recordQuorumLoss(minorityNodeIds, startNanos);
+    recordQuorumLoss(minorityNodeIds, startNanos, true);
     if (random.nextBoolean()) {
       network.closeBlockedConnections();
     }
@@ -234,7 +233,7 @@ final class FaultInjector {
     long startNanos = System.nanoTime();
     sleepMillis(SHORT_FAULT_MILLIS);
     nodeIds.add(Attempt.WRAPPER);
-    recordQuorumLoss(nodeIds, startNanos);
+    recordQuorumLoss(nodeIds, startNanos, false);
     setDiskState(nodeIds.subList(0, 3), DiskState.HEALTHY);
   }
 
@@ -295,7 +294,7 @@ final class FaultInjector {
     restartWithOtherDisk(restoredNodeId, restoreImage);
     Timing.waitUntil("the node starts", () -> cluster.getStatus(restoredNodeId).isPresent());
     sleepMillis(LONG_FAULT_MILLIS);
-    recordQuorumLoss(cluster.getNodeIds(), startNanos);
+    recordQuorumLoss(cluster.getNodeIds(), startNanos, true);
     network.unblock(cluster.getNodeIds());
   }
 
@@ -313,7 +312,10 @@ final class FaultInjector {
 
   private void restartWithOtherDisk(int nodeId, boolean restoreImage) throws IOException {
     cluster.wipe(nodeId);
-    deleteMemoryMark(nodeId);
+    // A disk can also be exchanged without a reboot, and the mark must then not prove it.
+    if (random.nextInt(3) > 0) {
+      deleteMemoryMark(nodeId);
+    }
     if (restoreImage) {
       Files.move(getImageDirectory(nodeId), cluster.getDataDirectory(nodeId));
     }
@@ -343,8 +345,9 @@ final class FaultInjector {
     }
   }
 
-  private void recordQuorumLoss(List<Integer> nodeIds, long startNanos) {
-    history.quorumLosses.add(new QuorumLoss(new HashSet<>(nodeIds), startNanos, System.nanoTime()));
+  private void recordQuorumLoss(List<Integer> nodeIds, long startNanos, boolean affectsReads) {
+    history.quorumLosses.add(
+        new QuorumLoss(Set.copyOf(nodeIds), startNanos, System.nanoTime(), affectsReads));
   }
 
   private void waitForHealthyWriters() {

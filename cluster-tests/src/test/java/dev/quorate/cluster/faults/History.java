@@ -52,8 +52,12 @@ final class History {
     }
   }
 
-  /** An interval in which the given nodes could not reach three working, current disks. */
-  record QuorumLoss(Set<Integer> nodeIds, long startNanos, long endNanos) {}
+  /**
+   * An interval in which the given nodes could not reach three working, current disks.
+   *
+   * @param affectsReads whether they could not reach a quorum that confirms a read either
+   */
+  record QuorumLoss(Set<Integer> nodeIds, long startNanos, long endNanos, boolean affectsReads) {}
 
   void writeTo(Path file) throws IOException {
     Files.write(

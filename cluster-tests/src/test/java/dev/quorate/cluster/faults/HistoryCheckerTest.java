@@ -243,8 +243,15 @@ class HistoryCheckerTest {
 
   @Test
   void findsACommitWithoutAQuorum() {
-    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(-1), toNanos(2)));
+    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(-1), toNanos(2), false));
     addCommit(ACKNOWLEDGED, null, null, 1);
+    assertBroken(Promise.QUORUM);
+  }
+
+  @Test
+  void findsAReadWithoutAQuorum() {
+    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(-1), toNanos(2), true));
+    add(0, 1, ACKNOWLEDGED, read(X));
     assertBroken(Promise.QUORUM);
   }
 

@@ -88,7 +88,7 @@ final class OutcomeChecker {
     for (StatusQuery query : queries) {
       boolean isProvisional = query.answer() != null && provisionalAnswers.contains(query.answer());
       if (!isFinal.test(query) && !(isProvisional && query.startNanos() <= knownNanos)) {
-        violations.add(promise, "%s contradicts %s, with queries %s", query, attempts, queries);
+        violations.add(promise, "%s contradicts %s", query, attempts);
       }
     }
   }

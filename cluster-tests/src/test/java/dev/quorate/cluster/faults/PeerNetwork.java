@@ -17,8 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * nor the end of a stream, so a partition is silent, as on a real network.
  */
 final class PeerNetwork implements LocalCluster.PeerRouter, Closeable {
-  private static final int BLOCKED_POLL_MILLIS = 2;
-
   private final Map<Direction, ServerSocket> listeners = new ConcurrentHashMap<>();
   private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
   private final Set<Stream> streams = ConcurrentHashMap.newKeySet();
@@ -54,16 +52,17 @@ final class PeerNetwork implements LocalCluster.PeerRouter, Closeable {
   }
 
   /** Closes the connections that have a blocked direction, which discards their delayed bytes. */
-  void closeBlockedConnections() {
+  synchronized void closeBlockedConnections() {
     streams.stream()
         .filter(stream -> blockedDirections.contains(stream.direction()))
         .forEach(PeerNetwork::closeStream);
   }
 
   /** Delivers the delayed bytes of every direction that the given nodes have among each other. */
-  void unblock(Collection<Integer> nodeIds) {
+  synchronized void unblock(Collection<Integer> nodeIds) {
     blockedDirections.removeIf(direction ->
         nodeIds.contains(direction.sourceNodeId()) && nodeIds.contains(direction.targetNodeId()));
+    notifyAll();
   }
 
   private ServerSocket startProxy(Direction direction, int targetPort) {
@@ -119,9 +118,13 @@ final class PeerNetwork implements LocalCluster.PeerRouter, Closeable {
     streams.remove(stream);
   }
 
-  private void waitWhileBlocked(Stream stream) {
-    while (blockedDirections.contains(stream.direction()) && !stream.target().isClosed()) {
-      Timing.sleepMillis(BLOCKED_POLL_MILLIS);
+  private synchronized void waitWhileBlocked(Stream stream) {
+    try {
+      while (blockedDirections.contains(stream.direction()) && !stream.target().isClosed()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -135,10 +138,11 @@ final class PeerNetwork implements LocalCluster.PeerRouter, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     for (ServerSocket listener : listeners.values()) {
       listener.close();
     }
     streams.forEach(PeerNetwork::closeStream);
+    notifyAll();
   }
 }

@@ -4,7 +4,7 @@ package dev.quorate.cluster.faults;
 enum Promise {
   /** Every write of an acknowledged commit is in the final state. */
   DURABILITY,
-  /** No write is acknowledged by a minority, or while three disks cannot sync. */
+  /** A minority answers no read or write, and nothing commits while three disks cannot sync. */
   QUORUM,
   /** Neither a reader nor the final state has part of a transaction. */
   ATOMICITY,

@@ -87,16 +87,11 @@ public final class Coordinator implements AutoCloseable {
       synchronized (commitMutex) {
         fencedIds.add(transactionId);
       }
-      try (View view = history.acquireView()) {
-        Commit commit = findUnapplied(view, transactionId);
-        if (commit != null) {
-          return commit.durability.thenApply(done -> Outcome.COMMITTED);
-        }
-        Outcome outcome = view.applied.getOutcome(transactionId);
-        return outcome == Outcome.IN_PROGRESS
-            ? logAbort(transactionId).thenApply(done -> Outcome.ABORTED)
-            : CompletableFuture.completedFuture(outcome);
-      }
+      return findOutcome(transactionId)
+          .thenCompose(outcome ->
+              outcome == Outcome.IN_PROGRESS
+                  ? logAbort(transactionId).thenApply(done -> Outcome.ABORTED)
+                  : CompletableFuture.completedFuture(outcome));
     } catch (TransactionException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -241,12 +236,8 @@ public final class Coordinator implements AutoCloseable {
   }
 
   Outcome getOutcome(long transactionId) {
-    try (View view = history.acquireView()) {
-      Commit commit = findUnapplied(view, transactionId);
-      return commit != null && commit.isDurable()
-          ? Outcome.COMMITTED
-          : view.applied.getOutcome(transactionId);
-    }
+    CompletableFuture<Outcome> outcome = findOutcome(transactionId);
+    return outcome.state() == Future.State.SUCCESS ? outcome.resultNow() : Outcome.IN_PROGRESS;
   }
 
   /** Returns null if both have succeeded, or else a future that fails with TERM_ENDED. */
@@ -289,14 +280,25 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private @Nullable Commit findUnapplied(View view, long transactionId) {
-    List<Commit> commits = view.getCommitsUpTo(history.getLast());
-    if (commits == null) {
-      try (View newer = history.acquireView()) {
-        return findUnapplied(newer, transactionId);
+  /**
+   * Returns the outcome, which is pending while an appended commit record is not durable. The rows
+   * and the commits after them must come from one view, or a commit could be missing from both.
+   */
+  private CompletableFuture<Outcome> findOutcome(long transactionId) {
+    while (true) {
+      try (View view = history.acquireView()) {
+        List<Commit> commits = view.getCommitsUpTo(history.getLast());
+        if (commits == null) {
+          continue;
+        }
+        for (Commit commit : commits) {
+          if (commit.transactionId == transactionId) {
+            return commit.durability.thenApply(done -> Outcome.COMMITTED);
+          }
+        }
+        return CompletableFuture.completedFuture(view.applied.getOutcome(transactionId));
       }
     }
-    return commits.stream().filter(c -> c.transactionId == transactionId).findAny().orElse(null);
   }
 
   private void notifyIfDrained() {

@@ -3,6 +3,7 @@ package dev.quorate.transaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,17 +88,28 @@ abstract class Lock {
     }
   }
 
-  /** Grants the requests at the front of the queue that no holder blocks, and returns them. */
+  /**
+   * Grants and returns the requests that no holder blocks. An upgrade never waits for another
+   * request, which may itself be waiting for the upgrading holder.
+   */
   final List<Request> grantWaiters() {
     if (queue == null) {
       return List.of();
     }
     List<Request> granted = new ArrayList<>(1);
-    while (!queue.isEmpty()
-        && !conflictsWithHolder(queue.getFirst().owner(), queue.getFirst().mode())) {
-      Request request = queue.removeFirst();
-      grant(request.owner(), request.mode());
-      granted.add(request);
+    boolean hasBlockedRequest = false;
+    for (Iterator<Request> requests = queue.iterator(); requests.hasNext(); ) {
+      Request request = requests.next();
+      if (hasBlockedRequest && !isUpgrade(request)) {
+        break;
+      }
+      if (conflictsWithHolder(request.owner(), request.mode())) {
+        hasBlockedRequest = true;
+      } else {
+        requests.remove();
+        grant(request.owner(), request.mode());
+        granted.add(request);
+      }
     }
     if (queue.isEmpty()) {
       queue = null;
@@ -107,7 +119,8 @@ abstract class Lock {
 
   /**
    * Adds the holders that must finish before {@code request} can be granted: those that block it,
-   * or a request ahead of it. Waiters wait for nothing else, so they need not be listed.
+   * and, unless it is an upgrade, those that own or block a request ahead of it. The other waiters
+   * wait for nothing else, so they need not be listed.
    */
   final void collectBlockers(Request request, List<LockOwner> blockers) {
     if (queue == null || LockModes.cover(getHeldModes(request.owner()), request.mode())) {
@@ -133,10 +146,17 @@ abstract class Lock {
     return queue == null ? List.of() : List.copyOf(queue);
   }
 
+  private boolean isUpgrade(Request request) {
+    return getHeldModes(request.owner()) != 0;
+  }
+
   private boolean blocksQueueUpTo(Request last, LockOwner holder, int heldModes) {
+    if (isUpgrade(last)) {
+      return !holder.equals(last.owner()) && LockModes.conflict(heldModes, last.mode());
+    }
     if (queue != null) {
       for (Request request : queue) {
-        if (!request.owner().equals(holder) && LockModes.conflict(heldModes, request.mode())) {
+        if (request.owner().equals(holder) || LockModes.conflict(heldModes, request.mode())) {
           return true;
         }
         if (request.owner().equals(last.owner())) {

@@ -39,10 +39,9 @@ final class ReadSet {
     rangeReads.add(read);
   }
 
-  void addTable(Long tableId) {
-    if (!tableIds.contains(tableId)) {
-      tableIds.add(tableId);
-    }
+  /** Returns false if {@code tableId} was already recorded. */
+  boolean addTable(Long tableId) {
+    return !tableIds.contains(tableId) && tableIds.add(tableId);
   }
 
   void addAll(ReadSet other) {

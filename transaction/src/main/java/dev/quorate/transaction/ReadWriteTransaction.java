@@ -346,9 +346,9 @@ final class ReadWriteTransaction extends BaseTransaction {
     switch (mode) {
       case READ -> current.recordTable(tableId);
       case WRITE -> {
-        if (locks.lockTableForWrite(tableId)
-            && coordinator.history.getLast().schemaVersion != current.getPosition().schemaVersion) {
-          advanceOrRerun();
+        if (locks.lockTableForWrite(tableId)) {
+          current.advanceIfSchemaChanged();
+          checkNotStale();
         }
       }
       case SHARE -> {

@@ -29,6 +29,9 @@ final class Snapshot {
   /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
   private boolean stale;
 
+  /** The schema for which the running attempt was planned. Catching up can move past it. */
+  private long attemptSchemaVersion;
+
   /** No value that the running attempt has read is from before this commit. */
   private long oldestReadSequence;
 
@@ -85,6 +88,7 @@ final class Snapshot {
       position = history.getLast();
       mayCatchUp = true;
     }
+    attemptSchemaVersion = position.schemaVersion;
     switchView();
     if (!hasOpenCursor) {
       oldestReadSequence = position.sequence;
@@ -108,7 +112,17 @@ final class Snapshot {
   }
 
   void recordTable(long tableId) {
-    attemptReads.addTable(tableId);
+    if (attemptReads.addTable(tableId)) {
+      stale |= position.schemaVersion != attemptSchemaVersion;
+    }
+  }
+
+  /** Makes the running attempt stale, at the newest commit, unless it has the newest schema. */
+  void advanceIfSchemaChanged() {
+    if (history.getLast().schemaVersion != attemptSchemaVersion) {
+      advance();
+      stale = true;
+    }
   }
 
   /** Reads {@code key}, whose {@code entry} the caller has looked up. */
@@ -131,14 +145,16 @@ final class Snapshot {
   byte @Nullable [] getNewest(RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
     while (true) {
       Version version = findCommitted(entry, history.getLast());
+      if (version != null && version.commit.sequence > position.sequence) {
+        advance();
+        // Under a KEY_SHARE lock, the row may have changed again before the new position.
+        version = findCommitted(entry, position);
+      }
       byte[] value = version == null ? entry.getBaseValue() : version.value();
       if (view.frozenCommits != null) {
         advance();
         switchView();
         continue;
-      }
-      if (version != null && version.commit.sequence > position.sequence) {
-        advance();
       }
       dependOnChanges(version, revealedMask);
       if (RowEntry.isUnknown(value)) {

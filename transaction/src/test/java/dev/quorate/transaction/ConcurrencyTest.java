@@ -99,6 +99,58 @@ class ConcurrencyTest extends TransactionFixture {
   }
 
   @Test
+  void rerunsStatementThatLocksTableAfterCatchingUpPastSchemaChange() {
+    Transaction writer = begin();
+    List<Long> plannedVersions = new ArrayList<>();
+    run(
+        writer,
+        () -> {
+          plannedVersions.add(writer.getSchemaVersion());
+          if (plannedVersions.size() == 1) {
+            Transaction indexBuild = begin();
+            run(
+                indexBuild,
+                () -> {
+                  indexBuild.lockTable(TABLE_ID, TableLockMode.SHARE);
+                  indexBuild.markSchemaChanged();
+                });
+            putRange(indexBuild, 0, 40);
+            indexBuild.commit().join();
+            database.waitUntilApplied();
+          }
+          for (int count = 0; count < 2_000; count++) {
+            writer.get(encodeKey(KEY_COUNT), VALUE_COLUMN);
+          }
+          writer.lockTable(TABLE_ID, TableLockMode.WRITE);
+          assertThat(writer.getSchemaVersion()).isEqualTo(plannedVersions.getLast());
+        });
+    assertThat(plannedVersions).hasSize(2);
+    writer.rollback();
+  }
+
+  @Test
+  void readsKeySharedRowAtItsSnapshot() {
+    commitValue(1, 0);
+    runThreads(
+        random -> {
+          Transaction transaction = begin();
+          if (random.nextBoolean()) {
+            add(transaction, 1, 1);
+          } else {
+            byte[] key = encodeKey(1);
+            run(
+                transaction,
+                () -> {
+                  byte[] locked = transaction.getForUpdate(key, LockMode.KEY_SHARE, VALUE_COLUMN);
+                  assertThat(locked).isEqualTo(transaction.get(key, VALUE_COLUMN));
+                });
+          }
+          transaction.commit();
+        },
+        2_500);
+  }
+
+  @Test
   void refusesTransactionsPastMemoryLimits() {
     Transaction first = begin();
     Transaction second = begin();

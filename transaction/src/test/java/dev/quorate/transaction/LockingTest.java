@@ -7,6 +7,7 @@ import dev.quorate.transaction.TransactionException.Reason;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LockingTest extends TransactionFixture {
@@ -104,6 +105,41 @@ class LockingTest extends TransactionFixture {
     assertFails(Reason.DEADLOCK, () -> put(second, 1, 0));
     first.rollback();
     second.rollback();
+  }
+
+  @Test
+  void grantsUpgradeBehindBlockedUpgrade() {
+    Transaction holder = begin();
+    Transaction updater = begin();
+    Transaction deleter = begin();
+    lock(updater, 1, LockMode.KEY_SHARE);
+    lock(deleter, 1, LockMode.KEY_SHARE);
+    put(holder, 1, 0);
+    CompletableFuture<?> updaterWait = assertWaits(updater, () -> put(updater, 1, 1));
+    CompletableFuture<?> deleterWait = assertWaits(deleter, () -> delete(deleter, 1));
+    holder.rollback();
+    assertThat(updaterWait).isDone();
+    assertThat(deleterWait).isNotDone();
+    updater.rollback();
+    assertThat(deleterWait).isDone();
+    deleter.rollback();
+  }
+
+  @Test
+  void detectsDeadlockThroughOvertakenWaiter() {
+    Transaction holder = begin();
+    Transaction waiter = begin();
+    Transaction sharer = begin();
+    Transaction deleter = begin();
+    lock(sharer, 1, LockMode.KEY_SHARE);
+    lock(deleter, 1, LockMode.KEY_SHARE);
+    put(holder, 1, 0);
+    put(waiter, 2, 0);
+    assertWaits(waiter, () -> put(waiter, 1, 0));
+    assertWaits(sharer, () -> put(sharer, 2, 0));
+    deleter.setBlocking(false);
+    assertFails(Reason.DEADLOCK, () -> delete(deleter, 1));
+    Stream.of(holder, waiter, sharer, deleter).forEach(Transaction::rollback);
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class NameResolver {
   private final Catalog catalog;
   private final Role role;
-  private final List<String> searchPath;
   private final List<Schema> pathSchemas = new ArrayList<>();
   private final List<View.Reference> viewReferences;
   private final Set<Integer> usedTableOids;
@@ -40,7 +39,6 @@ public final class NameResolver {
       Set<Integer> usedTableOids) {
     this.catalog = catalog;
     this.role = role;
-    this.searchPath = searchPath;
     this.viewReferences = viewReferences;
     this.usedTableOids = usedTableOids;
     for (String name : searchPath) {
@@ -72,10 +70,6 @@ public final class NameResolver {
 
   public Role getRole() {
     return role;
-  }
-
-  public List<String> getSearchPath() {
-    return searchPath;
   }
 
   /** Returns the schemas searched, as {@code current_schemas(includeImplicit)} does. */

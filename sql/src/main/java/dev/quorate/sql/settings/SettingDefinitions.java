@@ -160,7 +160,10 @@ public final class SettingDefinitions {
         "synchronous_commit",
         "on",
         "enum",
-        choose("on", "off", "local", "remote_write", "remote_apply"));
+        (name, value) ->
+            Set.of("local", "remote_write", "remote_apply").contains(value)
+                ? value
+                : SettingValues.normalizeBoolean(name, value));
     define(
         "plan_cache_mode",
         "auto",
@@ -182,6 +185,12 @@ public final class SettingDefinitions {
           "integer",
           (setting, value) -> SettingValues.normalizeInteger(setting, value, 0, Integer.MAX_VALUE));
     }
+    defineText("random_page_cost", "4");
+    defineText("seq_page_cost", "1");
+    defineText("effective_cache_size", "4GB");
+    defineText("log_statement", "none");
+    defineText("log_min_duration_statement", "-1");
+    defineText("default_text_search_config", "pg_catalog.simple");
     defineText("default_tablespace", "");
     defineText("default_table_access_method", "heap");
     defineText("default_toast_compression", "pglz");

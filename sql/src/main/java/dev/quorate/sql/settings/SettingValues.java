@@ -2,11 +2,11 @@ package dev.quorate.sql.settings;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -41,8 +41,6 @@ final class SettingValues {
       Pattern.compile(
           "\\s*+([-+]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20}))\\s*+([a-zA-Z]*+)\\s*+");
   private static final Pattern HOUR_OFFSET = Pattern.compile("[-+]?\\d{1,2}(\\.\\d{1,6})?");
-  private static final Pattern LIST_ELEMENT =
-      Pattern.compile("\\s*+(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"][^\\s,]*+))\\s*+(,|$)");
 
   private SettingValues() {}
 
@@ -130,7 +128,7 @@ final class SettingValues {
         TimeZones.parse(posixName);
         return posixName;
       }
-      ZoneId zone = TimeZones.parse(value);
+      ZoneId zone = TimeZones.parseSetting(value);
       if (zone.getId().equalsIgnoreCase(value)) {
         return zone.getId();
       }
@@ -149,21 +147,10 @@ final class SettingValues {
 
   /** Splits a comma-separated list of identifiers, and folds the unquoted ones to lower case. */
   static List<String> splitIdentifiers(String name, String value) {
-    List<String> identifiers = new ArrayList<>();
-    Matcher matcher = LIST_ELEMENT.matcher(value);
-    boolean hasNext = !value.isBlank();
-    while (hasNext) {
-      if (!matcher.lookingAt()) {
-        throw createInvalidValueError(name, value)
-            .with(SqlException.Field.DETAIL, "List syntax is invalid.");
-      }
-      String quoted = matcher.group(1);
-      identifiers.add(
-          quoted != null
-              ? quoted.replace("\"\"", "\"")
-              : matcher.group(2).toLowerCase(Locale.ROOT));
-      hasNext = !matcher.group(3).isEmpty();
-      matcher.region(matcher.end(), value.length());
+    List<String> identifiers = Identifiers.splitIdentifiers(value, ',');
+    if (identifiers == null) {
+      throw createInvalidValueError(name, value)
+          .with(SqlException.Field.DETAIL, "List syntax is invalid.");
     }
     return List.copyOf(identifiers);
   }

@@ -1,0 +1,40 @@
+# The plan cache and the cost of a write
+
+## Problem
+
+The ledger needs about 370,000 statements a second from 34,000 connections. Parsing and planning a point
+`UPDATE` takes 32 µs, ten times the budget, and a plan for each connection would not fit in memory.
+
+## Decisions
+
+- **Statements and plans belong to the node.** A statement is cached by its text and declared parameter
+  types. It holds up to 16 plans, one for each combination of role, search path and time zone, and all
+  for one catalog. Executing it compares two references. Nothing is ever invalidated: a schema change
+  gives a new catalog, and old plans stop matching. Privileges are checked once, when planning.
+- **Routing uses the text alone.** Classifying after binding would be exact, but binding needs a catalog,
+  and on a follower that takes a quorum round. The price is that a view which locks or writes looks like a
+  read.
+- **An update plans for its columns.** It decodes only what the affected checks, indexes and foreign
+  keys read, splices the new values into the stored bytes, and passes the changed columns to validation.
+- **Plans with several tables expire.** The first version kept a plan until the schema changed. Nothing
+  analyzes tables automatically, so a join planned on empty tables would have been kept for ever. A plan now
+  lasts a thousand times as long as it took to make, between 2 and 60 s. This was found by reading, not
+  by a measurement.
+
+## Measured
+
+One thread, an embedded database, eight statements a transaction, no commit. Ranges are the last five
+of six rounds on a shared machine. "Direct" encodes the key and makes the same transaction calls by hand.
+
+| Statement | Through SQL | Direct | Difference in a round |
+|---|---|---|---|
+| `UPDATE account SET balance = balance + $1 WHERE id = $2` | 1.5-2.8 µs | 0.9-2.0 µs | 0.6-1.1 µs |
+| `INSERT INTO ledger_entry ...` | 3.2-4.5 µs | 2.4-4.9 µs | -0.4-1.6 µs |
+| The same `UPDATE` with new literals, parsed and planned each time | 32-71 µs | | |
+| The 5,000-row `UPDATE` | 8-15 ms | | |
+
+The SQL layer is within about a microsecond of the transaction layer, so no further work went into it.
+
+On five nodes, with eight pgbench clients at scale 20, TPC-B ran at 1,655 transactions a second, against
+5,660 on one PostgreSQL node with `fsync` off (one run). That is a comparison of a durable quorum commit with
+none, and says little about the executor.

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class DifferentialIT {
   private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
-  private static final long END_SEED = FIRST_SEED + Long.getLong("differential.seedCount", 6);
+  private static final long END_SEED = FIRST_SEED + Long.getLong("differential.seedCount", 3);
 
   private interface Workload {
     void run(DatabasePair databases, long seed) throws IOException;

@@ -11,6 +11,7 @@ import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -122,6 +123,7 @@ final class FieldEncoding {
     }
     for (Object element : array.elements()) {
       write(output, elementType, element);
+      Values.checkBytes(output.getSize());
     }
     return output.toByteArray();
   }

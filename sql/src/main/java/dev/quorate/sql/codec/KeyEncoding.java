@@ -11,6 +11,7 @@ import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.UUID;
@@ -183,6 +184,7 @@ final class KeyEncoding {
   private static void writeArray(ByteWriter output, DataType elementType, ArrayValue array) {
     for (Object element : array.elements()) {
       writeElement(output, elementType, element);
+      Values.checkBytes(output.getSize());
     }
     output.writeByte(SEQUENCE_END);
     writeInteger(output, array.getDimensionCount());

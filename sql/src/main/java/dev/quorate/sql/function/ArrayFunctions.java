@@ -191,28 +191,25 @@ final class ArrayFunctions {
                     .map(element ->
                         element != null
                             ? elementType.formatText(element, context)
-                            : getNullText(arguments))
-                    .toList());
+                            : getNullText(arguments)));
           });
       registry
           .define("string_to_array(text, text" + nullText + ") text[]")
           .acceptNulls()
-          .asNary((context, arguments) ->
-              arguments[0] == null
-                  ? null
-                  : ArrayValue.of(splitString(context, arguments).toArray()));
+          .asNary((_, arguments) ->
+              arguments[0] == null ? null : ArrayValue.of(splitString(arguments).toArray()));
       registry
           .define("string_to_table(text, text" + nullText + ") text")
           .acceptNulls()
-          .asSetReturning((context, arguments) ->
+          .asSetReturning((_, arguments) ->
               arguments[0] == null
                   ? Collections.emptyIterator()
-                  : splitString(context, arguments).iterator());
+                  : splitString(arguments).iterator());
     }
   }
 
-  private static Stream<?> splitString(FunctionContext context, Object[] arguments) {
-    return TextFunctions.split(context, (String) arguments[0], (String) arguments[1]).stream()
+  private static Stream<?> splitString(Object[] arguments) {
+    return TextFunctions.split((String) arguments[0], (String) arguments[1]).stream()
         .map(part -> part.equals(getNullText(arguments)) ? null : part);
   }
 
@@ -315,6 +312,7 @@ final class ArrayFunctions {
     for (int length : lengths) {
       count = ArrayValue.checkElementCount(count * Integer.toUnsignedLong(length));
     }
+    Values.checkBytes(count * Values.estimateBytes(arguments[0]));
     return count == 0
         ? ArrayValue.EMPTY
         : new ArrayValue(lengths, lowerBounds, Collections.nCopies(count, arguments[0]).toArray());

@@ -79,8 +79,10 @@ final class BinaryFunctions {
     registry
         .define("position(bytea, bytea) int4")
         .as((byte[] bytes, byte[] target) ->
-            new String(bytes, StandardCharsets.ISO_8859_1)
-                    .indexOf(new String(target, StandardCharsets.ISO_8859_1))
+            Texts.findIndex(
+                    new String(bytes, StandardCharsets.ISO_8859_1),
+                    new String(target, StandardCharsets.ISO_8859_1),
+                    0)
                 + 1L);
     registry
         .define("get_byte(bytea, int4) int4")

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
   private static final int STEPS_PER_WORK_UNIT = 256;
+  private static final int MAX_UNINTERRUPTED_STEPS = 1 << 20;
 
   private RegexFunctions() {}
 
@@ -41,15 +42,10 @@ final class RegexFunctions {
           });
       registry
           .define("regexp_matches" + parameters + "text[]")
-          .asSetReturning((context, arguments) -> {
-            String flags = getOptions(arguments, 2);
-            Matcher matcher =
-                createMatcher(context, arguments[0], arguments[1], flags.replace("g", ""));
-            return streamMatches(context, matcher, (String) arguments[0])
-                .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
-                .map(RegexFunctions::getGroups)
-                .iterator();
-          });
+          .asSetReturning((context, arguments) ->
+              streamFirstOrAll(context, arguments, getOptions(arguments, 2))
+                  .map(RegexFunctions::getGroups)
+                  .iterator());
       registry
           .define("regexp_split_to_array" + parameters + "text[]")
           .asNary((context, arguments) -> ArrayValue.of(split(context, arguments)));
@@ -58,9 +54,23 @@ final class RegexFunctions {
           .asSetReturning((context, arguments) -> split(context, arguments).iterator());
       registry
           .define("regexp_replace(text, text, text" + options + ") text")
-          .asNary(RegexFunctions::replace);
+          .asNary((context, arguments) ->
+              replace(arguments, streamFirstOrAll(context, arguments, getOptions(arguments, 3))));
     }
     registerPositionalSearches(registry);
+    registry
+        .define("regexp_replace(text, text, text, int4, int4 = 1, text = ) text")
+        .asNary((context, arguments) -> {
+          long matchNumber = checkMinimum("n", arguments[4], 0);
+          String options = (String) arguments[5];
+          Stream<Matcher> matches =
+              streamMatchesFrom(
+                  context,
+                  new Object[] {arguments[0], arguments[1], arguments[3]},
+                  options.replace("g", ""));
+          return replace(
+              arguments, matchNumber == 0 ? matches : matches.skip(matchNumber - 1).limit(1));
+        });
     registry.define("substring(text, text) text").asBinary(RegexFunctions::findFirstGroup);
     registry
         .define("substring(text, text, text) text")
@@ -147,10 +157,13 @@ final class RegexFunctions {
   private static Matcher createMatcher(
       FunctionContext context, Object text, Object pattern, String options) {
     RegexCompiler.Regex regex = RegexCompiler.compile((String) pattern, options);
-    context.chargeWork(
-        Math.clamp(
-            (long) ((String) text).length() * regex.size() / STEPS_PER_WORK_UNIT, 0, 1 << 30));
-    return regex.pattern().matcher((String) text);
+    String subject = (String) text;
+    long stepCount = (long) subject.length() * regex.size();
+    if (stepCount > MAX_UNINTERRUPTED_STEPS) {
+      return regex.pattern().matcher(new MeteredText(subject, context, regex.size()));
+    }
+    context.chargeWork((int) stepCount / STEPS_PER_WORK_UNIT);
+    return regex.pattern().matcher(subject);
   }
 
   private static String getOptions(Object[] arguments, int index) {
@@ -202,20 +215,25 @@ final class RegexFunctions {
     return parts;
   }
 
-  private static String replace(FunctionContext context, Object[] arguments) {
+  /** Replaces each of {@code matches} in {@code arguments[0]} by {@code arguments[2]}. */
+  private static String replace(Object[] arguments, Stream<Matcher> matches) {
     String text = (String) arguments[0];
-    String options = getOptions(arguments, 3);
-    Matcher matcher = createMatcher(context, text, arguments[1], options.replace("g", ""));
     StringBuilder output = new StringBuilder();
-    int start = 0;
-    for (boolean isEligible = true;
-        isEligible && findNext(context, matcher, text);
-        isEligible = options.contains("g")) {
+    int[] copiedEnd = {0};
+    matches.forEach(matcher -> {
       appendReplacement(
-          output.append(text, start, matcher.start()), (String) arguments[2], matcher);
-      start = matcher.end();
-    }
-    return output.append(text, start, text.length()).toString();
+          output.append(text, copiedEnd[0], matcher.start()), (String) arguments[2], matcher);
+      copiedEnd[0] = matcher.end();
+    });
+    return output.append(text, copiedEnd[0], text.length()).toString();
+  }
+
+  /** Streams every match if {@code options} has g, and otherwise the first. */
+  private static Stream<Matcher> streamFirstOrAll(
+      FunctionContext context, Object[] arguments, String options) {
+    Matcher matcher = createMatcher(context, arguments[0], arguments[1], options.replace("g", ""));
+    return streamMatches(context, matcher, (String) arguments[0])
+        .limit(options.contains("g") ? Long.MAX_VALUE : 1);
   }
 
   private static void appendReplacement(StringBuilder output, String replacement, Matcher matcher) {
@@ -246,6 +264,7 @@ final class RegexFunctions {
     StringBuilder output = new StringBuilder("^(?:");
     boolean isEscaped = false;
     boolean isInBracket = false;
+    boolean hasQuote = pattern.contains(escapeText + '"');
     int quoteCount = 0;
     for (int next : pattern.codePoints().toArray()) {
       if (isEscaped) {
@@ -263,7 +282,7 @@ final class RegexFunctions {
         isInBracket = next == '[';
         output.append(
             switch (next) {
-              case '%' -> quoteCount == 0 && pattern.contains(escapeText + '"') ? ".*?" : ".*";
+              case '%' -> quoteCount == 0 && hasQuote ? ".*?" : ".*";
               case '_' -> ".";
               case '(' -> "(?:";
               case '\\', '.', '^', '$' -> "\\" + Character.toString(next);
@@ -272,5 +291,32 @@ final class RegexFunctions {
       }
     }
     return output.append(")$").toString();
+  }
+
+  /** Charges work as a match reads {@code text}, so that a long match can be canceled. */
+  private record MeteredText(String text, FunctionContext context, int stepsPerCharacter)
+      implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      if (index % STEPS_PER_WORK_UNIT == 0) {
+        context.chargeWork(stepsPerCharacter);
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that turn values of any type into text: concatenation, quoting and format. */
@@ -48,7 +49,8 @@ final class TextFormatFunctions {
         .define("concat(any...) text")
         .markStable()
         .acceptNulls()
-        .asTyped((context, types, arguments) -> join("", formatAll(context, types, arguments)));
+        .asTyped(
+            (context, types, arguments) -> join("", formatAll(context, types, arguments).stream()));
     registry
         .define("concat_ws(text, any...) text")
         .markStable()
@@ -57,8 +59,7 @@ final class TextFormatFunctions {
             arguments[0] == null
                 ? null
                 : join(
-                    (String) arguments[0],
-                    formatAll(context, types, arguments).subList(1, arguments.length)));
+                    (String) arguments[0], formatAll(context, types, arguments).stream().skip(1)));
     for (String parameters : List.of("(text)", "(text, any...)")) {
       registry
           .define("format" + parameters + "text")
@@ -96,13 +97,11 @@ final class TextFormatFunctions {
   }
 
   /** Joins the non-null {@code parts}. */
-  static String join(String separator, List<@Nullable String> parts) {
+  static String join(String separator, Stream<@Nullable String> parts) {
     StringJoiner output = new StringJoiner(separator);
-    for (String part : parts) {
-      if (part != null) {
-        Texts.checkLength(output.add(part).length());
-      }
-    }
+    parts
+        .filter(Objects::nonNull)
+        .forEachOrdered(part -> Texts.checkLength(output.add(part).length()));
     return output.toString();
   }
 

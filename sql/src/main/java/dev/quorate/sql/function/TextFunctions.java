@@ -82,17 +82,16 @@ final class TextFunctions {
   }
 
   /** Splits at each {@code delimiter}: nowhere if it is empty, and between characters if null. */
-  static List<String> split(FunctionContext context, String text, @Nullable String delimiter) {
+  static List<String> split(String text, @Nullable String delimiter) {
     if (delimiter == null) {
       ArrayValue.checkElementCount(text.length());
       return text.codePoints().mapToObj(Character::toString).toList();
     }
-    chargeSearch(context, text, delimiter);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = delimiter.isEmpty() ? -1 : text.indexOf(delimiter);
+    for (int end = delimiter.isEmpty() ? -1 : Texts.findIndex(text, delimiter, 0);
         end >= 0;
-        end = text.indexOf(delimiter, start)) {
+        end = Texts.findIndex(text, delimiter, start)) {
       parts.add(text.substring(start, end));
       ArrayValue.checkElementCount(parts.size());
       start = end + delimiter.length();
@@ -101,11 +100,6 @@ final class TextFunctions {
       parts.add(text.substring(start));
     }
     return parts;
-  }
-
-  /** Charges the worst-case time of searching {@code text} for {@code target}. */
-  static void chargeSearch(FunctionContext context, String text, String target) {
-    context.chargeWork(Math.clamp((long) text.length() * target.length() / 4096, 0, 1 << 30));
   }
 
   private static void registerSubstrings(FunctionRegistry.Builder registry) {
@@ -146,10 +140,9 @@ final class TextFunctions {
     for (String name : List.of("strpos", "position")) {
       registry
           .define(name + "(text, text) int4")
-          .asBinary((context, text, target) -> {
-            chargeSearch(context, (String) text, (String) target);
-            int offset = ((String) text).indexOf((String) target);
-            return offset < 0 ? 0L : ((String) text).codePointCount(0, offset) + 1L;
+          .as((String text, String target) -> {
+            int offset = Texts.findIndex(text, target, 0);
+            return offset < 0 ? 0L : text.codePointCount(0, offset) + 1L;
           });
     }
     for (String name : List.of("starts_with", "^@")) {
@@ -157,18 +150,14 @@ final class TextFunctions {
           .define(name + "(text, text) bool")
           .as((String text, String prefix) -> text.startsWith(prefix));
     }
-    registry
-        .define("replace(text, text, text) text")
-        .asNary((context, arguments) ->
-            replace(context, (String) arguments[0], (String) arguments[1], (String) arguments[2]));
+    registry.define("replace(text, text, text) text").as(TextFunctions::replace);
     registry
         .define("split_part(text, text, int4) text")
-        .asNary((context, arguments) -> {
-          long position = (Long) arguments[2];
+        .as((String text, String delimiter, Long position) -> {
           if (position == 0) {
             throw FunctionErrors.createInvalidParameter("field position must not be zero");
           }
-          List<String> parts = split(context, (String) arguments[0], (String) arguments[1]);
+          List<String> parts = split(text, delimiter);
           return Math.abs(position) > parts.size()
               ? ""
               : parts.get((int) (position > 0 ? position - 1 : parts.size() + position));
@@ -201,15 +190,15 @@ final class TextFunctions {
     }
   }
 
-  private static String replace(
-      FunctionContext context, String text, String target, String replacement) {
+  private static String replace(String text, String target, String replacement) {
     if (target.isEmpty()) {
       return text;
     }
-    chargeSearch(context, text, target);
     StringBuilder output = new StringBuilder(text.length());
     int start = 0;
-    for (int end = text.indexOf(target); end >= 0; end = text.indexOf(target, start)) {
+    for (int end = Texts.findIndex(text, target, 0);
+        end >= 0;
+        end = Texts.findIndex(text, target, start)) {
       Texts.checkLength(output.append(text, start, end).append(replacement).length());
       start = end + target.length();
     }

@@ -3,6 +3,7 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Jsonb;
+import dev.quorate.sql.type.Texts;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Charges a scalar function for the size of its arguments and result, so that a statement over a
  * few large values leaves the event loop, and notices a cancel request, as one over many rows does.
+ * It also enforces the length limit, so that nested calls cannot keep doubling a value.
  */
 final class WorkAccounting {
   private static final int CHARACTERS_PER_UNIT = 512;
-  private static final int ELEMENTS_PER_UNIT = 32;
+  private static final int ELEMENTS_PER_UNIT = 128;
+  private static final int DIGITS_PER_UNIT = 64;
 
   private WorkAccounting() {}
 
@@ -41,32 +44,41 @@ final class WorkAccounting {
       case Implementation.Nary nary ->
           (Implementation.Nary)
               (context, arguments) -> {
+                long totalUnits = 0;
                 for (Object argument : arguments) {
-                  chargeSize(context, argument);
+                  totalUnits += countUnits(argument);
                 }
+                // One large value may be passed many times, and each copy is then converted.
+                Texts.checkLength(totalUnits * CHARACTERS_PER_UNIT / 2);
+                chargeUnits(context, (int) totalUnits);
                 return chargeSize(context, nary.call(context, arguments));
               };
       default -> implementation;
     };
   }
 
-  /** Returns {@code value} after charging for it. */
+  /** Returns {@code value} after charging for it, or throws 54000 if it is too long. */
   static @Nullable Object chargeSize(FunctionContext context, @Nullable Object value) {
-    int units = 0;
-    if (value instanceof String text) {
-      units = text.length() / CHARACTERS_PER_UNIT;
-    } else if (value instanceof BigDecimal number) {
-      units = number.precision() / ELEMENTS_PER_UNIT / 2;
-    } else if (value instanceof byte[] bytes) {
-      units = bytes.length / CHARACTERS_PER_UNIT;
-    } else if (value instanceof ArrayValue array) {
-      units = array.elements().length / ELEMENTS_PER_UNIT;
-    } else if (value instanceof Jsonb json) {
-      units = json.getChildren().size() / ELEMENTS_PER_UNIT;
-    }
+    chargeUnits(context, countUnits(value));
+    return value;
+  }
+
+  private static void chargeUnits(FunctionContext context, int units) {
     if (units > 0) {
       context.chargeWork(units);
     }
-    return value;
+  }
+
+  private static int countUnits(@Nullable Object value) {
+    if (value instanceof String text) {
+      return Texts.checkLength(text.length()) / CHARACTERS_PER_UNIT;
+    } else if (value instanceof BigDecimal number) {
+      return number.precision() / DIGITS_PER_UNIT;
+    } else if (value instanceof byte[] bytes) {
+      return Texts.checkLength(bytes.length) / CHARACTERS_PER_UNIT;
+    } else if (value instanceof ArrayValue array) {
+      return array.elements().length / ELEMENTS_PER_UNIT;
+    }
+    return value instanceof Jsonb json ? json.getChildren().size() / ELEMENTS_PER_UNIT : 0;
   }
 }

@@ -65,6 +65,7 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       count = ArrayValue.checkElementCount(count * Integer.toUnsignedLong(lengths[dimension]));
     }
     Object[] elements = new Object[checkRemaining(input, 4L * count) / 4];
+    long byteCount = 0;
     for (int index = 0; index < count; index++) {
       int length = input.getInt();
       if (length != -1) {
@@ -72,6 +73,8 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
             elementType.parseBinary(
                 input.slice(input.position(), checkRemaining(input, length)), context);
         input.position(input.position() + length);
+        byteCount += Values.estimateBytes(elements[index]);
+        Values.checkBytes(byteCount);
       }
     }
     return count == 0 ? ArrayValue.EMPTY : new ArrayValue(lengths, lowerBounds, elements);

@@ -17,7 +17,17 @@ import org.jspecify.annotations.Nullable;
 public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
   public static final ArrayValue EMPTY = new ArrayValue(new int[0], new int[0], new Object[0]);
   public static final int MAX_DIMENSION_COUNT = 6;
-  public static final int MAX_ELEMENT_COUNT = 1 << 24;
+  public static final int MAX_ELEMENT_COUNT = Values.MAX_BYTES / 64;
+
+  public ArrayValue {
+    for (int dimension = 0; dimension < lengths.length; dimension++) {
+      if ((long) lowerBounds[dimension] + lengths[dimension] > Integer.MAX_VALUE) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "array lower bound is too large: " + lowerBounds[dimension]);
+      }
+    }
+  }
 
   /** Returns a one-dimensional array with lower bound 1, which takes ownership of elements. */
   public static ArrayValue of(Object[] elements) {
@@ -129,9 +139,12 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
   /** Returns an array of the same shape with {@code mapper} applied to each non-null element. */
   public ArrayValue mapElements(UnaryOperator<Object> mapper) {
     Object[] mapped = new Object[elements.length];
+    long byteCount = 0;
     for (int index = 0; index < mapped.length; index++) {
       if (elements[index] != null) {
         mapped[index] = mapper.apply(elements[index]);
+        byteCount += Values.estimateBytes(mapped[index]);
+        Values.checkBytes(byteCount);
       }
     }
     return new ArrayValue(lengths, lowerBounds, mapped);

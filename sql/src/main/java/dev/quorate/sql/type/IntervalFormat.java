@@ -117,6 +117,10 @@ final class IntervalFormat implements TypeFormat {
                 listFields(typmod).getLast() == TimeField.SECOND
                     ? TimeField.MICROSECOND
                     : listFields(typmod).getLast());
+    if (Math.abs((double) truncated.microseconds())
+        > Long.MAX_VALUE - (double) DateTimes.MICROSECONDS_PER_SECOND) {
+      throw DateTimes.createRangeError("interval");
+    }
     return new Interval(
         truncated.months(),
         truncated.days(),

@@ -52,7 +52,7 @@ public final class JsonText {
   }
 
   public static Jsonb parse(String text) {
-    return readDocument(text, JsonText::readNode);
+    return readDocument(text, parser -> new TreeReader(parser).readNode());
   }
 
   /** Returns the kind of the valid JSON {@code text}. */
@@ -86,6 +86,7 @@ public final class JsonText {
                     ? start + parser.getTextLength()
                     : (int) parser.currentLocation().getCharOffset();
             children.add(new Child(key, text.substring(start, end)));
+            ArrayValue.checkElementCount(children.size());
           }
           return children;
         });
@@ -193,31 +194,6 @@ public final class JsonText {
     }
   }
 
-  private static Jsonb readNode(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        SortedMap<String, Jsonb> members = Jsonb.createMembers();
-        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-          parser.nextToken();
-          members.put(checkString(key), readNode(parser));
-        }
-        yield new Jsonb.ObjectNode(members);
-      }
-      case START_ARRAY -> {
-        List<Jsonb> elements = new ArrayList<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readNode(parser));
-        }
-        yield new Jsonb.ArrayNode(elements);
-      }
-      case VALUE_STRING -> new Jsonb.StringNode(checkString(parser.getText()));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-          new Jsonb.NumberNode((BigDecimal) Numerics.parse(parser.getText()));
-      case VALUE_TRUE, VALUE_FALSE -> new Jsonb.BooleanNode(parser.getBooleanValue());
-      default -> new Jsonb.NullNode();
-    };
-  }
-
   /** Rejects the escapes that JSON allows and the type text cannot hold. */
   private static String checkString(String text) {
     int index = 0;
@@ -240,5 +216,47 @@ public final class JsonText {
     return new SqlException(
             SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
         .with(SqlException.Field.DETAIL, detail);
+  }
+
+  /** Builds a tree, which is many times larger than its text, within the size limit of a value. */
+  private static final class TreeReader {
+    private static final int SCALAR_OVERHEAD_BYTES = 32;
+    private static final int CONTAINER_BYTES = 128;
+
+    private final JsonParser parser;
+    private long byteCount;
+
+    TreeReader(JsonParser parser) {
+      this.parser = parser;
+    }
+
+    Jsonb readNode() throws IOException {
+      Jsonb node =
+          switch (parser.currentToken()) {
+            case START_OBJECT -> {
+              SortedMap<String, Jsonb> members = Jsonb.createMembers();
+              for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                parser.nextToken();
+                members.put(checkString(key), readNode());
+              }
+              yield new Jsonb.ObjectNode(members);
+            }
+            case START_ARRAY -> {
+              List<Jsonb> elements = new ArrayList<>();
+              while (parser.nextToken() != JsonToken.END_ARRAY) {
+                elements.add(readNode());
+              }
+              yield new Jsonb.ArrayNode(elements);
+            }
+            case VALUE_STRING -> new Jsonb.StringNode(checkString(parser.getText()));
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+                new Jsonb.NumberNode((BigDecimal) Numerics.parse(parser.getText()));
+            case VALUE_TRUE, VALUE_FALSE -> new Jsonb.BooleanNode(parser.getBooleanValue());
+            default -> new Jsonb.NullNode();
+          };
+      byteCount += node.isScalar() ? SCALAR_OVERHEAD_BYTES + node.estimateBytes() : CONTAINER_BYTES;
+      Values.checkBytes(byteCount);
+      return node;
+    }
   }
 }

@@ -99,7 +99,12 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
   }
 
   default long estimateBytes() {
-    long bytes = 64L + (this instanceof StringNode string ? string.value().length() : 0);
+    long bytes =
+        switch (this) {
+          case StringNode string -> 16 + Values.estimateBytes(string.value());
+          case NumberNode number -> Values.estimateBytes(number.value());
+          default -> 64;
+        };
     for (Jsonb child : getChildren()) {
       bytes += child.estimateBytes() + (this instanceof ObjectNode ? 96 : 4);
     }

@@ -11,7 +11,9 @@ import java.util.HexFormat;
 /** Operations on text values. Lengths and positions count code points, as SQL does. */
 public final class Texts {
   /** The greatest size that a function may give a text or bytea result. */
-  public static final int MAX_LENGTH = 1 << 26;
+  public static final int MAX_LENGTH = Values.MAX_BYTES / 4;
+
+  private static final int MAX_NAIVE_TARGET_LENGTH = 64;
 
   private Texts() {}
 
@@ -65,6 +67,35 @@ public final class Texts {
     int end = Math.min(2 * count, text.length());
     int available = text.codePointCount(0, end);
     return available == end ? count : text.offsetByCodePoints(0, Math.min(count, available));
+  }
+
+  /**
+   * Is {@code text.indexOf(target, start)}, in linear time: a long target uses Knuth-Morris-Pratt.
+   */
+  public static int findIndex(String text, String target, int start) {
+    if (target.length() <= MAX_NAIVE_TARGET_LENGTH) {
+      return text.indexOf(target, start);
+    }
+    int[] borders = new int[target.length()];
+    for (int index = 1; index < borders.length; index++) {
+      borders[index] = extendMatch(target, borders, borders[index - 1], target.charAt(index));
+    }
+    int matchedCount = 0;
+    for (int index = start; index < text.length(); index++) {
+      matchedCount = extendMatch(target, borders, matchedCount, text.charAt(index));
+      if (matchedCount == borders.length) {
+        return index + 1 - matchedCount;
+      }
+    }
+    return -1;
+  }
+
+  private static int extendMatch(String target, int[] borders, int matchedCount, char next) {
+    int count = matchedCount;
+    while (count > 0 && target.charAt(count) != next) {
+      count = borders[count - 1];
+    }
+    return target.charAt(count) == next ? count + 1 : 0;
   }
 
   /** Removes trailing spaces, which are insignificant in {@code char(n)}. */

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Ordering, hashing and memory accounting of values. */
 public final class Values {
-  /** The greatest estimated heap size of a value that is built from many others. */
-  private static final long MAX_BYTES = 1L << 28;
+  /** The greatest estimated heap size of one value: 256 MiB, or an eighth of a small heap. */
+  static final int MAX_BYTES = (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 8);
 
   private Values() {}
 

@@ -71,6 +71,11 @@ final class BuiltinFunctionsTest {
           array_fill(0, ARRAY[100000, 100000]) => error 54000
           array_to_string(array_fill(repeat('a', 100000), ARRAY[100000]), '') => error 54000
           jsonb_agg(repeat('a', 1000000)) FROM generate_series(1, 100000) => error 54000
+          array_fill('1e2000'::text, ARRAY[1000000])::numeric[] => error 54000
+          ('[' || repeat('{},', 10000000) || '1]')::jsonb => error 54000
+          array_fill(1, ARRAY[2], ARRAY[2147483647]) => error 54000
+          strpos(repeat('a', 2000000) || 'b', repeat('a', 1000000) || 'b') => 1000001
+          quote_literal(quote_literal(repeat('''', 30000000))) => error 54000
           factorial(1000000000) => error 22003
           10.0 ^ 1000000000 => error 22003
           exp(1e100) => error 22003

@@ -44,6 +44,14 @@ final class WorkAccountingTest {
         .isGreaterThan(1000);
   }
 
+  @Test
+  void longRegexMatchIsChargedWhileItRuns() {
+    List<DataType> types = List.of(Types.TEXT, Types.TEXT);
+    String text = "a".repeat(100_000);
+    assertThat(countUnits("regexp_like", types, text, "a{50}b"))
+        .isGreaterThan(10 * countUnits("regexp_like", types, text, "^b{50}"));
+  }
+
   private static long countUnits(String name, List<DataType> types, Object... arguments) {
     CountingContext context = new CountingContext();
     assertThat(REGISTRY.resolveFunction(name, types).call(context, arguments)).isNotNull();

@@ -70,15 +70,13 @@ final class WorkAccounting {
   }
 
   private static int countUnits(@Nullable Object value) {
-    if (value instanceof String text) {
-      return Texts.checkLength(text.length()) / CHARACTERS_PER_UNIT;
-    } else if (value instanceof BigDecimal number) {
-      return number.precision() / DIGITS_PER_UNIT;
-    } else if (value instanceof byte[] bytes) {
-      return Texts.checkLength(bytes.length) / CHARACTERS_PER_UNIT;
-    } else if (value instanceof ArrayValue array) {
-      return array.elements().length / ELEMENTS_PER_UNIT;
-    }
-    return value instanceof Jsonb json ? json.getChildren().size() / ELEMENTS_PER_UNIT : 0;
+    return switch (value) {
+      case String text -> Texts.checkLength(text.length()) / CHARACTERS_PER_UNIT;
+      case BigDecimal number -> number.precision() / DIGITS_PER_UNIT;
+      case byte[] bytes -> Texts.checkLength(bytes.length) / CHARACTERS_PER_UNIT;
+      case ArrayValue array -> array.elements().length / ELEMENTS_PER_UNIT;
+      case Jsonb json -> json.getChildren().size() / ELEMENTS_PER_UNIT;
+      case null, default -> 0;
+    };
   }
 }

@@ -78,8 +78,8 @@ the same rows, or the same SQLSTATE and line, as PostgreSQL.
 
 ## Changing the schema under the ledger
 
-300,000 shipments, 1,500 transactions a second, one run. Without DDL the worst latency in a second was
-9 to 45 ms. No transaction failed or was retried, and the invariants held.
+300,000 shipments, 1,500 transactions a second, one run. After warm-up and without DDL, the worst
+latency in a second was 9 to 45 ms. No transaction failed or was retried, and the invariants held.
 
 | Statement | Duration | Worst ledger latency |
 |---|---|---|

@@ -12,6 +12,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.TransactionException;
 import java.util.Set;
 
@@ -52,7 +53,10 @@ public final class SequenceFunctions implements Extension {
     return Set.of("nextval", "setval");
   }
 
-  /** Advances {@code sequence} without checking privileges, as an identity column does. */
+  /**
+   * Advances {@code sequence} without checking privileges. The caller has locked it, or the table
+   * of its identity column.
+   */
   public static long advance(ExecutionContext context, Sequence sequence) {
     long value;
     try {
@@ -80,7 +84,9 @@ public final class SequenceFunctions implements Extension {
 
   private static long getNextValue(ExecutionContext context, long oid) {
     context.requireWritable("nextval()");
-    return advance(context, resolveSequence(context, oid, Privilege.USAGE, Privilege.UPDATE));
+    Sequence sequence = resolveSequence(context, oid, Privilege.USAGE, Privilege.UPDATE);
+    context.getTransaction().lockTable(sequence.oid(), TableLockMode.WRITE);
+    return advance(context, sequence);
   }
 
   private static long getCurrentValue(ExecutionContext context, long oid) {
@@ -104,6 +110,7 @@ public final class SequenceFunctions implements Extension {
   private static long setValue(ExecutionContext context, long oid, long value, boolean isCalled) {
     context.requireWritable("setval()");
     Sequence sequence = resolveSequence(context, oid, Privilege.UPDATE, Privilege.UPDATE);
+    context.getTransaction().lockTable(sequence.oid(), TableLockMode.WRITE);
     SequenceRange range = sequence.range();
     if (value < range.minimum() || value > range.maximum()) {
       throw new SqlException(

@@ -151,6 +151,7 @@ final class Dropper {
         }
       } else {
         if (object instanceof Sequence sequence) {
+          SequenceDdl.lock(context, sequence);
           context.transaction.dropSequence(sequence.storageId());
         }
         context.editor.remove(oid);

@@ -12,6 +12,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.TableLockMode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class SequenceDdl {
 
   /** Applies {@code options}. RESTART takes new storage, so that a rollback undoes it. */
   static void alter(DdlContext context, Sequence old, List<SequenceOption> options) {
+    lock(context, old);
     DataType type = resolveType(context, options, old.type());
     SequenceRange range = resolveRange(options, type, old);
     long cacheSize = resolveCacheSize(options, old.cacheSize());
@@ -96,8 +98,17 @@ final class SequenceDdl {
     }
   }
 
+  /** Keeps out the transactions that would draw from {@code sequence} under its old definition. */
+  static void lock(DdlContext context, Sequence sequence) {
+    context.transaction.lockTable(sequence.oid(), TableLockMode.SHARE);
+    if (sequence.owner() != null && sequence.owner().identity()) {
+      context.transaction.lockTable(sequence.owner().tableOid(), TableLockMode.SHARE);
+    }
+  }
+
   static void restart(DdlContext context, Sequence sequence, long firstValue) {
     checkInRange("RESTART", firstValue, sequence.range());
+    lock(context, sequence);
     context.transaction.dropSequence(sequence.storageId());
     context.editor.put(sequence.withStorage(context.editor.allocateId(), firstValue));
   }

@@ -195,9 +195,12 @@ final class RunningStatement implements Supplier<Reply> {
   }
 
   private static Reply toReply(Throwable failure) {
-    return Errors.toReply(
-        failure instanceof Stopped
-            ? new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped")
-            : failure);
+    Reply reply =
+        Errors.toReply(
+            failure instanceof Stopped
+                ? new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped")
+                : failure);
+    // Only a side transaction can be in doubt here. The statement's own has ended with the term.
+    return reply.status() == Reply.Status.IN_DOUBT ? Reply.createLost() : reply;
   }
 }

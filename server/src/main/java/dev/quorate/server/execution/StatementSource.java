@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.DdlStatement;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,13 @@ public record StatementSource(
   public static StatementSource of(SqlStatement statement) {
     return new StatementSource(
         statement.getText(), statement.getDeclaredTypeOids(), statement.getOffset(), statement);
+  }
+
+  /** Returns whether parts of the statement stay committed if its own transaction aborts. */
+  public boolean commitsInSteps() {
+    return parsed != null
+        && parsed.getSyntaxTree() instanceof DdlStatement.CreateIndex index
+        && index.concurrently();
   }
 
   SqlStatement resolve(SqlEngine engine) {

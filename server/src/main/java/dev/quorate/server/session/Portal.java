@@ -23,7 +23,7 @@ final class Portal {
   /** The rows, if execution stopped at a row limit or this is a cursor. */
   @Nullable BufferedResult result;
 
-  /** The command tag, once the statement has run to its end without a {@link #result}. */
+  /** Null until the statement starts. Without a {@link #result}, it decides a repeated Execute. */
   @Nullable String completedTag;
 
   Portal(PreparedStatement prepared, Parameters parameters, Formats resultFormats) {

@@ -47,6 +47,9 @@ final class RoutedTransaction {
   /** The ID of the open transaction if it has effects, and otherwise 0. */
   private long transactionId;
 
+  /** Whether the transaction's first statement commits parts of its work as it runs. */
+  private boolean commitsInSteps;
+
   private @Nullable CompletableFuture<Route> awaitedRoute;
   private @Nullable SqlException interruptReason;
   private boolean isClosed;
@@ -82,7 +85,7 @@ final class RoutedTransaction {
     if (active == null || isClosed) {
       return completedFuture(Reply.createLost());
     }
-    return active.submit(request).thenApply(this::recordTransactionId);
+    return active.submit(request).thenApply(reply -> forbidUnsafeRetry(recordTransactionId(reply)));
   }
 
   /**
@@ -93,6 +96,9 @@ final class RoutedTransaction {
   CompletableFuture<Reply> submitOrStart(Request request, boolean expectsNoWrites) {
     if (active != null) {
       return submit(request);
+    }
+    if (isClosed) {
+      return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
     }
     interruptReason = null;
     return expectsNoWrites ? startOnThisNode(request) : startOnCoordinator(request, 0);
@@ -132,7 +138,8 @@ final class RoutedTransaction {
             return completedFuture(reply);
           }
           return committingId == 0 ? completedFuture(Reply.createLost()) : settle(committingId, 0);
-        });
+        })
+        .thenApply(this::forbidUnsafeRetry);
   }
 
   CompletableFuture<?> rollback() {
@@ -157,7 +164,7 @@ final class RoutedTransaction {
 
   void close() {
     isClosed = true;
-    interrupt(new SqlException(SqlState.QUERY_CANCELED, "the session ended"));
+    interrupt(createClosedError());
     releaseResources();
   }
 
@@ -203,6 +210,8 @@ final class RoutedTransaction {
 
   private CompletableFuture<Reply> start(Backend backend, Request request) {
     active = backend;
+    commitsInSteps =
+        request instanceof Request.Execute execute && execute.source().commitsInSteps();
     backend.beginTransaction();
     return submit(request);
   }
@@ -234,6 +243,25 @@ final class RoutedTransaction {
                 ? retryLater(() -> settle(doubtfulId, retryCount + 1))
                 : completedFuture(reply))
         .exceptionally(_ -> createUnknownOutcome(doubtfulId));
+  }
+
+  /** A second run would add another index, or with IF NOT EXISTS accept the invalid one. */
+  private Reply forbidUnsafeRetry(Reply reply) {
+    if (!commitsInSteps || reply.status() != Status.LOST) {
+      return reply;
+    }
+    return Reply.createFailure(
+        Status.FAILED,
+        new SqlException(
+                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the coordinator changed or became unreachable during CREATE INDEX CONCURRENTLY")
+            .with(
+                SqlException.Field.HINT,
+                "The index may exist and be invalid. Drop it before retrying."));
+  }
+
+  private static SqlException createClosedError() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the session ended");
   }
 
   private static Reply createUnknownOutcome(long doubtfulId) {

@@ -118,8 +118,12 @@ final class SessionCommands {
         .portals
         .drainRunning()
         .thenCompose(_ -> evaluateArguments(execute.arguments(), typeOids))
-        .thenCompose(parameters ->
-            dispatcher.execute(new Portal(prepared, parameters, portal.resultFormats), unlimited));
+        .thenCompose(parameters -> {
+          Portal target = new Portal(prepared, parameters, portal.resultFormats);
+          return dispatcher
+              .execute(target, unlimited)
+              .thenRun(() -> portal.completedTag = target.completedTag);
+        });
   }
 
   /** Evaluates {@code arguments} as a query of one row, in the session's transaction. */
@@ -182,7 +186,10 @@ final class SessionCommands {
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
             session.state.getSequenceValues().clear();
           }
-          return session.output.complete("DISCARD " + target);
+          // An error later in the pipeline must not bring back the discarded settings.
+          return Steps.runAfter(
+              discardsAll ? session.block.finishImplicit() : Steps.DONE,
+              () -> session.output.complete("DISCARD " + target));
         });
   }
 

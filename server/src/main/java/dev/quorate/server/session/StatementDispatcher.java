@@ -104,6 +104,7 @@ final class StatementDispatcher {
               : describePortal(portal, options.describeFlags());
       return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
     }
+    portal.completedTag = getInitialTag(statement);
     return switch (statement.getKind()) {
       case READ, WRITE ->
           Steps.runAfter(
@@ -134,12 +135,21 @@ final class StatementDispatcher {
         session.output.getBuffer(), columns, portal.resultFormats, describeFlags);
   }
 
+  /** Returns what marks a portal as run, until a data statement records its own tag. */
+  private static String getInitialTag(SqlStatement statement) {
+    return switch (statement.getSyntaxTree()) {
+      case SessionStatement.Fetch fetch when !fetch.isMove() -> "FETCH 0";
+      case SessionStatement.Show _ -> "SHOW";
+      default -> "";
+    };
+  }
+
   private CompletableFuture<?> resume(Portal portal, int rowLimit) {
     if (portal.result != null) {
       return dataStatements.resume(portal.result, rowLimit);
     }
     String tag = Objects.requireNonNull(portal.completedTag);
-    if (!tag.startsWith("SELECT ")) {
+    if (!tag.startsWith("SELECT ") && !tag.startsWith("FETCH ") && !tag.equals("SHOW")) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run to completion");
     }

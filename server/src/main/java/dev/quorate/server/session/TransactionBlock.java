@@ -108,6 +108,8 @@ final class TransactionBlock {
 
   /** Ends the transaction; the reply tells whether it committed. */
   CompletableFuture<Reply> commit() {
+    // From here on, an error ends the transaction instead of leaving it failed.
+    state = State.IMPLICIT;
     return portals
         .prepareCommit()
         .thenCompose(_ -> transaction.commit())
@@ -154,7 +156,9 @@ final class TransactionBlock {
       case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
       case TransactionStatement.ReleaseSavepoint release -> {
         requireExplicit("RELEASE SAVEPOINT");
-        savepoints.subList(findSavepoint(release.name()), savepoints.size()).clear();
+        int index = findSavepoint(release.name());
+        session.setTransactionModes(isolationName, savepoints.get(index).isReadOnly(), true);
+        savepoints.subList(index, savepoints.size()).clear();
         yield output.complete("RELEASE");
       }
       case TransactionStatement.RollbackToSavepoint rollback ->

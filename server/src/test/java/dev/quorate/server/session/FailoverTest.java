@@ -204,6 +204,21 @@ class FailoverTest {
   }
 
   @Test
+  void concurrentIndexBuildThatWasLostDoesNotRunAgain() throws Exception {
+    Future<?> build =
+        startStalledCommit("CREATE INDEX CONCURRENTLY IF NOT EXISTS by_n ON counter (n)");
+    cluster.failOverTo(COORDINATOR);
+    assertSqlState("08007", build::get);
+
+    execute(observer, "BEGIN; " + INCREMENT);
+    build =
+        startInBackground(() -> execute(connection, "CREATE INDEX CONCURRENTLY ON counter (n)"));
+    assertWaiting(build);
+    cluster.failOverTo(COORDINATOR);
+    assertSqlState("08007", build::get);
+  }
+
+  @Test
   void lostQuorumReportsAnUnknownOutcomeWithItsIdAndRefusesNewWork() throws Exception {
     execute(connection, "BEGIN; " + INCREMENT);
     String transactionId = queryValue(connection, "SELECT pg_current_xact_id()");

@@ -201,6 +201,42 @@ class ProtocolTest {
   }
 
   @Test
+  void completedPortalNeverRunsAgain() throws IOException {
+    client.query("CREATE SEQUENCE s; PREPARE p AS INSERT INTO t VALUES (nextval('s'))");
+    assertThat(client.run("EXECUTE p").execute("", 0).sync())
+        .isEqualTo("1 2 C(INSERT 0 1) E(55000) Z(I)");
+    assertThat(client.run("SHOW server_encoding").execute("", 0).sync())
+        .isEqualTo("1 2 D(UTF8) C(SHOW) C(SHOW) Z(I)");
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9)");
+    assertThat(client.run("FETCH c").execute("", 0).sync())
+        .isEqualTo("1 2 D(1) C(FETCH 1) C(FETCH 0) Z(T)");
+    assertThat(client.run("SAVEPOINT a").execute("", 0).sync())
+        .isEqualTo("1 2 C(SAVEPOINT) E(55000) Z(E)");
+  }
+
+  @Test
+  void commitEndsTheTransactionWhenAHoldableCursorFails() throws IOException {
+    client.query(
+        "BEGIN; INSERT INTO t VALUES (1); DECLARE c CURSOR WITH HOLD FOR"
+            + " SELECT repeat('x', 200), 1 / (20000 - n) FROM generate_series(1, 20000) n");
+    assertQuery("COMMIT", "E(22012) Z(I)");
+    assertKeys("NULL");
+  }
+
+  @Test
+  void discardAllCommitsBeforeTheRestOfItsPipeline() throws IOException {
+    client.query("SET application_name = 'previous'");
+    assertThat(client.run("DISCARD ALL").run("SELECT 1 / 0").sync())
+        .isEqualTo("1 2 C(DISCARD ALL) 1 2 E(22012) S(application_name=) Z(I)");
+  }
+
+  @Test
+  void releaseRestoresTheAccessMode() throws IOException {
+    client.query("BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; RELEASE a");
+    assertQuery("INSERT INTO t VALUES (1)", "C(INSERT 0 1) Z(T)");
+  }
+
+  @Test
   void rowLimitNeverCutsAWriteShort() throws IOException {
     client.parse("", "INSERT INTO t VALUES (1), (2), (3) RETURNING k").bind("", "").execute("", 1);
     assertThat(client.sync()).isEqualTo("1 2 D(1) s Z(I)");

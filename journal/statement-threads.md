@@ -52,6 +52,27 @@ The plan was to run long statements on virtual threads; they run on platform thr
 price is a limit of 1,024 long statements for each node, and an attempt of up to 400 rows that a
 long statement does twice.
 
+## Platform threads then starved the heartbeats
+
+Time-slicing has its own failure. With five nodes confined to four cores, 400 endless scans on the
+coordinator for 6 s caused an election in every run: the protocol thread was one of 400 runnable ones.
+
+- **A lower kernel priority for workers.** A worker that holds a lock, or has to reach a safepoint,
+  would be starved by short statements at saturation. Not built.
+- **A semaphore of running workers.** Every place that blocks, from lock waits to `pg_sleep`, would
+  have to give its permit back. Not built.
+- **A rate limit on elapsed time (chosen).** Every 4,000 rows a worker charges the time since its
+  last check to a shared clock that runs at the number of cores, and sleeps if that clock is ahead.
+  It charges elapsed time and not CPU time, because on a shared host a CPU budget would never be used up.
+
+Four clients updated one row through a follower meanwhile. The builds alternated, and other work
+kept the host at a load average of 79 to 100, which is why the rates are so low.
+
+| Build | Runs with an election | Updates a second, in the three 2 s intervals of the scans |
+|---|---|---|
+| No limit | 3 of 3 | 113, 16, 0 / 76, 26, 36 / 58, 40, 38 |
+| Rate limit | 0 of 3 | 188, 369, 290 / 43, 245, 448 / 36, 63, 354 |
+
 ## Cursors follow from this
 
 A transaction runs one statement at a time, and its snapshot can advance between statements. A

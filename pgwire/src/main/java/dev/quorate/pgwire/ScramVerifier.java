@@ -1,9 +1,6 @@
 package dev.quorate.pgwire;
 
-import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
-import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,23 +16,6 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
 
   private static final Pattern STORED_FORM =
       Pattern.compile("SCRAM-SHA-256\\$(\\d{1,9}):([^$]+)\\$([^:]+):(.+)");
-
-  /** Derives the verifier of {@code password} with a new random salt. */
-  public static ScramVerifier derive(String password) {
-    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
-    byte[] saltedPassword =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            ITERATION_COUNT);
-    return new ScramVerifier(
-        ITERATION_COUNT,
-        salt,
-        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
-        ScramFunctions.serverKey(MECHANISM, saltedPassword));
-  }
 
   /** Parses the form of PostgreSQL's {@code pg_authid.rolpassword}. */
   public static ScramVerifier parse(String storedForm) {

@@ -15,6 +15,11 @@ abstract class BaseTransaction implements Transaction {
   }
 
   @Override
+  public final void setThrottle(Runnable throttle) {
+    control.setThrottle(throttle);
+  }
+
+  @Override
   public final void countWork(int rowCount) {
     control.countWork(rowCount);
   }

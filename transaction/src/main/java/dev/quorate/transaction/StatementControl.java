@@ -8,6 +8,9 @@ final class StatementControl {
   /** About half a millisecond of cached reads. */
   private static final int NON_BLOCKING_ROW_BUDGET = 400;
 
+  private static final int THROTTLE_INTERVAL_ROWS = 4_000;
+
+  private Runnable throttle = () -> {};
   private boolean blocking = true;
   private int remainingRows;
 
@@ -19,6 +22,10 @@ final class StatementControl {
 
   void setBlocking(boolean blocking) {
     this.blocking = blocking;
+  }
+
+  void setThrottle(Runnable throttle) {
+    this.throttle = throttle;
   }
 
   void startAttempt() {
@@ -36,11 +43,11 @@ final class StatementControl {
 
   void countWork(int rowCount) {
     checkInterrupt();
-    if (!blocking) {
-      remainingRows -= rowCount;
-      if (remainingRows < 0) {
-        requireBlocking();
-      }
+    remainingRows -= rowCount;
+    if (remainingRows < 0) {
+      requireBlocking();
+      remainingRows = THROTTLE_INTERVAL_ROWS;
+      throttle.run();
     }
   }
 

@@ -31,6 +31,9 @@ public interface Transaction {
   /** Chooses between waiting (the default) and throwing {@link WouldBlockException}. */
   void setBlocking(boolean blocking);
 
+  /** In blocking mode, runs {@code throttle}, which may pause, after every few thousand rows. */
+  void setThrottle(Runnable throttle);
+
   /**
    * Declares that the running attempt is about to have an effect that cannot be discarded, such as
    * sending rows. A later conflict in it is a serialization failure instead of a rerun. In

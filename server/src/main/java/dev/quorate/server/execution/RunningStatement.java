@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ final class RunningStatement implements Supplier<Reply> {
 
   private volatile @Nullable CompletableFuture<FollowUp> followUp;
   private volatile @Nullable RuntimeException interruptReason;
+  private volatile @Nullable Thread worker;
+  private long sliceStartNanos;
 
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
   RunningStatement(
@@ -85,6 +88,7 @@ final class RunningStatement implements Supplier<Reply> {
   void interrupt(RuntimeException reason) {
     interruptReason = reason;
     transaction.interrupt(reason);
+    LockSupport.unpark(worker);
   }
 
   @Override
@@ -167,13 +171,26 @@ final class RunningStatement implements Supplier<Reply> {
 
   private void runBlocking() {
     transaction.setBlocking(true);
+    worker = Thread.currentThread();
+    sliceStartNanos = System.nanoTime();
+    transaction.setThrottle(this::pauseIfOverloaded);
     Reply reply;
     try {
       reply = transaction.runStatement(this);
     } catch (RuntimeException | Error failure) {
       reply = toReply(failure);
     }
+    worker = null;
     sendFinal(reply, false);
+  }
+
+  private void pauseIfOverloaded() {
+    long now = System.nanoTime();
+    long pauseNanos = workers.getThrottle().chargeTime(now - sliceStartNanos, now);
+    if (pauseNanos > 0 && interruptReason == null) {
+      LockSupport.parkNanos(pauseNanos);
+    }
+    sliceStartNanos = now + pauseNanos;
   }
 
   private void sendFinal(Reply reply, boolean isOnEventLoop) {

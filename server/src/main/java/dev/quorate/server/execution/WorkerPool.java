@@ -18,6 +18,8 @@ public final class WorkerPool implements Executor, AutoCloseable {
   private static final long IDLE_SECONDS = 30;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+  private final WorkerThrottle throttle =
+      new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
           0,
@@ -31,6 +33,10 @@ public final class WorkerPool implements Executor, AutoCloseable {
                 SqlState.INSUFFICIENT_RESOURCES,
                 "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
           });
+
+  WorkerThrottle getThrottle() {
+    return throttle;
+  }
 
   /** Starts {@code task} at once, or throws {@link SqlException} if no thread is free. */
   @Override

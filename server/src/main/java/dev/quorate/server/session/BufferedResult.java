@@ -107,6 +107,7 @@ final class BufferedResult implements AutoCloseable {
     return transaction
         .submit(Step.CONTINUE)
         .thenAccept(this::accept)
+        .exceptionallyCompose(this::stopAndFail)
         .thenCompose(_ -> fill(rowCount));
   }
 
@@ -151,6 +152,12 @@ final class BufferedResult implements AutoCloseable {
   @Override
   public void close() {
     spool.close();
+  }
+
+  /** The statement is still running if buffering its rows failed. */
+  private CompletableFuture<Void> stopAndFail(Throwable failure) {
+    return (isRunning ? stop() : Steps.DONE)
+        .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {

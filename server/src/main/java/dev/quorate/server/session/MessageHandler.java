@@ -102,6 +102,7 @@ final class MessageHandler {
       reportedSettings = settings;
     }
     isReadyDue = false;
+    script = Collections.emptyIterator();
     session.clearCancel();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();

@@ -11,6 +11,7 @@ import dev.quorate.server.execution.StatementMemory;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.ddl.PasswordVerifiers;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.Coordinator;
 import dev.quorate.transaction.Isolation;
@@ -149,7 +150,9 @@ public final class SqlServer implements AutoCloseable {
 
     Login.Policy policy =
         new Login.Policy(
-            secrets.password() == null ? null : ScramVerifier.derive(secrets.password()),
+            secrets.password() == null
+                ? null
+                : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
             new ConnectionLimit(config.maxConnections()));
     ChannelFuture bound =
         new ServerBootstrap()

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.regex.Pattern;
 
 /** Derives what the catalog stores of a password. The password itself never reaches the log. */
-final class PasswordVerifiers {
+public final class PasswordVerifiers {
   private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
@@ -25,7 +25,7 @@ final class PasswordVerifiers {
   private PasswordVerifiers() {}
 
   /** Returns the verifier of {@code password}, which may be one already, as psql sends. */
-  static String create(String password) {
+  public static String create(String password) {
     if (VERIFIER.matcher(password).matches()) {
       return password;
     }

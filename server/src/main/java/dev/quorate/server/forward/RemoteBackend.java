@@ -121,10 +121,14 @@ final class RemoteBackend implements Backend {
   }
 
   void handleReply(ByteBuf body) {
-    holdsSessionLocks = body.readBoolean();
+    boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
     state.readChanges(body);
     Reply reply = MessageCodec.readReply(body);
+    // The coordinator cannot inspect the locks while a worker runs the statement.
+    if (!reply.isIntermediate()) {
+      holdsSessionLocks = reportsSessionLocks;
+    }
     commitReply = body.readBoolean() ? MessageCodec.readReply(body) : null;
     deliverReply(reply);
   }

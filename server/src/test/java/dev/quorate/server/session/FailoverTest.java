@@ -284,4 +284,16 @@ class FailoverTest {
         .extracting("SQLState")
         .isEqualTo("57P01");
   }
+
+  @Test
+  void sessionThatLostAnAdvisoryLockDuringCopyIsEnded() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(FOLLOWER))) {
+      client.query("SELECT pg_advisory_lock(1)");
+      client.add('Q', "COPY counter FROM STDIN").readUntil('G');
+      cluster.failOverTo(FOLLOWER);
+
+      assertThat(client.add('c').readUntil('Z')).isEqualTo("E(40001) Z(I)");
+      waitUntil(() -> client.query("SELECT 1").equals("E(57P01) EOF"));
+    }
+  }
 }

@@ -90,15 +90,6 @@ public final class KeyCodec {
     return values;
   }
 
-  /** Returns the offset in {@code key} that follows its first {@code columnCount} columns. */
-  public int findColumnEnd(byte[] key, int columnCount) {
-    ByteReader input = new ByteReader(key, prefix.length);
-    for (int index = 0; index < columnCount; index++) {
-      readColumn(input, columns[index]);
-    }
-    return input.position;
-  }
-
   private ByteWriter writeColumns(Object[] values, int columnCount) {
     ByteWriter output = new ByteWriter(prefix.length + 9 * columns.length);
     output.writeBytes(prefix);

@@ -103,6 +103,12 @@ public final class Casts {
         candidate = type;
       }
     }
+    for (DataType type : types) {
+      if (type.is(Types.RECORD) && candidate.is(Types.RECORD) && !type.equals(candidate)) {
+        // Each value keeps its own fields, so the result must not declare those of one branch.
+        return Types.RECORD;
+      }
+    }
     return candidate.is(Types.UNKNOWN) ? Types.TEXT : candidate;
   }
 
@@ -141,9 +147,14 @@ public final class Casts {
     return isThroughText ? createTextCast(source, target) : null;
   }
 
+  /** An index on the text of an enum would be wrong after a label is renamed. */
+  private static boolean hasRenamableLabels(DataType type) {
+    return (type.isArray() ? type.getElementType() : type).getCategory() == TypeCategory.ENUM;
+  }
+
   private static Cast createTextCast(DataType source, DataType target) {
     Volatility volatility =
-        hasSessionFormat(source) || hasSessionFormat(target)
+        hasSessionFormat(source) || hasSessionFormat(target) || hasRenamableLabels(source)
             ? Volatility.STABLE
             : Volatility.IMMUTABLE;
     return new Cast(

@@ -5,33 +5,34 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Representation;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The six comparison operators for each ordered type. */
 final class ComparisonOperators {
   private static final List<List<String>> FAMILIES =
       List.of(
           List.of("int2", "int4", "int8"), List.of("float4", "float8"), List.of("text", "name"));
-  private static final List<String> SINGLE_TYPES =
+
+  /**
+   * The types, other than integers, floats and text, that also have {@code min} and {@code max}.
+   */
+  static final List<String> TYPES_WITH_EXTREMA =
       List.of(
-          "bool",
           "numeric",
           "bpchar",
-          "char",
-          "bytea",
           "date",
           "time",
           "timetz",
           "timestamp",
           "timestamptz",
           "interval",
-          "uuid",
-          "jsonb",
           "oid",
-          "xid",
           "xid8",
           "anyenum",
-          "anyarray",
-          "record");
+          "anyarray");
+
+  private static final List<String> OTHER_TYPES =
+      List.of("bool", "char", "bytea", "uuid", "jsonb", "xid", "record");
 
   private ComparisonOperators() {}
 
@@ -41,7 +42,8 @@ final class ComparisonOperators {
         family.forEach(right -> registerPair(registry, left, right));
       }
     }
-    SINGLE_TYPES.forEach(type -> registerPair(registry, type, type));
+    Stream.concat(TYPES_WITH_EXTREMA.stream(), OTHER_TYPES.stream())
+        .forEach(type -> registerPair(registry, type, type));
   }
 
   /** Returns {@code type}, or throws 42883 if its values, or their elements, have no order. */

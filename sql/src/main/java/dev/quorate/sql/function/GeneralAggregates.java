@@ -9,30 +9,16 @@ import dev.quorate.sql.type.Texts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates that count, compare or collect. */
 final class GeneralAggregates {
   private static final List<String> ORDERED_TYPES =
-      List.of(
-          "int2",
-          "int4",
-          "int8",
-          "float4",
-          "float8",
-          "numeric",
-          "text",
-          "bpchar",
-          "date",
-          "time",
-          "timetz",
-          "timestamp",
-          "timestamptz",
-          "interval",
-          "oid",
-          "xid8",
-          "anyenum",
-          "anyarray");
+      Stream.concat(
+              Stream.of("int2", "int4", "int8", "float4", "float8", "text"),
+              ComparisonOperators.TYPES_WITH_EXTREMA.stream())
+          .toList();
 
   private GeneralAggregates() {}
 

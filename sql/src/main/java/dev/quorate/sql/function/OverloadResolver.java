@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -211,29 +212,21 @@ final class OverloadResolver {
     if (definition.comparison() == null) {
       implementation = WorkAccounting.addAccounting(implementation, parameterTypes, resultType);
     }
-    if (!argumentNames.isEmpty() || types.length < signature.parameters().size()) {
-      implementation =
-          arrangeArguments(
-              candidate,
-              new ResolvedFunction(
-                  name,
-                  parameterTypes,
-                  resultType,
-                  signature.resultName(),
-                  definition.volatility(),
-                  definition.isStrict(),
-                  implementation,
-                  null));
-    }
-    return new ResolvedFunction(
-        name,
-        parameterTypes,
-        resultType,
-        signature.resultName(),
-        definition.volatility(),
-        definition.isStrict(),
-        implementation,
-        definition.comparison());
+    Function<Implementation, ResolvedFunction> describe =
+        code ->
+            new ResolvedFunction(
+                name,
+                parameterTypes,
+                resultType,
+                signature.resultName(),
+                definition.volatility(),
+                definition.isStrict(),
+                code,
+                definition.comparison());
+    ResolvedFunction function = describe.apply(implementation);
+    boolean isInDeclaredOrder =
+        argumentNames.isEmpty() && types.length >= signature.parameters().size();
+    return isInDeclaredOrder ? function : describe.apply(arrangeArguments(candidate, function));
   }
 
   /** Wraps a scalar {@code function} to put named arguments in order and to fill in defaults. */

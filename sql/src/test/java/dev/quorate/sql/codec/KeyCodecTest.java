@@ -56,8 +56,7 @@ final class KeyCodecTest {
         byte[] key = codec.encode(values);
         assertThat(codec.decode(key))
             .isEqualTo(new Object[] {KeyCodec.isDecodable(samples.type()) ? value : null, 7L});
-        assertThat(Arrays.copyOf(key, codec.findColumnEnd(key, 1)))
-            .isEqualTo(codec.encode(values, 1));
+        assertThat(key).startsWith(codec.encode(values, 1));
         assertThat(Arrays.compareUnsigned(key, KeyCodec.getSuccessor(codec.encode(values, 1))))
             .isNegative();
         assertThat(Arrays.compareUnsigned(key, boundary) >= 0).isEqualTo(column.isNullsFirst());

@@ -6,10 +6,12 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -24,6 +26,7 @@ struct control {
     int32_t clock_offset_seconds;
 };
 
+static const char *data_directory;
 static struct control no_faults;
 static volatile struct control *control = &no_faults;
 
@@ -37,7 +40,8 @@ static volatile struct control *control = &no_faults;
 
 __attribute__((constructor)) static void map_control_file(void) {
     const char *path = getenv("FAULT_SHIM_CONTROL_FILE");
-    int fd = path ? open(path, O_RDONLY) : -1;
+    data_directory = getenv("FAULT_SHIM_DATA_DIRECTORY");
+    int fd = path && data_directory ? open(path, O_RDONLY) : -1;
     void *mapping = mmap(NULL, sizeof(struct control), PROT_READ, MAP_SHARED, fd, 0);
     if (mapping == MAP_FAILED) {
         perror("cannot map FAULT_SHIM_CONTROL_FILE");
@@ -47,14 +51,16 @@ __attribute__((constructor)) static void map_control_file(void) {
     control = mapping;
 }
 
-/* Excludes sockets and the node's own output. */
-static bool is_data_file(int fd, struct stat *status) {
-    return fd > STDERR_FILENO && fstat(fd, status) == 0 && S_ISREG(status->st_mode);
+/* Only the data directory is on the faulty disk: not sockets, the JDK or the node's own output. */
+static bool is_data_file(int fd) {
+    char link[32], path[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 &&
+           strncmp(path, data_directory, strlen(data_directory)) == 0;
 }
 
 static void wait_while_stalled(int fd) {
-    struct stat status;
-    while (control->disk_state == STALLED && is_data_file(fd, &status)) usleep(1000);
+    while (control->disk_state == STALLED && is_data_file(fd)) usleep(1000);
 }
 
 static bool admit_sync(void) {
@@ -68,7 +74,7 @@ static bool admit_sync(void) {
 static bool admit_write(int fd, off_t offset, size_t count) {
     struct stat status;
     wait_while_stalled(fd);
-    if (control->disk_state != FULL || !is_data_file(fd, &status)) return true;
+    if (control->disk_state != FULL || !is_data_file(fd) || fstat(fd, &status) != 0) return true;
     if (offset < 0) offset = lseek(fd, 0, SEEK_CUR);
     if (offset + (off_t) count <= status.st_size) return true;
     errno = ENOSPC;

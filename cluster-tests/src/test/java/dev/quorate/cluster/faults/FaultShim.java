@@ -34,7 +34,7 @@ final class FaultShim {
   }
 
   FaultShim(Path directory, int nodeCount) throws IOException, InterruptedException {
-    this.directory = directory.toAbsolutePath();
+    this.directory = directory.toRealPath();
     String source = Launcher.getHomeDirectory() + "/cluster-tests/src/test/c/fault_shim.c";
     Process compiler =
         new ProcessBuilder("cc", "-shared", "-fPIC", "-O2", "-o", getLibrary(), source, "-ldl")
@@ -51,7 +51,12 @@ final class FaultShim {
 
   Map<String, String> getEnvironment(int nodeId) {
     return Map.of(
-        "LD_PRELOAD", getLibrary(), "FAULT_SHIM_CONTROL_FILE", getControlFile(nodeId).toString());
+        "LD_PRELOAD",
+        getLibrary(),
+        "FAULT_SHIM_CONTROL_FILE",
+        getControlFile(nodeId).toString(),
+        "FAULT_SHIM_DATA_DIRECTORY",
+        directory.resolve("node" + nodeId) + "/");
   }
 
   void setDiskState(int nodeId, DiskState state) throws IOException {

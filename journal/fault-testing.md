@@ -1,0 +1,109 @@
+# Black-box fault testing
+
+## Problem
+
+The simulator runs the protocol, but not the threads, sockets, SQL sessions or JDBC wrapper around
+it. This suite tests what a client sees from five real processes. Its promises were listed from the
+requirements and the manual, before reading the server's code.
+
+| Promise | Check in `Promise.java` |
+|---|---|
+| An acknowledged commit survives any two failures, and a restart of all five nodes | `DURABILITY` |
+| A commit is synced on three disks; a minority commits nothing and confirms no read | `QUORUM` |
+| No reader sees part of a transaction or of a 5,000-row batch | `ATOMICITY` |
+| 40001, 40P01, 57P03 and rollbacks, to a savepoint too, leave nothing | `NO_ABORTED_WRITE` |
+| An autocommit statement takes effect once | `EXACTLY_ONCE` |
+| All replicas and readers see one order of writes | `SINGLE_ORDER` |
+| A read sees every acknowledged commit, on any node | `NO_STALE_READ` |
+| Reads never go backward | `NO_BACKWARD_READ` |
+| The default isolation is strictly serializable | `STRICT_SERIALIZABILITY` |
+| A transaction ID has one outcome, on every node | `SINGLE_OUTCOME` |
+| An idempotency key commits once, and its status is true | `IDEMPOTENCY` |
+| No client of a healthy node or of the wrapper waits over 3 s, with up to two faulty nodes | `WRITE_AVAILABILITY` |
+| Sessions on healthy nodes stay open, and their read-only transactions never abort | `SESSION_SURVIVAL` |
+| A 2 s disk stall, a follower's pause or a clock jump causes no election | `NO_NEEDLESS_ELECTION` |
+| A failed sync halts a node with code 70, and nothing else ends one | The run itself fails |
+
+Not covered here: loss of unsynced writes, membership changes, switchover, TLS, READ COMMITTED, and
+jumps of the monotonic clock.
+
+## Method
+
+- **List-append instead of registers or a bank.** The final list is the order of all writes to a key,
+  so every dependency is known and no search is needed. Elle is not on Maven Central. Real-time edges
+  pass through a chain of instants, which keeps the graph linear in size.
+- **The outage is that of the worst single client**, between two of its acknowledged writes. A gap in
+  the commits of the whole cluster would have hidden findings 3 to 5. The figure includes up to 80 ms
+  of delay before each transaction, and the client's reads and aborted transactions.
+- **A fault stays until the healthy nodes commit again**, so its repair cannot end an outage.
+- **Idle readers.** A busy client blocks when its node is paused, on a request that is too old to be
+  stale. Three more clients on each node send a read at random times.
+- **`LD_PRELOAD` and TCP proxies** need no privileges, unlike FUSE, device mapper or iptables. A proxy
+  delays bytes or closes connections; it cannot lose or reorder packets.
+- Nodes run without the optimizing compiler, with 512 MB, and with 1 MiB of log retention so that
+  catch-up by snapshot occurs. A cluster gets about 180 transactions a second: this finds no limit of throughput.
+
+## Findings
+
+The first three runs found 1 to 4. None of the findings was in replication.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | After a 30-day clock jump, committed idempotency keys were `not committed` on some nodes | Keys were stored under the week of the node's wall clock | The epoch comes from replicated uptime marks |
+| 2 | A committed key was `in progress` | A duplicate attempt held the key's lock | The committed value is read first |
+| 3 | Wrapper clients waited 4.2 s in a partition | pgjdbc retries a timed-out login without TLS: 2,112 ms on a silent socket with 1 s timeouts | `loginTimeout`: 1,008 ms |
+| 4 | They still waited 3.3 s | A cut-off node sent keep-alives for 0.75 s more, and a second cut-off node then held the login | Keep-alives stop after 250 ms, and such a node refuses logins |
+| 5 | They waited 4.2 s, in two steps of 2 s | A connection left a working node for a failure older than the connection, and tried the failed nodes in rotation | Only a later failure counts, and the oldest failure is tried first |
+
+## Defects of the suite itself
+
+- **It missed two of five mutations.** Each patch of `replication/src/test/mutations` below was built
+  into the server and run under the matching faults.
+
+  | Mutation | First version | Now |
+  |---|---|---|
+  | `commit-at-two-copies` | 106 `QUORUM` violations | |
+  | `acknowledge-before-sync` | 136 `QUORUM` violations | |
+  | `vote-while-recovering` | A node halted at a conflict with its committed log | |
+  | `skip-read-confirmation` | Missed: the old coordinator resigns before its reads become stale | 3 `QUORUM` violations, since a minority may answer no read at all |
+  | `trust-old-disk` | Missed: the mark was always deleted with the disk | A node halted; the mark now sometimes stays |
+
+- **An election during a disk stall, once in 15 runs.** It recurred in 2 of 6 stalls just after a
+  restart. We first suspected a lock between the protocol thread and a reader of the row store, and
+  found none. The library stalled `pread` on every regular file, and the JVM loads JDK classes with
+  `pread` on `lib/modules`. A real stall does not delay a cached file, so the library now affects only
+  the data directory. One risk remains: a node whose JDK is on a stalled disk, and not in the page
+  cache, can fall silent and be replaced.
+- **Blocked proxies polled every 2 ms.** In a run confined to two cores, the load average reached 616
+  during a long partition and a node could not start. They now wait on a monitor.
+
+## Results
+
+`scripts/fault-test --failovers 200 --seed 1 --clusters 3`, after the five fixes: 15 runs, 345 faults
+and 214 failovers in 645 s. The 32-core machine was shared, at a load average of 63 to 101, so the
+outages are pessimistic. Clients recorded 242,180 acknowledged, 65,530 aborted and 882 uncertain
+transactions, and 467,122 outcome queries. The only violation was the election described above, in
+seed 5; this campaign ran before the library was corrected. After the correction, the 6 stalls that
+had caused 2 elections caused none.
+
+| Fault, 15 times each | Median outage of the worst client, ms | Maximum |
+|---|---|---|
+| Coordinator killed | 561 | 1,417 |
+| Coordinator and a follower killed | 644 | 1,121 |
+| Second failure during takeover | 1,405 | 2,965 |
+| Coordinator paused | 1,145 | 1,812 |
+| One or two followers paused | 1,089 | 2,335 |
+| Coordinator isolated | 1,542 | 2,021 |
+| Coordinator cut off from three followers | 1,650 | 2,972 |
+| Coordinator cannot receive | 1,665 | 2,245 |
+| Coordinator cannot send | 1,693 | 2,277 |
+| Coordinator's disk stalled for 2 s | 1,059 | 2,500 |
+| Coordinator's disk wiped | 694 | 1,383 |
+| Clock jumps, which show the floor of this measure | 529 | 726 |
+
+Two maxima are within 35 ms of the limit. Before findings 3 to 5 were fixed, the medians of the four
+partitions in this table were 914 to 2,438 ms, over three trials each. A wrapper client whose node has
+a stalled disk can wait out the whole stall.
+
+`FaultsIT` took 98 s at a load average of about 60. Confined to two cores of that machine at a load
+average of 100, which left it a fraction of them, it had four outages of 3.2 to 3.8 s.

@@ -51,13 +51,13 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   /**
-   * One event loop for each core, and past eight cores one for every three more. A loop that is
+   * One event loop for each core, and past eight cores one for every four more. A loop that is
    * busy finds several requests on each wake-up, and keeps its code in the core's cache. See
    * journal/throughput.md.
    */
   private static int getDefaultSqlThreadCount() {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return Math.min(coreCount, 8 + (coreCount - 8) / 3);
+    return Math.min(coreCount, 8 + (coreCount - 8) / 4);
   }
 
   static NodeRuntime start(

@@ -1,6 +1,7 @@
 package dev.quorate.storage.rows;
 
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -9,6 +10,8 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB's settings, derived from one memory budget. See journal/row-store.md. */
@@ -16,6 +19,13 @@ final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int MEMTABLE_COUNT = 4;
 
+  /** The length of the key prefix that names a table or an index. */
+  private static final int TABLE_PREFIX_BYTES = 5;
+
+  final BackgroundPacer pacer = new BackgroundPacer();
+
+  private final SstPartitionerFactory partitioner =
+      new SstPartitionerFixedPrefixFactory(TABLE_PREFIX_BYTES);
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
 
@@ -26,7 +36,11 @@ final class RowStoreOptions implements AutoCloseable {
   private final Options options;
 
   RowStoreOptions(long memoryBytes) {
-    long memtableBytes = Math.clamp(memoryBytes / 4 / MEMTABLE_COUNT, 4 * MIB, 128 * MIB);
+    long maxMemtableBytes = Math.clamp(memoryBytes / 4 / MEMTABLE_COUNT, 4 * MIB, 160 * MIB);
+    // Replicas receive the same writes. With equal memtables they would all flush and compact at
+    // the same moment, and a quorum could not route around the ones that are busy.
+    long memtableBytes =
+        ThreadLocalRandom.current().nextLong(maxMemtableBytes * 2 / 3, maxMemtableBytes);
     long cacheBytes = Math.max(8 * MIB, memoryBytes - MEMTABLE_COUNT * memtableBytes);
     blockCache = new HyperClockCache(cacheBytes, 0, -1, false);
     BlockBasedTableConfig tableConfig =
@@ -48,10 +62,17 @@ final class RowStoreOptions implements AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setAllowConcurrentMemtableWrite(false)
-            .setMaxBytesForLevelBase(4 * memtableBytes)
-            .setCompressionPerLevel(
-                List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
-            .setMaxBackgroundJobs(Math.clamp(coreCount / 4, 2, 8))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxBytesForLevelBase(2 * memtableBytes)
+            // Files end at table boundaries, so a table's settled rows are not compacted again.
+            .setSstPartitionerFactory(partitioner)
+            .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
+            .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
+            // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
+            .setLevel0SlowdownWritesTrigger(40)
+            .setLevel0StopWritesTrigger(80)
+            .setDelayedWriteRate(128 * MIB)
+            .setRateLimiter(pacer.getRateLimiter())
             // Small syncs keep compaction from delaying the log's fdatasync.
             .setBytesPerSync(MIB)
             .setMaxOpenFiles(4096)
@@ -69,6 +90,8 @@ final class RowStoreOptions implements AutoCloseable {
   public void close() {
     options.close();
     deletionCollector.close();
+    pacer.close();
+    partitioner.close();
     bloomFilter.close();
     blockCache.close();
   }

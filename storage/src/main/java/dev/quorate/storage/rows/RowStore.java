@@ -58,7 +58,6 @@ public final class RowStore extends ReferenceCounted {
     batch.updateCache(cache, ++lastBatchNumber);
     emptyPrefixes.update(batch, lastBatchNumber);
     try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
-      options.pacer.adjust(rocksDb);
       rocksDb.write(writeOptions, writeBatch);
     } catch (RocksDBException e) {
       throw new RowStoreException(e);

@@ -22,8 +22,6 @@ final class RowStoreOptions implements AutoCloseable {
   /** The length of the key prefix that names a table or an index. */
   private static final int TABLE_PREFIX_BYTES = 5;
 
-  final BackgroundPacer pacer = new BackgroundPacer();
-
   private final SstPartitionerFactory partitioner =
       new SstPartitionerFixedPrefixFactory(TABLE_PREFIX_BYTES);
   private final Cache blockCache;
@@ -72,7 +70,6 @@ final class RowStoreOptions implements AutoCloseable {
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(80)
             .setDelayedWriteRate(128 * MIB)
-            .setRateLimiter(pacer.getRateLimiter())
             // Small syncs keep compaction from delaying the log's fdatasync.
             .setBytesPerSync(MIB)
             .setMaxOpenFiles(4096)
@@ -90,7 +87,6 @@ final class RowStoreOptions implements AutoCloseable {
   public void close() {
     options.close();
     deletionCollector.close();
-    pacer.close();
     partitioner.close();
     bloomFilter.close();
     blockCache.close();

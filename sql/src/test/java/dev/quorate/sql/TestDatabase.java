@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.EmbeddedDatabase;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,6 +16,7 @@ public final class TestDatabase implements AutoCloseable {
   private final Path directory;
   private SqlEngine engine;
   private SqlEngine idleEngine;
+  private Runnable sideTransactionListener = () -> {};
   private Duration clockOffset = Duration.ZERO;
 
   public TestDatabase(Path directory) {
@@ -44,6 +46,11 @@ public final class TestDatabase implements AutoCloseable {
     clockOffset = offset;
   }
 
+  /** Runs {@code listener} before each side transaction begins. */
+  public void setSideTransactionListener(Runnable listener) {
+    sideTransactionListener = listener;
+  }
+
   long readClock() {
     return DateTimes.fromInstant(Instant.now().plus(clockOffset));
   }
@@ -67,7 +74,11 @@ public final class TestDatabase implements AutoCloseable {
   }
 
   private SqlEngine createEngine() {
-    return new SqlEngine(
-        directory.resolve("temporary"), () -> storage.begin(Isolation.READ_COMMITTED), List.of());
+    return new SqlEngine(directory.resolve("temporary"), this::beginSideTransaction, List.of());
+  }
+
+  private Transaction beginSideTransaction() {
+    sideTransactionListener.run();
+    return storage.begin(Isolation.READ_COMMITTED);
   }
 }

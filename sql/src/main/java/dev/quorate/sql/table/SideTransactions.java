@@ -31,9 +31,10 @@ public final class SideTransactions {
    */
   public static <T> T run(ExecutionContext context, Function<Transaction, T> work) {
     while (true) {
-      context.chargeWork(1);
       Transaction side = context.getEnvironment().transactionFactory().get();
       try {
+        // The end of the statement's term interrupts it, so this refuses a side of a later term.
+        context.chargeWork(1);
         side.setLockTimeout(LOCK_TIMEOUT_MILLIS);
         T result = side.runStatement(() -> work.apply(side));
         CompletableFuture<?> commit = side.commit();

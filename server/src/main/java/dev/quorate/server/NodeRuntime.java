@@ -51,8 +51,8 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   /**
-   * One event loop for each core, and past eight cores one for every four more. A loop that is
-   * busy finds several requests on each wake-up, and keeps its code in the core's cache. See
+   * One event loop for each core, and past eight cores one for every four more. A loop that is busy
+   * finds several requests on each wake-up, and keeps its code in the core's cache. See
    * journal/throughput.md.
    */
   private static int getDefaultSqlThreadCount() {

@@ -25,6 +25,7 @@ final class StatementClassifier {
       case SessionStatement.SetVariable set
           when SettingCommands.isRoleSetting(set.name()) && !set.values().isEmpty() ->
           StatementKind.READ;
+      case SessionStatement.Show show when SuperuserPlan.isNeededBy(show) -> StatementKind.READ;
       case SessionStatement.SetVariable _,
           SessionStatement.SetSessionCharacteristics _,
           SessionStatement.Reset _,

@@ -91,6 +91,7 @@ final class StatementCompiler {
           new CopyToPlan(binder, CopyToPlan.toQuery(resolver, copy), copy.options());
       case UtilityStatement.CopyQueryTo copy ->
           new CopyToPlan(binder, copy.query(), copy.options());
+      case SessionStatement.Show _ -> new SuperuserPlan();
       case SessionStatement.SetVariable set ->
           (execution, sink) -> {
             CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);

@@ -45,7 +45,7 @@ public final class StatementMemory {
   }
 
   /** Delimiters outside string literals stand in for the nodes of the syntax tree. */
-  private static long estimateBytes(String sql) {
+  public static long estimateBytes(String sql) {
     long delimiterCount = 0;
     boolean isInLiteral = false;
     for (int index = 0; index < sql.length(); index++) {

@@ -38,6 +38,10 @@ final class ConnectionLimit {
     }
   }
 
+  int getMaxSessionCount() {
+    return maxSessionCount;
+  }
+
   /** Counts a new socket until it closes, or refuses and closes it and returns false. */
   boolean admitSocket(Channel channel) {
     var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());

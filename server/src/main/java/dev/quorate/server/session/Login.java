@@ -114,7 +114,11 @@ final class Login implements HandshakeListener {
     }
     policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
-        SessionSettings.create(user, StartupParameters.getSettings(parameters));
+        SessionSettings.create(
+            user,
+            Map.of(
+                "max_connections", Integer.toString(policy.connectionLimit().getMaxSessionCount())),
+            StartupParameters.getSettings(parameters));
     SessionState state =
         new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
     return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());

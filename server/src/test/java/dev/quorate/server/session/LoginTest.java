@@ -85,6 +85,40 @@ class LoginTest {
   }
 
   @Test
+  void showReportsTheConnectionLimit() throws SQLException {
+    assertThat(queryAs(SUPERUSER, "SHOW max_connections")).isEqualTo("2");
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      execute(connection, "RESET ALL; BEGIN");
+      assertThat(queryValue(connection, "SELECT current_setting('max_connections')"))
+          .isEqualTo("2");
+      assertSqlState("55P02", () -> execute(connection, "SET max_connections = 3"));
+    }
+  }
+
+  @Test
+  void showIsSuperuserFollowsTheCurrentRole() throws SQLException {
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      assertThat(queryValue(connection, "SHOW is_superuser")).isEqualTo("on");
+      execute(connection, "CREATE ROLE app; SET ROLE app");
+      assertThat(queryValue(connection, "SHOW is_superuser")).isEqualTo("off");
+    }
+  }
+
+  @Test
+  void preparedStatementsBeyondTheMemoryLimitAreRefused() throws SQLException {
+    // A character is estimated at 4 bytes, so two such statements fit and three do not.
+    String query = " AS SELECT '" + "x".repeat(25_000_000) + "' IS NULL";
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      execute(connection, "PREPARE first" + query);
+      execute(connection, "PREPARE second" + query);
+      assertSqlState("54000", () -> execute(connection, "PREPARE third" + query));
+      execute(connection, "DEALLOCATE first");
+      execute(connection, "PREPARE third" + query);
+      assertThat(queryValue(connection, "EXECUTE third")).isEqualTo("f");
+    }
+  }
+
+  @Test
   void otherDatabaseIsRefused() {
     String url = "jdbc:postgresql://127.0.0.1:" + cluster.getPort(FOLLOWER) + "/other?" + SUPERUSER;
 

@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 public record SessionSettings(Settings initial, Settings session, Settings current) {
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
-    Settings settings = new Settings(user, Map.of());
+    return create(user, Map.of(), startupValues);
+  }
+
+  /** Also takes {@code nodeValues}, for the unchangeable settings that differ between nodes. */
+  public static SessionSettings create(
+      String user, Map<String, String> nodeValues, Map<String, String> startupValues) {
+    Settings settings = new Settings(user, nodeValues);
     for (Map.Entry<String, String> entry : startupValues.entrySet()) {
       settings = settings.withValue(entry.getKey(), entry.getValue());
     }

@@ -61,6 +61,8 @@ public final class SettingDefinitions {
     define("integer_datetimes", "on", "bool", null);
     define("in_hot_standby", "off", "bool", null);
     define("fsync", "on", "bool", null);
+    // A client session gets its node's value from SessionSettings.create.
+    define("max_connections", "0", "integer", null);
     define("max_identifier_length", "63", "integer", null);
     define("max_index_keys", "32", "integer", null);
     define("max_function_args", "100", "integer", null);

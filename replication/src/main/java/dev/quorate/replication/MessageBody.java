@@ -86,7 +86,9 @@ public sealed interface MessageBody {
   enum Readiness {
     /** It does not stand. */
     INELIGIBLE,
-    /** It stands, but is unproven or has much of the log to apply. */
+    /** It has just had to resign, so the fault may be its own. */
+    SUSPECT,
+    /** It is unproven, or would be slow to take over. */
     DEGRADED,
     READY
   }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers committed, locally durable events to the applier, except during an installation. */
 final class ApplyFeed {
+  private static final long MIN_APPLY_BYTES_PER_MILLI = 2_000;
+
   private final ReplicatedLog log;
   private final ReplicaSettings settings;
   private final LogCursor cursor;
@@ -36,6 +38,12 @@ final class ApplyFeed {
 
   long getAppliedLsn() {
     return Math.max(consumedLsn, log.getIndex().snapshot.appliedLsn());
+  }
+
+  /** Returns how long the applier may show no progress, because a commit is applied as a whole. */
+  long getAllowanceMillis() {
+    return log.getIndex().transactions.getLargestCommitBytes(getNextLsn() - 1)
+        / MIN_APPLY_BYTES_PER_MILLI;
   }
 
   /** Returns true if the undelivered events are about to outgrow the cache. */
@@ -69,6 +77,7 @@ final class ApplyFeed {
   void onApplied(long lsn) {
     consumedLsn = lsn;
     cursor.onConsumed(lsn);
+    log.getIndex().transactions.forgetCommitSizesThrough(lsn);
   }
 
   boolean isInstalling() {

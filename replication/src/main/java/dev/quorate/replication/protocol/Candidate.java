@@ -130,9 +130,14 @@ final class Candidate implements Role {
       return;
     }
     boolean preVoting = !isEngaged() && node.getReadiness() != Readiness.INELIGIBLE;
-    if (preVoting && preVoters.isQuorum() && !shouldDefer()) {
-      startElection();
-      preVoting = false;
+    if (preVoting && preVoters.isQuorum()) {
+      if (dependsOnSnapshot()) {
+        node.limitReadiness(Readiness.DEGRADED);
+      }
+      if (!shouldDefer()) {
+        startElection();
+        preVoting = false;
+      }
     }
     if (node.nowMillis >= nextRequestMillis) {
       nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
@@ -145,19 +150,43 @@ final class Candidate implements Role {
     }
   }
 
-  /** Waits briefly for the remaining replies, and longer for a better node to stand. */
-  private boolean shouldDefer() {
-    long elapsedMillis = node.nowMillis - preVoteStartMillis;
+  /** Returns true if all replies are in, and a commit would have to wait for a snapshot. */
+  private boolean dependsOnSnapshot() {
+    long baseLsn = node.log.getTerms().getBase().lsn();
+    return !isAwaitingReplies()
+        && preVoters.countBallots(ballot -> ballot.logEnd().lsn() >= baseLsn)
+            < node.getConfiguration().getMajority();
+  }
+
+  private boolean isAwaitingReplies() {
     int silentCount =
         node.getConfiguration()
             .countVoters(id -> id != node.nodeId && id != suspectId && !responses.containsKey(id));
-    if (silentCount > 0 && elapsedMillis < node.settings.getHeartbeatIntervalMillis() / 2) {
+    return silentCount > 0
+        && node.nowMillis - preVoteStartMillis < node.settings.getHeartbeatIntervalMillis() / 2;
+  }
+
+  /** Waits briefly for the remaining replies, and longer for a better node to stand. */
+  private boolean shouldDefer() {
+    if (isAwaitingReplies()) {
       return true;
     }
     Rank ownRank = new Rank(node.getReadiness(), node.log.getEnd(), node.nodeId);
-    return elapsedMillis < deferenceMillis
+    return node.nowMillis - preVoteStartMillis < deferenceMillis
         && responses.values().stream()
-            .anyMatch(response -> Rank.ORDER.compare(response.rank(), ownRank) > 0);
+            .map(Response::rank)
+            .anyMatch(rank -> Rank.ORDER.compare(rank, ownRank) > 0 && canWin(rank.logEnd()));
+  }
+
+  /** Returns false if so many voters are known to have a better log that no majority remains. */
+  private boolean canWin(LogPosition logEnd) {
+    return node.getConfiguration()
+        .hasMajority(id -> {
+          Response response = responses.get(id);
+          return id == node.nodeId
+              ? node.log.getEnd().compareTo(logEnd) <= 0
+              : response == null || response.rank().logEnd().compareTo(logEnd) <= 0;
+        });
   }
 
   /** Votes for this node in a new term; the requests go out while that vote is being written. */

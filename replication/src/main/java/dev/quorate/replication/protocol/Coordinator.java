@@ -10,6 +10,7 @@ import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.ReadRequest;
+import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.PeerMessage;
@@ -102,12 +103,13 @@ final class Coordinator implements Role {
   public void tick(long pauseMillis) {
     if (watchdog.hasLostQuorum()) {
       long timeoutMillis = node.settings.electionTimeoutMillis();
+      node.limitReadiness(Readiness.SUSPECT);
       resign("no majority was heard for " + timeoutMillis + " ms", Member.NO_NODE);
       return;
     }
     String stall = watchdog.findStall(ready, getBackpressure());
     if (stall != null) {
-      node.degradedUntilMillis = node.nowMillis + 2 * node.settings.stallTimeoutMillis();
+      node.limitReadiness(Readiness.SUSPECT);
       resign(stall, Member.NO_NODE);
       return;
     }

@@ -35,15 +35,14 @@ final class NodeContext {
   /** Present exactly while the node is unproven. */
   @Nullable Recovery recovery;
 
-  /** A coordinator that resigned over a stall defers to the other nodes until this time. */
-  long degradedUntilMillis;
-
   /** The last term whose coordinator resigned, so that its late messages are ignored. */
   long resignedTerm;
 
   /** The operator's word holds until the cluster commits again. */
   private boolean diskTrusted;
 
+  private Readiness readinessLimit = Readiness.READY;
+  private long readinessLimitEndMillis;
   private Role role;
 
   NodeContext(Startup startup, RecoveredLog recovered, Effects effects) {
@@ -144,9 +143,20 @@ final class NodeContext {
     if (!mayStand) {
       return Readiness.INELIGIBLE;
     }
-    return state.isProven() && !applyFeed.isLagging(nowMillis) && nowMillis >= degradedUntilMillis
+    if (nowMillis < readinessLimitEndMillis) {
+      return readinessLimit;
+    }
+    return state.isProven() && !applyFeed.isLagging(nowMillis)
         ? Readiness.READY
         : Readiness.DEGRADED;
+  }
+
+  /** Makes this node defer to healthier ones for a while. */
+  void limitReadiness(Readiness limit) {
+    if (nowMillis >= readinessLimitEndMillis || limit.compareTo(readinessLimit) <= 0) {
+      readinessLimit = limit;
+      readinessLimitEndMillis = nowMillis + 2 * settings.stallTimeoutMillis();
+    }
   }
 
   private boolean isDiskStalled() {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,25 @@ import org.jspecify.annotations.Nullable;
  * the log rolls it back. The buffered writes are the applier's.
  */
 final class TransactionTable {
-  private record Change(@Nullable TransactionEntry previous, TransactionEntry current) {}
+  /** A smaller transaction is applied in a negligible part of any timeout. */
+  private static final long LARGE_COMMIT_BYTES = 1 << 20;
+
+  private record Row(TransactionEntry entry, long bytes) {
+    Row extend(EventStatus status, long lsn, int eventBytes) {
+      return new Row(
+          new TransactionEntry(
+              entry.transactionId(), status, entry.firstLsn(), lsn, entry.eventCount() + 1),
+          bytes + eventBytes);
+    }
+  }
+
+  private record Change(@Nullable Row previous, TransactionEntry current) {}
 
   /** The table has seen no event before this LSN. */
   private final long startLsn;
 
-  private final Map<Long, TransactionEntry> active = new HashMap<>();
+  private final Map<Long, Row> active = new HashMap<>();
+  private final TreeMap<Long, Long> largeCommitBytesByLsn = new TreeMap<>();
 
   /** The changes that a cut could still undo, in log order; this is where decided entries live. */
   private final ArrayDeque<Change> changes = new ArrayDeque<>();
@@ -41,7 +55,7 @@ final class TransactionTable {
   }
 
   void record(LogEvent event) {
-    update(event.getTransactionId(), event.getStatus(), event.getLsn());
+    update(event.getTransactionId(), event.getStatus(), event.getLsn(), event.getEncodedSize());
   }
 
   /** Aborts every active transaction, after checking that the coordinator decided the same. */
@@ -53,29 +67,40 @@ final class TransactionTable {
       }
     }
     Map<Long, Long> actualLastLsns = new HashMap<>();
-    active.forEach((transactionId, entry) -> actualLastLsns.put(transactionId, entry.lastLsn()));
+    active.forEach(
+        (transactionId, row) -> actualLastLsns.put(transactionId, row.entry().lastLsn()));
     if (!actualLastLsns.equals(expectedLastLsns)) {
       throw new IllegalStateException(
           "the opening event at LSN %d undoes transactions %s, but the local table has %s"
               .formatted(lsn, expectedLastLsns, actualLastLsns));
     }
     for (TransactionEntry entry : listActive()) {
-      update(entry.transactionId(), EventStatus.ABORTED, lsn);
+      update(entry.transactionId(), EventStatus.ABORTED, lsn, 0);
     }
   }
 
-  private void update(long transactionId, EventStatus status, long lsn) {
+  private void update(long transactionId, EventStatus status, long lsn, int eventBytes) {
     Long key = transactionId;
-    TransactionEntry previous = status == EventStatus.ACTIVE ? active.get(key) : active.remove(key);
-    TransactionEntry current =
+    Row previous = status == EventStatus.ACTIVE ? active.get(key) : active.remove(key);
+    Row current =
         previous == null
-            ? new TransactionEntry(transactionId, status, lsn, lsn, 1)
-            : new TransactionEntry(
-                transactionId, status, previous.firstLsn(), lsn, previous.eventCount() + 1);
+            ? new Row(new TransactionEntry(transactionId, status, lsn, lsn, 1), eventBytes)
+            : previous.extend(status, lsn, eventBytes);
     if (status == EventStatus.ACTIVE) {
       active.put(key, current);
+    } else if (status == EventStatus.COMMITTED && current.bytes() >= LARGE_COMMIT_BYTES) {
+      largeCommitBytesByLsn.put(lsn, current.bytes());
     }
-    changes.addLast(new Change(previous, current));
+    changes.addLast(new Change(previous, current.entry()));
+  }
+
+  /** Returns the size of the largest large transaction committed up to {@code lsn}, or 0. */
+  long getLargestCommitBytes(long lsn) {
+    return largeCommitBytesByLsn.headMap(lsn, true).values().stream().reduce(0L, Math::max);
+  }
+
+  void forgetCommitSizesThrough(long lsn) {
+    largeCommitBytesByLsn.headMap(lsn, true).clear();
   }
 
   boolean canRollBackTo(long lsn) {
@@ -86,6 +111,7 @@ final class TransactionTable {
     if (!canRollBackTo(lsn)) {
       throw new IllegalStateException("cannot roll back to LSN " + lsn + ", below " + releasedLsn);
     }
+    largeCommitBytesByLsn.tailMap(lsn, false).clear();
     while (!changes.isEmpty() && changes.getLast().current().lastLsn() > lsn) {
       Change change = changes.removeLast();
       if (change.previous() == null) {
@@ -106,6 +132,7 @@ final class TransactionTable {
   /** Lists the transactions with no decision in the log, oldest first. */
   List<TransactionEntry> listActive() {
     return active.values().stream()
+        .map(Row::entry)
         .sorted(Comparator.comparingLong(TransactionEntry::firstLsn))
         .toList();
   }

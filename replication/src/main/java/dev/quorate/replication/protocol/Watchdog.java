@@ -48,7 +48,7 @@ final class Watchdog {
     if (shippingMillis >= (ready ? electionTimeoutMillis * 3 / 2 : electionTimeoutMillis)) {
       return "no majority received its events for " + shippingMillis + " ms";
     }
-    long applyMillis = applyTimer.getStallMillis(nowMillis);
+    long applyMillis = getApplyStallMillis(nowMillis);
     if (applyMillis >= (ready ? stallTimeoutMillis : electionTimeoutMillis)) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
@@ -73,13 +73,15 @@ final class Watchdog {
     peersApplyTimer.update(nowMillis, peersAppliedLsn < commitLsn, peersAppliedLsn);
     boolean trailsPeers =
         peersAppliedLsn > node.applyFeed.getAppliedLsn()
-            && !followers.getVoterStreams().isEmpty()
             && !majorityStalled
+            && !isMajorityLagging()
             && peersApplyTimer.getStallMillis(nowMillis) < node.settings.stallTimeoutMillis() / 2;
     applyTimer.update(nowMillis, trailsPeers, node.applyFeed.getConsumedLsn());
 
     // This timer also spans a series of different stalls, each shorter than its own timeout.
-    if (trailsPeers && backpressure == Backpressure.ALL_WORK) {
+    // An applier that is merely slow does not start it: that is what backpressure is for.
+    if (backpressure == Backpressure.ALL_WORK
+        && getApplyStallMillis(nowMillis) >= node.settings.electionTimeoutMillis() / 2) {
       backlogGraceEndMillis = nowMillis + node.settings.getHeartbeatIntervalMillis() * 4;
     }
     boolean delaysWrites = commitLsn < writtenLsn || nowMillis < backlogGraceEndMillis;
@@ -94,7 +96,20 @@ final class Watchdog {
     int stalledCount =
         (ownDiskStalled ? 1 : 0)
             + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
-    return followers.getVoterStreams().size() + 1 - stalledCount < followers.getMajority();
+    return blocksEveryMajority(stalledCount);
+  }
+
+  /** Returns true if apply lag would delay writes under a successor too. */
+  private boolean isMajorityLagging() {
+    long minAppliedLsn = node.log.getCommitLsn() - node.settings.maxApplyLagEvents();
+    return blocksEveryMajority(
+        1
+            + followers.countVoters(
+                stream -> stream.isResponsive() && stream.getAppliedLsn() < minAppliedLsn));
+  }
+
+  private boolean blocksEveryMajority(int nodeCount) {
+    return followers.getVoterStreams().size() + 1 - nodeCount < followers.getMajority();
   }
 
   /**
@@ -104,6 +119,10 @@ final class Watchdog {
   private boolean isAwaitingSnapshot() {
     return followers.countVoters(stream -> stream.isResponsive() && !stream.needsSnapshot()) + 1
         < followers.getMajority();
+  }
+
+  private long getApplyStallMillis(long nowMillis) {
+    return applyTimer.getStallMillis(nowMillis) - node.applyFeed.getAllowanceMillis();
   }
 
   /** A huge event shows no progress until all of it has arrived. */

@@ -2,9 +2,11 @@ package dev.quorate.replication.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.ReplicaStatus.Role;
 import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Workload;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,26 @@ class StallTest {
   }
 
   @Test
+  void largeCommitExtendsTimeoutOfRowStoreUntilItIsApplied() {
+    Scenario.Transaction large = scenario.begin(1);
+    for (int i = 0; i < 100_000; i++) {
+      large.write();
+    }
+    scenario.waitUntil(() -> scenario.getStatus(1).appliedLsn() == scenario.getStatus(1).lastLsn());
+    scenario.getNode(1).setApplierStalled(true);
+    large.commit();
+    scenario.runFor(5_000);
+    assertThat(scenario.getProcess(1).getReadyTerm()).isEqualTo(1);
+
+    scenario.getNode(1).setApplierStalled(false);
+    scenario.waitForConvergence(1);
+    scenario.getNode(1).setApplierStalled(true);
+    scenario.commitTransaction(1);
+    scenario.runFor(2_500);
+    assertThat(scenario.getProcess(1).getReadyTerm()).isZero();
+  }
+
+  @Test
   void coordinatorThatCannotShipEventsResigns() {
     startLoad();
     scenario.network.addCut((from, _, bulk) -> from == 1 && bulk);
@@ -78,6 +100,17 @@ class StallTest {
       small.runFor(20);
     }
     small.runFor(5_000);
+    assertThat(small.getProcess(1).getReadyTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void stalledRowStoresOnMajorityDelayWorkButCauseNoElection() {
+    Scenario small = Scenario.start(Scenario.SMALL_LIMITS);
+    List<SimulatedNode> slowNodes = small.cluster.getNodes().subList(0, 3);
+    slowNodes.forEach(node -> node.setApplierStalled(true));
+    small.commitTransactions(1, 100);
+    small.runFor(5_000);
+    assertThat(small.getProcess(1).getReplica().getBackpressure()).isEqualTo(Backpressure.ALL_WORK);
     assertThat(small.getProcess(1).getReadyTerm()).isEqualTo(1);
   }
 

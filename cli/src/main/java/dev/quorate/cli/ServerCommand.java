@@ -20,7 +20,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 /** Runs one node. */
@@ -40,6 +42,8 @@ final class ServerCommand implements Callable<Integer> {
 
   /** Part of the heap. It matters only for a node with under 1 GB. */
   private static final int LOG_CACHE_PERCENT = 10;
+
+  @Spec CommandSpec spec = CommandSpec.create();
 
   @Option(names = "--node-id", paramLabel = "N", required = true, description = "This node's ID.")
   int nodeId;
@@ -124,6 +128,11 @@ final class ServerCommand implements Callable<Integer> {
   }
 
   NodeConfig createConfig() {
+    // The parsed map keeps only the last entry of a repeated ID.
+    String entries = String.join(",", spec.findOption("--cluster").originalStringValues());
+    if (Pattern.compile(",").splitAsStream(entries).count() != cluster.size()) {
+      throw new IllegalArgumentException("--cluster repeats a node ID: " + entries);
+    }
     int peerPort = cluster.getOrDefault(nodeId, new InetSocketAddress(0)).getPort();
     if (Set.copyOf(List.of(sqlPort, httpPort, peerPort)).size() < 3) {
       throw new IllegalArgumentException("the SQL, HTTP and peer ports of a node must differ");

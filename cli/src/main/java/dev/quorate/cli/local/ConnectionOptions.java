@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -28,7 +27,6 @@ public abstract class ConnectionOptions {
   @Option(names = "--database", description = "Database name.")
   String database = "quorate";
 
-  private final @Nullable String password = NodeConfig.Secrets.readFrom(System.getenv()).password();
   private final String applicationName;
 
   protected ConnectionOptions(String applicationName) {
@@ -41,6 +39,7 @@ public abstract class ConnectionOptions {
     properties.setProperty("user", user);
     properties.setProperty("PGDBNAME", database);
     properties.setProperty("ApplicationName", applicationName);
+    String password = NodeConfig.Secrets.readFrom(System.getenv()).password();
     if (password != null) {
       properties.setProperty("password", password);
     }

@@ -10,7 +10,9 @@ final class Key implements Comparable<Key> {
 
   Key(byte[] bytes) {
     this.bytes = bytes;
-    hash = ByteStrings.hash(bytes);
+    // A CRC and the hash maps' bit spreading are both linear, so consecutive keys would share few
+    // buckets. The multiplication is not; see journal/bulk-and-scan-speed.md.
+    hash = (int) ((ByteStrings.hash(bytes) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
   }
 
   @Override

@@ -15,6 +15,8 @@ public final class RowIterator implements AutoCloseable {
   /** The time to step over a few hundred tombstones. */
   private static final long SLOW_SEEK_NANOS = 100_000;
 
+  private static final int COPY_BUFFER_BYTES = 256;
+
   private final RowSnapshot snapshot;
   private final byte[] from;
   private final byte[] to;
@@ -23,6 +25,10 @@ public final class RowIterator implements AutoCloseable {
   private final Slice upperBound;
   private final RocksIterator iterator;
   private final boolean reverse;
+
+  /** Receives short keys and values, because JNI allocates an array more slowly than Java does. */
+  private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+
   private boolean started;
   private boolean exhausted;
   private boolean positioned;
@@ -96,12 +102,14 @@ public final class RowIterator implements AutoCloseable {
 
   public byte[] getKey() {
     requireRow();
-    return iterator.key();
+    int length = iterator.key(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
   }
 
   public byte[] getValue() {
     requireRow();
-    return iterator.value();
+    int length = iterator.value(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();
   }
 
   /** Reading an invalid native iterator would crash the process. */

@@ -121,4 +121,29 @@ class RowStoreTest {
       assertThat(store.getFlushed(encodeKey(1))).containsExactly(1);
     }
   }
+
+  @Test
+  void scansKeysAndValuesOfEveryLength() {
+    Random random = new Random(3);
+    List<byte[]> values = new ArrayList<>();
+    RowBatch batch = new RowBatch();
+    for (int length = 0; length < 600; length++) {
+      byte[] value = new byte[length];
+      random.nextBytes(value);
+      values.add(value);
+      batch.put(new byte[600 - length], value);
+    }
+    try (RowStore store = RowStore.open(directory, 0)) {
+      store.write(batch);
+      try (RowSnapshot snapshot = store.createSnapshot();
+          RowIterator iterator = snapshot.iterate(new byte[1], new byte[] {1}, true)) {
+        for (byte[] expected : values) {
+          assertThat(iterator.next()).isTrue();
+          assertThat(iterator.getKey()).isEqualTo(new byte[600 - expected.length]);
+          assertThat(iterator.getValue()).isEqualTo(expected);
+        }
+        assertThat(iterator.next()).isFalse();
+      }
+    }
+  }
 }

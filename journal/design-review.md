@@ -34,3 +34,9 @@ The scan for unused names matches words, so it misses a dead method that shares 
 - Named prepared statements were limited only by count, so 10,000 long ones could fill the heap. A
   session now has 256 MB for them, by the estimate that already limits planning. The limit is for
   each session; there is none for a node's total.
+
+## A flaky test
+
+`ProtocolTest` failed once with "Address already in use". The server module's tests asked the kernel
+for an ephemeral port, closed it and bound it later, so another socket could take it in between.
+Three copies of that probe are now `TestPorts`, which picks below the ephemeral range.

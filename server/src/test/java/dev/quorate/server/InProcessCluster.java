@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,11 +46,8 @@ final class InProcessCluster implements AutoCloseable {
 
   static List<Integer> findFreePorts(int portCount) throws IOException {
     List<Integer> ports = new ArrayList<>();
-    try (CloseStack sockets = new CloseStack()) {
-      while (ports.size() < portCount) {
-        ports.add(
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress())).getLocalPort());
-      }
+    for (int index = 0; index < portCount; index++) {
+      ports.add(TestPorts.findFreePort());
     }
     return ports;
   }

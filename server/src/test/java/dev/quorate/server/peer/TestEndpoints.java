@@ -2,20 +2,18 @@ package dev.quorate.server.peer;
 
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
+import dev.quorate.server.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Map;
 
 /** Endpoints of nodes 1 to 3, which all have one address. Only one of them listens. */
 record TestEndpoints(InetSocketAddress address) {
   static TestEndpoints createOnFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new TestEndpoints(
-          InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort()));
-    }
+    return new TestEndpoints(
+        InetSocketAddress.createUnresolved("127.0.0.1", TestPorts.findFreePort()));
   }
 
   PeerEndpoint createEndpoint(int nodeId, long clusterId, String secret) {

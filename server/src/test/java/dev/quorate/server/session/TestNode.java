@@ -4,6 +4,7 @@ import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
+import dev.quorate.server.TestPorts;
 import dev.quorate.transaction.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,7 +26,6 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -61,10 +61,7 @@ final class TestNode implements NodeContext, AutoCloseable {
       throws IOException {
     this.database = database;
     this.peers = peers;
-    int sqlPort;
-    try (ServerSocket probe = new ServerSocket(0, 1, LOOPBACK)) {
-      sqlPort = probe.getLocalPort();
-    }
+    int sqlPort = TestPorts.findFreePort();
     config =
         new NodeConfig(
             nodeId,

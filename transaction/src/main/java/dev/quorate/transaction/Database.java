@@ -92,10 +92,6 @@ public final class Database implements AutoCloseable {
     return coordinator;
   }
 
-  public synchronized boolean isCoordinating() {
-    return coordinator != null;
-  }
-
   public AppliedState getAppliedState() {
     return snapshot.state();
   }

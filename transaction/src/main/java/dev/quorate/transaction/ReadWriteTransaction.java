@@ -23,8 +23,6 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   private record Savepoint(int writeCount, int lockCount) {}
 
-  private static final boolean LATE_RELEASE = Boolean.getBoolean("lateRelease");
-  private static final boolean GROUP_SHIPPING = Boolean.getBoolean("groupShipping");
   private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
   private static final AtomicLong LAST_PRIVATE_SCHEMA_VERSION = new AtomicLong();
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
@@ -136,9 +134,6 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   private void logStatement() {
-    if (GROUP_SHIPPING && memory.getUsedBytes() < BULK_BYTES) {
-      return;
-    }
     while (writes.hasUnloggedChanges()) {
       writes.logEvent();
       if (writes.hasUnloggedChanges()) {
@@ -462,9 +457,6 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public int createSavepoint() {
-    while (writes.hasUnloggedChanges()) {
-      writes.logEvent();
-    }
     Savepoint savepoint = new Savepoint(writes.size(), locks.getLockCount());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
       savepoints.add(savepoint);
@@ -527,12 +519,7 @@ final class ReadWriteTransaction extends BaseTransaction {
         coordinator.sequences.forget(sequenceId);
       }
     }
-    if (LATE_RELEASE) {
-      ended = true;
-      commit.durability.whenComplete((result, failure) -> end());
-    } else {
-      end();
-    }
+    end();
     return commit.durability.exceptionally(failure -> {
       throw new TransactionException(
           Reason.OUTCOME_UNKNOWN,

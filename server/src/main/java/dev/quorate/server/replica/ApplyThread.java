@@ -65,14 +65,6 @@ final class ApplyThread implements AutoCloseable {
       }
     }
     applyBatch();
-    int delayMillis = Integer.getInteger("lazyApply", 0);
-    if (delayMillis > 0 && !database.isCoordinating()) {
-      try {
-        Thread.sleep(delayMillis);
-      } catch (InterruptedException e) {
-        throw new IOException(e);
-      }
-    }
   }
 
   private void addEvents(List<LogEvent> events) {

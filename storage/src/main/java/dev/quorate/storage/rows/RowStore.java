@@ -41,7 +41,7 @@ public final class RowStore extends ReferenceCounted {
   }
 
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
-    long cacheBytes = Boolean.getBoolean("noCache") ? 0 : memoryBytes / 4;
+    long cacheBytes = memoryBytes / 4;
     RowStoreOptions options = new RowStoreOptions(memoryBytes - cacheBytes);
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());

@@ -14,8 +14,8 @@ directory=$(mktemp -d)
 export QUORATE_PASSWORD=benchmark PGPASSWORD=benchmark
 
 # With a fixed, resident heap, growth of the resident set is native memory.
-QUORATE_JAVA_OPTIONS="-Xms2g -Xmx2g -XX:+AlwaysPreTouch" "$root/bin/quorate" dev \
-    --data-dir "$directory/data" --sql-port "$first_port" --memory 3g >"$directory/dev.log" &
+QUORATE_JAVA_OPTIONS="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=2g -XX:+AlwaysPreTouch" "$root/bin/quorate" dev \
+    --data-dir "$directory/data" --sql-port "$first_port" --memory 7g >"$directory/dev.log" &
 cluster_pid=$!
 trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
 until grep -q '^Ready' "$directory/dev.log"; do
@@ -29,7 +29,7 @@ get_resident_bytes() { awk '/^VmRSS/ { printf "%.0f", $2 * 1024 }' "/proc/$(get_
 get_live_heap_bytes() { "$JAVA_HOME/bin/jcmd" "$(get_pid "$1")" GC.class_histogram | awk '/^Total/ { print $3 }'; }
 count_sessions() { psql -XAt -h 127.0.0.1 -p "$(get_port "$1")" -U quorate -c 'SELECT count(*) FROM pg_stat_activity'; }
 
-"$root/bin/quorate" bench load --hosts "127.0.0.1:$first_port" --shipments 20000
+"$root/bin/quorate" bench load --hosts "127.0.0.1:$first_port" --shipments 1000000
 declare -a heap resident client_pids
 for node in "${nodes[@]}"; do
     heap[node]=$(get_live_heap_bytes "$node") resident[node]=$(get_resident_bytes "$node")

@@ -44,7 +44,7 @@ lock and cannot be disturbed.
   seemed safer. But it needs the runtime to update the durable position before it acknowledges a
   commit *and* before it tells any follower, and it makes every hot row newer than the snapshot. With
   the appended position no such ordering exists, and a read of an undurable version only delays its
-  reply (see early-lock-release.md).
+  reply (see throughput.md).
 - **No version is installed at commit.** A write joins its key's chain when it is made, and points to
   its transaction's `Commit` object, whose sequence number is infinite until the commit. Committing a
   million rows holds the mutex as briefly as committing one.

@@ -13,6 +13,8 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ public final class DataDirectory implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String TRUST_FILE = "trust-disk";
+  private static final Set<String> ENTRY_NAMES =
+      Set.of(LOCK_FILE, NODE_FILE, TRUST_FILE, "log", "rows", "metadata", "tmp", "quarantine");
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -33,12 +37,16 @@ public final class DataDirectory implements Closeable {
     this.lockChannel = lockChannel;
   }
 
-  /** Locks {@code root}, which is created, for its owner only, if it does not exist. */
+  /**
+   * Locks {@code root}, which is created, for its owner only, if it does not exist. A directory of
+   * unrelated files is refused unchanged, since a node deletes files in its data directory.
+   */
   public static DataDirectory open(Path root) throws IOException {
     if (!Files.exists(root)) {
       DurableFiles.createDirectory(root);
       Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     }
+    checkContents(root);
     FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
     try {
       if (channel.tryLock() != null) {
@@ -50,6 +58,29 @@ public final class DataDirectory implements Closeable {
     }
     channel.close();
     throw new IOException(root + " is in use by another process");
+  }
+
+  private static void checkContents(Path root) throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("--data-dir " + root + " is not a directory");
+    }
+    List<String> names =
+        DurableFiles.listDirectory(root).stream()
+            .map(entry -> entry.getFileName().toString())
+            .filter(name -> !name.equals("lost+found"))
+            .toList();
+    // The empty lock file is created first, so a partly initialized directory has it too.
+    Path lockFile = root.resolve(LOCK_FILE);
+    boolean hasLockFile = Files.isRegularFile(lockFile) && Files.size(lockFile) == 0;
+    boolean claimed = names.contains(NODE_FILE) && (hasLockFile || names.contains("metadata"));
+    boolean partlyInitialized =
+        hasLockFile
+            && names.stream().allMatch(name -> ENTRY_NAMES.contains(name.replace(".tmp", "")));
+    if (!names.isEmpty() && !claimed && !partlyInitialized) {
+      throw new IOException(
+          "--data-dir %s is not a Quorate data directory, and contains %s; use an empty or new directory"
+              .formatted(root, String.join(", ", names.subList(0, Math.min(names.size(), 5)))));
+    }
   }
 
   /** Refuses another node's directory, whose votes and log this node would take for its own. */

@@ -62,7 +62,8 @@ time, since any change alters the random sequence.
 | 50870 | Healthy nodes deferred to laggards that could not win, until the faulty node's own deference ended | No deference to a log that a majority outranks |
 
 Everything from seed 82075 down needed a run of 100,000 seeds. Five such runs in a row had 5, 2, 1, 3
-and 1 failures, as each fix moved the schedules. Outages just under 3 s remain, so other seeds
+and 1 failures, as each fix moved the schedules. The sixth, on commit b4559db, had none. But these are
+the seeds that the fixes were made for, and the longest outage is 2,896 ms, so other seeds
 may well find another chain of timeouts.
 
 ## A fault that the outage bound excludes

@@ -83,6 +83,7 @@ compressed pointers decide whether a large transaction fits.
 - **First runs are slow.** The first run on each fresh machine had 8-18% steal. The guess, not confirmed, is that
   the host backs memory on first touch; it is why ZGC gets a soft limit of a quarter of the heap.
 - **Reads on the coordinator** wait for its apply thread, though its version chains could serve them at once.
-- **Overload.** With 34,000 connections over only 20,000 shipments, where each batch locks a quarter of the table,
-  the 4,096 admitted transactions convoyed and throughput fell to 3,300. The admission limit is fixed, and should
-  follow the share of transactions that wait for locks.
+- **Overload.** With 34,000 connections, throughput fell to 3,300 and stayed there. The first guess was the data set:
+  with 20,000 shipments, each batch locked a quarter of the table. With a million it fell to 2,750, so that was wrong.
+  The next guess, not yet profiled, is that the 4,096 admitted transactions convoy on the hot rows. A lower fixed limit
+  would let a few hundred idle transactions block everyone, so the limit should follow the share that waits for locks.

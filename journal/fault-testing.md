@@ -74,6 +74,15 @@ The first three runs found 1 to 4. None of the findings was in replication.
   `pread` on `lib/modules`. A real stall does not delay a cached file, so the library now affects only
   the data directory. One risk remains: a node whose JDK is on a stalled disk, and not in the page
   cache, can fall silent and be replaced.
+
+  **Independent model review (source only, nothing run): as strict as the promises require.** Every
+  `fsync` and `fdatasync` still stalls on any path, and `write`, `pwrite` and `pread` stall under the
+  node's canonical data directory, which holds the log, the metadata and RocksDB; commit c8df07b changed
+  only the shim's file filter. It does not stall all I/O, and did not before: `read`, `writev`, `open`,
+  `rename`, `unlink`, `ftruncate`, `fallocate`, `sync_file_range` and mapped files pass through, so a
+  protocol thread that blocked in one would go undetected. The node's own output never stalls either,
+  and a wrong `FAULT_SHIM_DATA_DIRECTORY` would silently reduce a full stall to a sync stall.
+
 - **Blocked proxies polled every 2 ms.** In a run confined to two cores, the load average reached 616
   during a long partition and a node could not start. They now wait on a monitor.
 

@@ -73,3 +73,13 @@ They were at first drawn in all runs, and 6 of 20,000 seeds (1310, 2170, 4280, 1
 exceeded the outage bound. Each had a coordinator with a broken clock and a second fault, so its
 watchdog fired late, or its deference ended early. A timeout cannot work without a clock. The fault is
 now drawn only in odd seeds, and the guarantees state the limit.
+
+**Independent model review (source only, nothing run): as strict as the promises require, with one
+exception to promise 5.** Odd seeds still inject `CLOCK_DRIFT` under every `SafetyChecker` check and the
+final convergence check, and the 3,000 ms bound is unchanged; the fault and its exclusion arrived
+together in commit 13f960b, so no committed coverage was lost. The exception is that promise 5 does not
+mention clocks, and the exclusion is wider than the six failures and the documented limit (a
+coordinator's broken clock plus a second fault): no seed bounds the outage under a follower's broken
+clock, a broken clock alone, or mild drift. The only other relaxation in that commit is that a
+`MalformedDataException` from `onLogDamaged` now counts as a crash instead of failing the seed, which
+matches a new, deliberate halt in the replica.

@@ -88,7 +88,13 @@ The first three runs found 1 to 4. None of the findings was in replication.
 
 ## Results
 
-The last campaign, with the corrected library and seven clusters at once on commit 7b7fb8f, passed: 345 faults and
+**One failure is open.** `scripts/fault-test --failovers 200 --seed 1 --clusters 7` on commit 4cddba8, at a load
+average of 28 to 79, failed in seed 4. One autocommit statement got 40001 after 582 ms, where the documented behaviour
+is a delay and then its result. That was the only violation in 214 failovers and 252,286 acknowledged transactions, and
+the longest outage was 2,567 ms. The cause is not established. `DataStatements` retries a fixed number of times with no
+delay, so the first guess is that the attempts ran out while the route to the coordinator was changing.
+
+An earlier campaign, with the corrected library and seven clusters at once on commit 7b7fb8f, passed: 345 faults and
 214 failovers in 311 s, with 256,794 acknowledged transactions and 500,903 outcome queries. The first one follows.
 
 `scripts/fault-test --failovers 200 --seed 1 --clusters 3`, after the five fixes: 15 runs, 345 faults

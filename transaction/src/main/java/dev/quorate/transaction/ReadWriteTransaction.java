@@ -1,12 +1,10 @@
 package dev.quorate.transaction;
 
 import dev.quorate.transaction.TransactionException.Reason;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +21,6 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   private record Savepoint(int writeCount, int lockCount) {}
 
-  private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
-  private static final AtomicLong LAST_PRIVATE_SCHEMA_VERSION = new AtomicLong();
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
 
   /** A transaction this large waits for the log's backlog before each statement. */
@@ -37,9 +33,9 @@ final class ReadWriteTransaction extends BaseTransaction {
   private final Isolation isolation;
   private final MemoryAccount memory;
   private final WriteSet writes;
+  private final SchemaAccess schema;
   private final SequenceDraws draws = new SequenceDraws();
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<Long> alteredTableIds = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
 
   /** Null before the first statement and after the end. */
@@ -47,9 +43,6 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   /** The quorum round that shows that no later term had begun when the snapshot was taken. */
   private @Nullable CompletableFuture<?> confirmation;
-
-  /** Zero unless the transaction has changed the schema. */
-  private long privateSchemaVersion;
 
   private int statementStart;
   private int operationCount;
@@ -64,6 +57,7 @@ final class ReadWriteTransaction extends BaseTransaction {
     memory = coordinator.createMemoryAccount();
     locks = new LockOwner(id, coordinator, control, memory);
     writes = new WriteSet(id, coordinator.log, memory);
+    schema = new SchemaAccess(coordinator.rows, locks, writes);
   }
 
   @Override
@@ -342,55 +336,26 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
-    Snapshot current = getSnapshot();
-    switch (mode) {
-      case READ -> current.recordTable(tableId);
-      case WRITE -> {
-        if (locks.lockTableForWrite(tableId)) {
-          current.advanceIfSchemaChanged();
-          checkNotStale();
-        }
-      }
-      case SHARE -> {
-        locks.lockTableStrongly(tableId, LockModes.SHARE);
-        advanceOrRerun();
-      }
-      case EXCLUSIVE -> {
-        locks.lockTableStrongly(tableId, LockModes.EXCLUSIVE);
-        alteredTableIds.add(tableId);
-        advanceOrRerun();
-      }
+    if (schema.lockTable(getSnapshot(), tableId, mode)) {
+      checkNotStale();
     }
   }
 
-  private void advanceOrRerun() {
+  @Override
+  public long getSchemaVersion() {
+    return schema.getVersion(getSnapshot());
+  }
+
+  @Override
+  public void lockSchema() {
+    schema.lockSchema();
     getSnapshot().advance();
     checkNotStale();
   }
 
   @Override
-  public long getSchemaVersion() {
-    Snapshot current = getSnapshot();
-    Commit position = current.getPosition();
-    if (position.schemaSequence > current.getView().base.sequence) {
-      // The schema change is not applied yet, so it may not be durable.
-      current.dependOnAll();
-    }
-    return privateSchemaVersion == 0 ? position.schemaVersion : privateSchemaVersion;
-  }
-
-  @Override
-  public void lockSchema() {
-    locks.acquire(SCHEMA_KEY, LockModes.EXCLUSIVE);
-    advanceOrRerun();
-  }
-
-  @Override
   public void markSchemaChanged() {
-    byte[] version = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
-    writes.write(locks.acquire(SCHEMA_KEY, LockModes.EXCLUSIVE), ColumnMasks.ALL, version);
-    writes.expose();
-    privateSchemaVersion = LAST_PRIVATE_SCHEMA_VERSION.decrementAndGet();
+    schema.markChanged();
   }
 
   @Override
@@ -480,15 +445,9 @@ final class ReadWriteTransaction extends BaseTransaction {
   private void undoTo(int keptCount) {
     boolean undoesWrites = writes.size() > keptCount;
     writes.truncate(keptCount);
-    if (undoesWrites && privateSchemaVersion != 0) {
-      privateSchemaVersion =
-          hasWritten(SCHEMA_KEY) ? LAST_PRIVATE_SCHEMA_VERSION.decrementAndGet() : 0;
+    if (undoesWrites) {
+      schema.onWritesUndone();
     }
-  }
-
-  private boolean hasWritten(Key key) {
-    RowEntry entry = coordinator.rows.find(key);
-    return entry != null && writes.isOwn(entry.newest);
   }
 
   @Override
@@ -503,19 +462,19 @@ final class ReadWriteTransaction extends BaseTransaction {
       return Objects.requireNonNullElse(barrier, COMPLETED);
     }
     Commit commit = writes.commit;
-    commit.alteredTableIds = alteredTableIds;
+    commit.alteredTableIds = schema.getAlteredTableIds();
     try {
       coordinator.commit(
           commit,
           writes.size() == 0 ? null : snapshot,
-          privateSchemaVersion != 0,
+          schema.isChanged(),
           writes.encodeCommitRecord(),
           memory.getUsedBytes());
     } catch (TransactionException e) {
       return rollback().thenCompose(done -> CompletableFuture.failedFuture(e));
     }
     for (long sequenceId : droppedSequenceIds) {
-      if (hasWritten(new Key(ReservedKeys.forSequence(sequenceId)))) {
+      if (writes.hasWritten(coordinator.rows.find(new Key(ReservedKeys.forSequence(sequenceId))))) {
         coordinator.sequences.forget(sequenceId);
       }
     }

@@ -81,6 +81,10 @@ final class WriteSet {
     return version != null && version.commit.equals(commit);
   }
 
+  boolean hasWritten(@Nullable RowEntry entry) {
+    return entry != null && isOwn(entry.newest);
+  }
+
   /** Returns this transaction's newest version of the entry that snapshot reads see, if any. */
   @Nullable Version findExposed(RowEntry entry) {
     return findBefore(entry, exposedCount);

@@ -215,6 +215,9 @@ public final class PeerEndpoint {
       SslHandler handler = tlsContext.newHandler(channel.alloc());
       // Its timer would stay on the event loop that an accepted channel leaves.
       handler.setHandshakeTimeoutMillis(0);
+      // A close otherwise waits 3 s for a silent peer to drain the socket, and so do the sessions
+      // that the close would move to the next coordinator. A timeout of 0 would mean no limit.
+      handler.setCloseNotifyFlushTimeoutMillis(1);
       channel.pipeline().addLast(handler);
     }
     channel.pipeline().addLast(new HelloReader(received));

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -112,5 +115,21 @@ class PeerEndpointTest {
             (_, channel) -> streams.complete(new ChannelStreams(channel)))
         .get(20, SECONDS);
     return streams.get();
+  }
+
+  /** Sessions learn from the close that their coordinator is lost, within the outage limit. */
+  @Test
+  void encryptedChannelClosesAtOnceWhenItsPeerStopsReading() throws Exception {
+    startAcceptor(7, SECRET);
+    Channel channel =
+        endpoints
+            .createEndpoint(2, 7, SECRET)
+            .openChannel(1, ChannelKind.SNAPSHOT, eventLoops.next(), (_, _) -> {})
+            .get(20, SECONDS);
+    ChannelFuture written = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[32 << 20]));
+    var _ = channel.eventLoop().submit(() -> {}).sync();
+    assertThat(written.isDone()).isFalse();
+
+    assertThat(channel.close().await(2, SECONDS)).isTrue();
   }
 }

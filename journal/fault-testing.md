@@ -88,11 +88,22 @@ The first three runs found 1 to 4. None of the findings was in replication.
 
 ## Results
 
-**One failure is open.** `scripts/fault-test --failovers 200 --seed 1 --clusters 7` on commit 4cddba8, at a load
-average of 28 to 79, failed in seed 4. One autocommit statement got 40001 after 582 ms, where the documented behaviour
-is a delay and then its result. That was the only violation in 214 failovers and 252,286 acknowledged transactions, and
-the longest outage was 2,567 ms. The cause is not established. `DataStatements` retries a fixed number of times with no
-delay, so the first guess is that the attempts ran out while the route to the coordinator was changing.
+`scripts/fault-test --failovers 200 --seed 1 --clusters 7` on commit 4cddba8, at a load average of 28 to 79, failed
+in seed 4. One autocommit statement got 40001 after 582 ms, where the documented behaviour is a delay and then its
+result. That was the only violation in 214 failovers and 252,286 acknowledged transactions, and the longest outage was
+2,567 ms.
+
+- **The first guess was wrong.** It was that `DataStatements` had used up its 20 undelayed attempts while the route
+  changed. But a deposed coordinator refuses an attempt's first request, which `RoutedTransaction` repeats with a delay
+  and without counting it. The history also shows the error at the moment the channel closed, with no retry at all.
+- **The cause.** A session treated an Execute as autocommit only if Sync was already in its buffer. Otherwise it ran
+  the statement as the start of a pipeline, which is never repeated. A socket read can end anywhere, even on loopback:
+  Netty sizes its read buffer by recent traffic, in steps of 16 bytes. The recorded attempt has no operations and ran on
+  the coordinator, so it was `quorate_idempotency_status`. As an unnamed statement with a key of six characters, pgjdbc's
+  messages for it add up to 97 bytes, with Execute ending at byte 92, so a 96-byte buffer cuts off Sync. The buffer's
+  size at that moment was not recorded.
+- **The fix.** Outside a transaction, Execute waits for the next message. The protocol promises no reply before Sync or
+  Flush. `FailoverTest` sends Sync late, and got the same 40001 before the change.
 
 An earlier campaign, with the corrected library and seven clusters at once on commit 7b7fb8f, passed: 345 faults and
 214 failovers in 311 s, with 256,794 acknowledged transactions and 500,903 outcome queries. The first one follows.

@@ -77,13 +77,25 @@ The control was slower with the newer build in all three hot-row rounds. The bui
 other modules, and three more runs of the newer one at a load average of 27 to 34 gave 10,416, 14,536
 and 10,726, so the cause is not established.
 
-## Parse still costs a quorum round
+## Parse without a quorum round
 
-Outside a transaction, Parse of a named statement reads the catalog at a read index, which slows the
-start of a run. Answering from the node's applied catalog was considered and rejected: a follower
-acknowledges `ALTER TABLE` before it has applied it, so the same client's next Parse could describe
-the old columns, and its first Execute would fail with 0A000. An unnamed statement that is bound at
-once skips the round, since its execution describes it.
+Outside a transaction, Parse of a named statement read the catalog at a read index. pgbench prepares
+synchronously, so each round stopped all the clients of one of its threads, and a fixed-rate run began with a backlog.
+
+1. **Answer from the node's applied catalog.** A follower acknowledges `ALTER TABLE` before it has applied it, so
+   the next Parse could fix the old parameter and result types for the life of the statement. Rejected.
+2. **Delay the acknowledgment of DDL until every node has applied it, or its lease has run out.** Correctness would
+   depend on clocks. Not built.
+3. **Check locally, and analyze at the first use.** Every statement's first execution would pay a round trip, often
+   while its transaction holds locks. Not built.
+4. **Analyze locally, and confirm in the background (chosen).** Parse replies at once if the applied catalog accepts
+   the statement, and reveals nothing else. The description is kept only if the schema version at the next read index
+   is the one that was used. If it differs, or the client is quicker than the round, Bind or Describe analyzes again.
+
+A local error, and the first Parse after the session's own DDL, still take the round. So does Describe: it returns
+types, which makes it a read. The only visible change is that a statement which another session has just made
+invalid can fail at its first use instead of at Parse. An unnamed statement that is bound at once needs no analysis,
+since its execution describes it.
 
 ## Keep-alive messages
 

@@ -57,7 +57,13 @@ public final class Database implements AutoCloseable {
 
   /** Begins a transaction that reads this replica, at a read index taken by its first statement. */
   public Transaction beginReadOnly(Isolation isolation) {
-    return new ReadOnlyTransaction(this, isolation);
+    return new ReadOnlyTransaction(this, isolation, this::awaitReadIndex);
+  }
+
+  /** Begins a transaction that reads this replica at once, so it may miss acknowledged commits. */
+  public Transaction beginStaleRead() {
+    return new ReadOnlyTransaction(
+        this, Isolation.SERIALIZABLE, () -> CompletableFuture.completedFuture(null));
   }
 
   /**
@@ -177,7 +183,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Completes when this replica holds every commit acknowledged before the call. */
-  CompletableFuture<?> awaitReadIndex() {
+  private CompletableFuture<?> awaitReadIndex() {
     return readIndex.requestReadLsn().thenCompose(this::awaitApplied);
   }
 

@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class ReadOnlyTransaction extends BaseTransaction {
   private final Database database;
   private final Isolation isolation;
+  private final Supplier<CompletableFuture<?>> readBarrier;
   private @Nullable CompletableFuture<?> pendingReadIndex;
   private @Nullable AppliedSnapshot snapshot;
   private boolean needsSnapshot = true;
 
-  ReadOnlyTransaction(Database database, Isolation isolation) {
+  /** Each snapshot is taken when a new future of {@code readBarrier} has completed. */
+  ReadOnlyTransaction(
+      Database database, Isolation isolation, Supplier<CompletableFuture<?>> readBarrier) {
+    this.readBarrier = readBarrier;
     this.database = database;
     this.isolation = isolation;
   }
@@ -44,7 +48,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
 
   private void takeSnapshot() {
     if (pendingReadIndex == null) {
-      pendingReadIndex = database.awaitReadIndex();
+      pendingReadIndex = readBarrier.get();
     }
     control.awaitShared(pendingReadIndex);
     if (pendingReadIndex.isCompletedExceptionally()) {

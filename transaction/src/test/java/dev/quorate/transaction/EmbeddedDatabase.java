@@ -22,14 +22,14 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private final Database database;
   private final MemoryLimits limits;
   private volatile Consumer<LogEvent> eventListener = event -> {};
+  private volatile CompletableFuture<?> readRound = CompletableFuture.completedFuture(null);
   private volatile long commitLsn;
   private volatile QueueLog log;
   private volatile Coordinator coordinator;
 
   private EmbeddedDatabase(Path directory, MemoryLimits limits) throws IOException {
     this.limits = limits;
-    database =
-        Database.open(directory, 128 << 20, () -> CompletableFuture.completedFuture(commitLsn));
+    database = Database.open(directory, 128 << 20, () -> readRound.thenApply(_ -> commitLsn));
     commitLsn = database.getAppliedState().appliedLsn();
     restartTerm();
   }
@@ -74,6 +74,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
       current.stalled = stalled;
       current.commitQueued();
     });
+  }
+
+  /** Confirms no read index until {@code confirmation} completes. */
+  public void delayReadsUntil(CompletableFuture<?> confirmation) {
+    readRound = confirmation;
   }
 
   /** Returns once every event appended so far, unless stalled, has been applied. */

@@ -1,6 +1,7 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.transaction.Database;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
@@ -8,6 +9,7 @@ import dev.quorate.transaction.WouldBlockException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the backends of one node share.
@@ -30,6 +32,22 @@ public record ExecutionServices(
         .whenComplete((_, _) -> {
           var _ = transaction.rollback();
         });
+  }
+
+  /**
+   * Evaluates {@code query} on what this node has applied, which may be stale. Returns null if it
+   * fails or would block, since neither shows what it would do on current data.
+   */
+  public <T> @Nullable T tryReadAppliedData(Function<Transaction, T> query) {
+    Transaction transaction = database.beginStaleRead();
+    transaction.setBlocking(false);
+    try {
+      return transaction.runStatement(() -> query.apply(transaction));
+    } catch (SqlException | WouldBlockException _) {
+      return null;
+    } finally {
+      var _ = transaction.rollback();
+    }
   }
 
   private <T> CompletableFuture<T> runQuery(

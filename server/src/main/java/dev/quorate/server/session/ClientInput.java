@@ -93,8 +93,9 @@ final class ClientInput {
     return message;
   }
 
-  /** Waits for more bytes in the middle of a statement, after {@link #poll} returned null. */
+  /** Waits for more bytes in the middle of a step, when no whole message is left. */
   CompletableFuture<?> awaitArrival() {
+    prepareForMore();
     arrival = new CompletableFuture<>();
     timer.startClientWait();
     return arrival;

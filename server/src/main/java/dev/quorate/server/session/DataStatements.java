@@ -10,7 +10,6 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -35,7 +34,7 @@ final class DataStatements {
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
-    int rowLimit = isCopy(getStatement(portal)) ? 0 : options.rowLimit();
+    int rowLimit = portal.prepared.isCopy() ? 0 : options.rowLimit();
     if (options.isLast() && session.block.isImplicit()) {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
@@ -227,15 +226,5 @@ final class DataStatements {
 
   private static SqlStatement getStatement(Portal portal) {
     return Objects.requireNonNull(portal.prepared.getStatement(), "statement");
-  }
-
-  private static boolean isCopy(SqlStatement statement) {
-    return switch (statement.getSyntaxTree()) {
-      case UtilityStatement.CopyFrom _,
-          UtilityStatement.CopyTableTo _,
-          UtilityStatement.CopyQueryTo _ ->
-          true;
-      default -> false;
-    };
   }
 }

@@ -173,11 +173,17 @@ final class MessageHandler {
     if (name.isEmpty()) {
       session.statements.remove(name);
     }
-    boolean defersAnalysis = name.isEmpty() && input.peek() instanceof FrontendMessage.Bind;
+    FrontendMessage next = input.peek();
     return dispatcher
         .parseStatement(parse.sql(), parse.parameterTypeOids())
         .thenCompose(parsed -> {
           session.block.checkAllowed(parsed.getStatement());
+          boolean isBoundNext = next instanceof FrontendMessage.Bind;
+          boolean isUsedNext = isBoundNext || next instanceof FrontendMessage.Describe;
+          boolean defersAnalysis =
+              name.isEmpty()
+                  ? isBoundNext
+                  : !isUsedNext && dispatcher.analyzeInBackground(name, parsed);
           return defersAnalysis
               ? CompletableFuture.completedFuture(parsed)
               : dispatcher.analyze(parsed);
@@ -191,6 +197,9 @@ final class MessageHandler {
   private CompletableFuture<?> bind(FrontendMessage.Bind bind) {
     PreparedStatement prepared = session.statements.get(bind.statementName());
     session.block.checkAllowed(prepared.getStatement());
+    if (prepared.getDescription() == null && !bind.statementName().isEmpty()) {
+      return dispatcher.getAnalyzed(bind.statementName()).thenCompose(_ -> bind(bind));
+    }
     Parameters parameters = new Parameters(bind.parameterFormats(), bind.parameterValues());
     int valueCount = parameters.values().length;
     if (!parameters.formats().covers(valueCount)) {
@@ -219,10 +228,8 @@ final class MessageHandler {
     PreparedStatement prepared = session.statements.get(name);
     session.block.checkAllowed(prepared.getStatement());
     return dispatcher
-        .analyze(prepared)
+        .getAnalyzed(name)
         .thenAccept(analyzed -> {
-          session.statements.remove(name);
-          session.statements.add(name, analyzed);
           Description description = Objects.requireNonNull(analyzed.getDescription());
           BackendEncoder.writeParameterDescription(
               output.getBuffer(), description.parameterTypeOids());
@@ -244,8 +251,14 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> execute(FrontendMessage.Execute execute, int describeFlags) {
-    boolean isLast = input.peek() == Signal.SYNC;
     Portal portal = session.portals.get(execute.portalName(), "portal");
+    FrontendMessage next = input.peek();
+    // Only the next message tells whether this is an autocommit statement, which is run again if it
+    // is lost. No reply is due before that message, unless the statement is COPY.
+    if (next == null && !session.block.isOpen() && !portal.prepared.isCopy()) {
+      return input.awaitArrival().thenCompose(_ -> execute(execute, describeFlags));
+    }
+    boolean isLast = next == Signal.SYNC;
     return dispatcher.execute(
         portal,
         new ExecuteOptions(

@@ -46,7 +46,9 @@ final class PipelineLookahead {
   private static @Nullable Portal bindUnnamedPortal(
       FrontendMessage.Bind bind, PreparedStatements statements) {
     PreparedStatement prepared = statements.find(bind.statementName());
-    if (prepared == null || !bind.portalName().isEmpty()) {
+    if (prepared == null
+        || !bind.portalName().isEmpty()
+        || (prepared.getDescription() == null && !bind.statementName().isEmpty())) {
       return null;
     }
     SqlStatement statement = prepared.getStatement();

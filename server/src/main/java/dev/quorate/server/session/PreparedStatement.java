@@ -4,6 +4,7 @@ import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.UtilityStatement;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ final class PreparedStatement {
 
   /**
    * @param statement null for an empty query
-   * @param description null if the statement has not been analyzed, which its execution then does
+   * @param description null if the statement has not been analyzed. An unnamed one is then analyzed
+   *     by its execution, and a named one before its first use.
    */
   PreparedStatement(@Nullable SqlStatement statement, @Nullable Description description) {
     this.statement = statement;
@@ -44,6 +46,16 @@ final class PreparedStatement {
 
   int @Nullable [] getResultTypeOids() {
     return resultTypeOids;
+  }
+
+  boolean isCopy() {
+    return switch (statement == null ? null : statement.getSyntaxTree()) {
+      case UtilityStatement.CopyFrom _,
+          UtilityStatement.CopyTableTo _,
+          UtilityStatement.CopyQueryTo _ ->
+          true;
+      case null, default -> false;
+    };
   }
 
   int getParameterCount() {

@@ -55,6 +55,11 @@ final class PreparedStatements {
     namedBytes += addedBytes;
   }
 
+  /** Stores {@code analyzed} under {@code name}, if that still names {@code parsed}. */
+  void replace(String name, PreparedStatement parsed, PreparedStatement analyzed) {
+    statements.replace(name, parsed, analyzed);
+  }
+
   void remove(String name) {
     PreparedStatement removed = statements.remove(name);
     if (removed != null) {

@@ -43,13 +43,23 @@ final class SessionCommands {
       case SessionStatement.DeclareCursor declare ->
           prepare(declare.queryText(), declaredTypeOids)
               .thenApply(query -> new Description(getDescription(query).parameterTypeOids(), null));
-      default -> completedFuture(new Description(declaredTypeOids, findColumns(statement)));
+      case SessionStatement.Execute execute ->
+          dispatcher
+              .getAnalyzed(execute.name())
+              .thenApply(
+                  target -> new Description(declaredTypeOids, getDescription(target).columns()));
+      case SessionStatement.Fetch fetch when !fetch.isMove() ->
+          completedFuture(new Description(declaredTypeOids, findColumns(fetch.cursorName())));
+      default -> completedFuture(new Description(declaredTypeOids, null));
     };
   }
 
   CompletableFuture<?> execute(SessionStatement statement, Portal portal, ExecuteOptions options) {
     if (statement instanceof SessionStatement.Execute execute) {
-      return executePrepared(execute, portal, options);
+      return dispatcher
+          .getAnalyzed(execute.name())
+          .thenCompose(
+              prepared -> executePrepared(execute, prepared, portal, options).thenAccept(_ -> {}));
     }
     if (statement instanceof SessionStatement.Fetch fetch) {
       return fetch(fetch, portal, options);
@@ -69,17 +79,10 @@ final class SessionCommands {
     };
   }
 
-  private @Nullable List<Column> findColumns(SessionStatement statement) {
-    return switch (statement) {
-      case SessionStatement.Execute execute ->
-          getDescription(session.statements.get(execute.name())).columns();
-      case SessionStatement.Fetch fetch when !fetch.isMove() -> {
-        Portal cursor = session.portals.find(fetch.cursorName());
-        Description description = cursor == null ? null : cursor.prepared.getDescription();
-        yield description == null ? null : description.columns();
-      }
-      default -> null;
-    };
+  private @Nullable List<Column> findColumns(String cursorName) {
+    Portal cursor = session.portals.find(cursorName);
+    Description description = cursor == null ? null : cursor.prepared.getDescription();
+    return description == null ? null : description.columns();
   }
 
   private CompletableFuture<PreparedStatement> prepare(String sql, int[] parameterTypeOids) {
@@ -100,8 +103,10 @@ final class SessionCommands {
   }
 
   private CompletableFuture<?> executePrepared(
-      SessionStatement.Execute execute, Portal portal, ExecuteOptions options) {
-    PreparedStatement prepared = session.statements.get(execute.name());
+      SessionStatement.Execute execute,
+      PreparedStatement prepared,
+      Portal portal,
+      ExecuteOptions options) {
     int[] typeOids = getDescription(prepared).parameterTypeOids();
     if (typeOids.length != execute.arguments().size()) {
       throw new SqlException(
@@ -222,7 +227,7 @@ final class SessionCommands {
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
     Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
     BufferedResult result = cursor.result;
-    List<Column> columns = findColumns(fetch);
+    List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());
     if (result == null || (columns == null && !fetch.isMove())) {
       throw SqlException.unsupported("FETCH from a portal that Bind created");
     }

@@ -12,10 +12,13 @@ import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -25,10 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares, describes and executes a statement in the way that its kind requires. */
 final class StatementDispatcher {
+  private record LocalAnalysis(long schemaVersion, Description description) {}
+
   private final Session session;
   private final SqlEngine engine;
   private final DataStatements dataStatements;
   private final SessionCommands sessionCommands;
+
+  /** Whether this node may not have applied a schema change of this session. */
+  private boolean hasUnconfirmedSchemaChange;
 
   StatementDispatcher(Session session) {
     this.session = session;
@@ -66,16 +74,65 @@ final class StatementDispatcher {
     if (statement == null || prepared.getDescription() != null) {
       return completedFuture(prepared);
     }
-    return describe(statement)
-        .thenCompose(description -> {
-          if (Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
-            return completedFuture(new PreparedStatement(statement, description));
-          }
-          // The padding keeps error positions relative to the client's text.
-          String sql = " ".repeat(statement.getOffset()) + statement.getText();
-          return parseStatement(sql, description.parameterTypeOids())
-              .thenApply(typed -> new PreparedStatement(typed.getStatement(), description));
+    return describe(statement).thenCompose(description -> fixTypes(statement, description));
+  }
+
+  /** Returns the session's statement {@code name}, after analyzing it if that is still due. */
+  CompletableFuture<PreparedStatement> getAnalyzed(String name) {
+    PreparedStatement prepared = session.statements.get(name);
+    return analyze(prepared)
+        .thenApply(analyzed -> {
+          session.statements.replace(name, prepared, analyzed);
+          return session.statements.get(name);
         });
+  }
+
+  /**
+   * Returns whether {@code parsed} is valid in this node's catalog, so that Parse need not wait for
+   * a quorum. That catalog may be stale, so the description is stored under {@code name} only when
+   * a read index has confirmed its version. Until then, a use of the statement analyzes it again.
+   */
+  boolean analyzeInBackground(String name, PreparedStatement parsed) {
+    SqlStatement statement = parsed.getStatement();
+    if (statement == null
+        || (statement.getKind() != StatementKind.READ && statement.getKind() != StatementKind.WRITE)
+        || statement.getOffset() + statement.getText().length() > StatementSource.MAX_INLINE_LENGTH
+        || session.transaction.isStarted()
+        || hasUnconfirmedSchemaChange) {
+      return false;
+    }
+    ExecutionServices services = session.services.execution();
+    LocalAnalysis analysis =
+        services.tryReadAppliedData(reader ->
+            new LocalAnalysis(
+                reader.getSchemaVersion(),
+                ResultEncoder.toDescription(engine.describe(statement, session.state, reader))));
+    if (analysis == null) {
+      return false;
+    }
+    // The statement is stored by the current step, so the confirmation must be a later task.
+    var _ =
+        services
+            .readCurrentData(session.eventLoop, Transaction::getSchemaVersion)
+            .thenComposeAsync(
+                version ->
+                    version == analysis.schemaVersion()
+                        ? fixTypes(statement, analysis.description())
+                        : completedFuture(parsed),
+                session.eventLoop)
+            .thenAccept(analyzed -> session.statements.replace(name, parsed, analyzed));
+    return true;
+  }
+
+  private CompletableFuture<PreparedStatement> fixTypes(
+      SqlStatement statement, Description description) {
+    if (Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
+      return completedFuture(new PreparedStatement(statement, description));
+    }
+    // The padding keeps error positions relative to the client's text.
+    String sql = " ".repeat(statement.getOffset()) + statement.getText();
+    return parseStatement(sql, description.parameterTypeOids())
+        .thenApply(typed -> new PreparedStatement(typed.getStatement(), description));
   }
 
   /** Writes the RowDescription or NoData of {@code portal}. */
@@ -105,6 +162,7 @@ final class StatementDispatcher {
       return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
     }
     portal.completedTag = getInitialTag(statement);
+    hasUnconfirmedSchemaChange |= statement.getSyntaxTree() instanceof DdlStatement;
     return switch (statement.getKind()) {
       case READ, WRITE ->
           Steps.runAfter(
@@ -192,6 +250,12 @@ final class StatementDispatcher {
           .thenCompose(_ -> transaction.submit(request))
           .thenApply(Reply::getDescription);
     }
-    return transaction.submitOutsideTransaction(request).thenApply(Reply::getDescription);
+    return transaction
+        .submitOutsideTransaction(request)
+        .thenApply(reply -> {
+          Description description = reply.getDescription();
+          hasUnconfirmedSchemaChange = false;
+          return description;
+        });
   }
 }

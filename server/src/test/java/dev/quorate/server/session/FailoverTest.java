@@ -296,4 +296,22 @@ class FailoverTest {
       waitUntil(() -> client.query("SELECT 1").equals("E(57P01) EOF"));
     }
   }
+
+  /** A socket read can end anywhere, and only Sync shows that a statement is in autocommit mode. */
+  @Test
+  void autocommitThatWasLostRunsAgainIfItsSyncArrivedLate() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(FOLLOWER))) {
+      cluster.database.setStalled(true);
+      client.run(INCREMENT).flush();
+      Future<String> transcript = startInBackground(() -> client.readUntil('Z'));
+      assertWaiting(transcript);
+      client.add('S').flush();
+      assertWaiting(transcript);
+      waitUntil(() -> cluster.database.getCoordinator().getOpenTransactionCount() == 0);
+      cluster.failOverTo(COORDINATOR);
+
+      assertThat(transcript.get()).isEqualTo("1 2 C(UPDATE 1) Z(I)");
+    }
+    assertCounter(1);
+  }
 }

@@ -34,6 +34,12 @@ final class Commit {
   /** The sequence number of the last commit, up to this one, that changed the schema. */
   long schemaSequence;
 
+  /**
+   * A snapshot at this commit needs a view from this sequence number on, because the storage that a
+   * {@link StorageLoader} has filled up to there has no versions. That view has been published.
+   */
+  long minViewSequence;
+
   List<Long> alteredTableIds = List.of();
 
   /** The estimated heap size of the term's commits up to this one. */

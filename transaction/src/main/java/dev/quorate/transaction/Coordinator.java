@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * with it when the term ends. It is thread-safe.
  */
 public final class Coordinator implements AutoCloseable {
+  /** Runs the per-key cleanup of large transactions, which would stall a shared thread. */
+  static final Executor BACKGROUND =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("cleanup-", 0).daemon().factory());
+
   private static final int COMMIT_OVERHEAD_BYTES = 200;
   private static final int MAX_LISTED_LOCKS = 100_000;
 
@@ -168,6 +174,15 @@ public final class Coordinator implements AutoCloseable {
   void checkOpen() {
     if (closed) {
       throw createTermEndedException();
+    }
+  }
+
+  /** Waits while the log's backlog is over its limit; a bulk writer also yields to a catch-up. */
+  void awaitLogCapacity(StatementControl control, boolean isBulk) {
+    CompletableFuture<?> backpressure = isBulk ? log.getBulkBackpressure() : log.getBackpressure();
+    if (backpressure != null) {
+      control.awaitShared(backpressure);
+      checkOpen();
     }
   }
 

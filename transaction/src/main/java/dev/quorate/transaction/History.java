@@ -2,12 +2,21 @@ package dev.quorate.transaction;
 
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The term's recent commits, in log order. A snapshot is a {@link View} of the row store plus the
  * commits after it. A commit is pruned, with its versions, once every view in use holds it.
  */
 final class History {
+  /** Pruning more than this costs the apply thread more than handing the work over does. */
+  private static final long MAX_INLINE_PRUNE_BYTES = 1 << 20;
+
+  private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
+
+  private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
   private final RowTable rows;
   private final MemoryLimits limits;
 
@@ -20,7 +29,13 @@ final class History {
   /** Raised before the commits up to it lose their versions. */
   private volatile long prunedSequence;
 
-  private Commit lastPruned;
+  /** The horizon of the last prune that was started. Used by the apply thread. */
+  private Commit lastHorizon;
+
+  /** The last background prune. Prunes run one at a time, in order. Used by the apply thread. */
+  private CompletableFuture<Void> pruning = CompletableFuture.completedFuture(null);
+
+  private volatile Commit lastPruned;
 
   History(AppliedSnapshot applied, RowTable rows, MemoryLimits limits) {
     this.rows = rows;
@@ -31,6 +46,7 @@ final class History {
     origin.schemaVersion = applied.schemaVersion();
     last = origin;
     lastPruned = origin;
+    lastHorizon = origin;
     currentView = new View(applied, origin);
   }
 
@@ -65,11 +81,20 @@ final class History {
     }
   }
 
+  /** Completes when the current view includes the commit {@code sequence}. */
+  CompletableFuture<?> awaitView(long sequence) {
+    ViewWaiter waiter = new ViewWaiter(sequence, new CompletableFuture<>());
+    viewWaiters.add(waiter);
+    wakeViewWaiters();
+    return waiter.published();
+  }
+
   /** Links {@code commit} before its record is logged. The caller holds the commit mutex. */
   void link(Commit commit, boolean changesSchema, long sizeBytes) {
     Commit previous = last;
     commit.schemaVersion = changesSchema ? commit.transactionId : previous.schemaVersion;
     commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
+    commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
     commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
     commit.sequence = previous.sequence + 1;
     previous.next = commit;
@@ -91,7 +116,8 @@ final class History {
     while (!oldViews.isEmpty() && (oldViews.getFirst().isFreed() || freezeOldestIfTooOld())) {
       oldViews.removeFirst();
     }
-    pruneUpTo(oldViews.isEmpty() ? base : oldViews.getFirst().base);
+    startPruning(oldViews.isEmpty() ? base : oldViews.getFirst().base);
+    wakeViewWaiters();
   }
 
   /** Drops the history's reference to the row store. Called by the apply thread. */
@@ -113,8 +139,33 @@ final class History {
     return currentView.base.cumulativeBytes - view.base.cumulativeBytes;
   }
 
-  private void pruneUpTo(Commit horizon) {
+  private void wakeViewWaiters() {
+    if (!viewWaiters.isEmpty()) {
+      long sequence = currentView.base.sequence;
+      viewWaiters.removeIf(
+          waiter -> waiter.sequence() <= sequence && waiter.published().complete(null));
+    }
+  }
+
+  private void startPruning(Commit horizon) {
+    if (horizon.sequence <= lastHorizon.sequence) {
+      return;
+    }
     prunedSequence = horizon.sequence;
+    long backlogBytes = lastHorizon.cumulativeBytes - lastPruned.cumulativeBytes;
+    if (pruning.isDone() || backlogBytes > limits.historyBytes()) {
+      pruning.join();
+    }
+    if (pruning.isDone()
+        && horizon.cumulativeBytes - lastHorizon.cumulativeBytes <= MAX_INLINE_PRUNE_BYTES) {
+      pruneUpTo(horizon);
+    } else {
+      pruning = pruning.thenRunAsync(() -> pruneUpTo(horizon), Coordinator.BACKGROUND);
+    }
+    lastHorizon = horizon;
+  }
+
+  private void pruneUpTo(Commit horizon) {
     while (lastPruned.sequence < horizon.sequence) {
       Commit commit = Objects.requireNonNull(lastPruned.next);
       // A transaction that still refers to a pruned commit must not keep all later ones alive.

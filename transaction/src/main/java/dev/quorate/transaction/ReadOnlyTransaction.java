@@ -248,6 +248,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public StorageLoader createLoader() {
+    throw refuseWrite();
+  }
+
+  @Override
   public void lockSchema() {
     throw refuseWrite();
   }

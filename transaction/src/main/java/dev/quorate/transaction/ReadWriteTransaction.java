@@ -26,6 +26,9 @@ final class ReadWriteTransaction extends BaseTransaction {
   /** A transaction this large waits for the log's backlog before each statement. */
   private static final long BULK_BYTES = 64 << 10;
 
+  /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
+  private static final int MAX_INLINE_RELEASE_COUNT = 8_192;
+
   final LockOwner locks;
 
   private final Coordinator coordinator;
@@ -117,14 +120,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   private void awaitLogCapacity() {
-    CompletableFuture<?> backpressure =
-        memory.getUsedBytes() > BULK_BYTES
-            ? coordinator.log.getBulkBackpressure()
-            : coordinator.log.getBackpressure();
-    if (backpressure != null) {
-      control.awaitShared(backpressure);
-      coordinator.checkOpen();
-    }
+    coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
   }
 
   private void logStatement() {
@@ -325,6 +321,12 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public StorageLoader createLoader() {
+    forbidRerun();
+    return new StorageLoader(coordinator, control, getSnapshot(), writes.commit);
+  }
+
+  @Override
   public boolean isWrittenByStatement(byte[] key) {
     if (writes.size() == statementStart) {
       return false;
@@ -478,8 +480,17 @@ final class ReadWriteTransaction extends BaseTransaction {
         coordinator.sequences.forget(sequenceId);
       }
     }
-    end();
-    return commit.durability.exceptionally(failure -> {
+    // The reply waits for the release, or the session's next statement could meet these locks.
+    CompletableFuture<Void> finished = commit.durability;
+    if (locks.getLockCount() > MAX_INLINE_RELEASE_COUNT) {
+      ended = true;
+      finished =
+          CompletableFuture.allOf(
+              finished, CompletableFuture.runAsync(this::end, Coordinator.BACKGROUND));
+    } else {
+      end();
+    }
+    return finished.exceptionally(failure -> {
       throw new TransactionException(
           Reason.OUTCOME_UNKNOWN,
           "the coordinator changed while transaction " + id + " was committing");

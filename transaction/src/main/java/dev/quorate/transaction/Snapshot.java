@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.AscendingLookup;
 import dev.quorate.storage.rows.RowIterator;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * position, and a commit is the last such move.
  */
 final class Snapshot {
+  /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
+  private static final int LOOKUP_THRESHOLD_READS = 64;
+
   private final History history;
   private final RowTable rows;
   private final Isolation isolation;
@@ -40,6 +44,9 @@ final class Snapshot {
 
   /** The newest commit on which a reply depends. */
   private @Nullable Commit dependency;
+
+  private int storedReadCount;
+  private @Nullable AscendingLookup lookup;
 
   Snapshot(History history, RowTable rows, Isolation isolation) {
     this.history = history;
@@ -83,13 +90,13 @@ final class Snapshot {
   }
 
   void startAttempt(boolean hasOpenCursor) {
-    stale = false;
     if (isolation == Isolation.READ_COMMITTED) {
       position = history.getLast();
       mayCatchUp = true;
     }
+    requireView(0);
+    stale = false;
     attemptSchemaVersion = position.schemaVersion;
-    switchView();
     if (!hasOpenCursor) {
       oldestReadSequence = position.sequence;
     }
@@ -101,6 +108,7 @@ final class Snapshot {
       earlierReads.addAll(attemptReads);
     }
     attemptReads.clear();
+    closeLookup();
   }
 
   void recordKey(Key key, long columnMask) {
@@ -161,7 +169,7 @@ final class Snapshot {
         // With no version in the chain, the key is unchanged since the view.
         boolean isCurrent =
             !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
-        value = isCurrent ? readValue : view.rows.get(entry.key.bytes);
+        value = isCurrent ? readValue : readStored(entry.key.bytes);
         entry.offerBaseValue(value);
       }
       return value;
@@ -213,6 +221,18 @@ final class Snapshot {
             && attemptReads.holdsBetween(position, target, rows, history);
     if (mayCatchUp) {
       position = target;
+      requireView(0);
+    }
+  }
+
+  /**
+   * Takes the newest view that the position allows. If that is before {@code minSequence}, which
+   * must be applied, or before the position's {@link Commit#minViewSequence}, it advances.
+   */
+  void requireView(long minSequence) {
+    switchView();
+    while (view.base.sequence < Math.max(minSequence, position.minViewSequence)) {
+      advance();
       switchView();
     }
   }
@@ -227,6 +247,7 @@ final class Snapshot {
   }
 
   void close() {
+    closeLookup();
     view.close();
   }
 
@@ -234,6 +255,21 @@ final class Snapshot {
     return new TransactionException(
         Reason.SERIALIZATION_FAILURE,
         "could not serialize access: a concurrent transaction changed data that this one has read");
+  }
+
+  private byte @Nullable [] readStored(byte[] key) {
+    if (lookup == null && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
+      lookup = new AscendingLookup(view.rows);
+    }
+    return lookup == null ? view.rows.get(key) : lookup.get(key);
+  }
+
+  private void closeLookup() {
+    storedReadCount = 0;
+    if (lookup != null) {
+      lookup.close();
+      lookup = null;
+    }
   }
 
   /** Takes the newest view, unless it is already past the position. */
@@ -244,6 +280,7 @@ final class Snapshot {
     }
     View newest = history.acquireView();
     if (newest.base.sequence <= position.sequence) {
+      closeLookup();
       view.close();
       view = newest;
     } else {

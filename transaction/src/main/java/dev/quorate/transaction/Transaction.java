@@ -133,6 +133,9 @@ public interface Transaction {
    */
   void discardRange(byte[] from, byte[] to);
 
+  /** Returns a writer for storage that only this transaction can name, and forbids a rerun. */
+  StorageLoader createLoader();
+
   /** Returns whether the running statement has written {@code key}. */
   boolean isWrittenByStatement(byte[] key);
 

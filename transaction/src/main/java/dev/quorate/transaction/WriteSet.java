@@ -52,11 +52,17 @@ final class WriteSet {
     return hasLoggedEvent;
   }
 
-  void write(RowEntry entry, long changedMask, byte @Nullable [] value) {
-    if (value != null && (long) value.length + entry.key.bytes.length > MAX_VALUE_BYTES) {
+  static void checkRowSize(byte[] key, byte[] value) {
+    if ((long) value.length + key.length > MAX_VALUE_BYTES) {
       throw new TransactionException(
           Reason.TOO_LARGE,
           "row size %d exceeds the limit of %d bytes".formatted(value.length, MAX_VALUE_BYTES));
+    }
+  }
+
+  void write(RowEntry entry, long changedMask, byte @Nullable [] value) {
+    if (value != null) {
+      checkRowSize(entry.key.bytes, value);
     }
     if (encodedBytes > MAX_ENCODED_BYTES) {
       throw new TransactionException(

@@ -14,21 +14,25 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.Transaction;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the new storage of a table or of its indexes with any amount of data, in bounded memory.
  *
- * <p>Entries are sorted first. Duplicates are then adjacent, and every replica writes in key order.
+ * <p>An entry whose key is above all earlier ones of its index is written at once, so ordered input
+ * is never sorted, and replicas apply it while the rest is read. The other entries are sorted and
+ * written at the end, where their duplicates are adjacent to them or to a written entry.
  *
- * <p>A small amount is written by the statement's transaction. A large amount is committed in
- * batches by side transactions, which no one can observe because no catalog names the storage yet.
- * The first batch records the storage as pending, and the statement's transaction deletes that
- * record. So if it does not commit, the next schema change finds the record and frees the storage.
+ * <p>The first entries are written by the statement's transaction. The rest go through a {@link
+ * StorageLoader}, after a side transaction has recorded the storage as pending. The statement's
+ * transaction deletes that record. So if it does not commit, the next schema change finds the
+ * record and frees the storage.
  */
 final class BulkWriter {
   /** Makes the error for a {@code row} that is a duplicate in {@code index}. */
@@ -40,28 +44,33 @@ final class BulkWriter {
         ExecutionContext context, IndexWriter index, Object[] row, long lineNumber);
   }
 
-  private static final int BATCH_BYTES = 2 << 20;
+  /** What the statement's transaction writes before a loader takes over. */
+  private static final int MAX_TRANSACTIONAL_BYTES = 2 << 20;
+
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final byte[] EMPTY_VALUE = {};
 
-  private record Entry(byte[] key, byte[] value) {}
-
   private final ExecutionContext context;
+  private final Transaction transaction;
   private final TableExpressions expressions;
   private final TableLayout layout;
   private final RowKeys keys;
   private final List<IndexWriter> secondaryIndexes;
   private final List<Integer> storageIds;
 
+  /** The highest key written so far: of each secondary index, and last of the rows. */
+  private final byte[][] highestKeys;
+
   /** Holds rows of key, value and line number. */
   private final Sorter sorter;
 
-  private final List<Entry> batch = new ArrayList<>();
-  private boolean isPending;
+  private long transactionalBytes;
+  private @Nullable StorageLoader loader;
 
   private BulkWriter(DdlContext ddl, Table table, List<Index> indexes, List<Integer> storageIds) {
     ddl.editor.put(table);
     context = ddl.createExecutionContext();
+    transaction = context.getTransaction();
     expressions = ddl.createExpressions(table);
     layout = new TableLayout(table);
     keys = new RowKeys(expressions, layout);
@@ -71,6 +80,7 @@ final class BulkWriter {
             .map(index -> new IndexWriter(expressions, index))
             .toList();
     this.storageIds = storageIds;
+    highestKeys = new byte[secondaryIndexes.size() + 1][0];
     sorter = Sorter.createByFirstColumn(List.of(Types.BYTEA, Types.BYTEA, Types.INT8), context);
   }
 
@@ -96,102 +106,131 @@ final class BulkWriter {
     }
   }
 
+  /** Returns the positions of the columns that the keys of the table's indexes depend on. */
+  BitSet getKeyColumns() {
+    BitSet columns = new BitSet();
+    for (Index index : expressions.getTable().indexes()) {
+      columns.or(new IndexWriter(expressions, index).getColumns());
+    }
+    return columns;
+  }
+
   /**
    * Adds {@code row} and its index entries; {@code lineNumber} is for a {@link DuplicateReporter}.
    */
   void addRow(Object[] row, long lineNumber) {
+    addEncodedRow(row, layout.getRowCodec().encode(row), lineNumber);
+  }
+
+  /** Adds the row {@code value}, of which {@code row} has at least the {@link #getKeyColumns}. */
+  void addEncodedRow(Object[] row, byte[] value, long lineNumber) {
     byte[] key = keys.createKey(context, row);
-    sorter.add(new Object[] {key, layout.getRowCodec().encode(row), lineNumber});
+    addEntry(secondaryIndexes.size(), key, value, lineNumber);
     addIndexEntries(key, row, lineNumber);
   }
 
   void addIndexEntries(byte[] rowKey, Object[] row, long lineNumber) {
-    for (IndexWriter index : secondaryIndexes) {
+    for (int number = 0; number < secondaryIndexes.size(); number++) {
       byte[] locator = TableLayout.toLocator(rowKey);
-      IndexWriter.Entry entry = index.computeEntry(context, row, locator);
+      IndexWriter.Entry entry = secondaryIndexes.get(number).computeEntry(context, row, locator);
       if (entry != null) {
-        sorter.add(new Object[] {entry.key(), locator, lineNumber});
+        addEntry(number, entry.key(), locator, lineNumber);
       }
     }
   }
 
   /** Writes all entries, and makes them visible to the statement. */
   void finish(DuplicateReporter reporter) {
-    byte[] previousKey = null;
-    long batchBytes = 0;
-    for (Object[] sorted = sorter.takeRow(); sorted != null; sorted = sorter.takeRow()) {
-      Entry entry = new Entry((byte[]) sorted[0], (byte[]) sorted[1]);
-      if (Arrays.equals(entry.key(), previousKey)) {
-        throw createDuplicateError(entry, (Long) sorted[2], reporter);
-      }
-      previousKey = entry.key();
-      batch.add(entry);
-      batchBytes += ENTRY_OVERHEAD_BYTES + entry.key().length + entry.value().length;
-      if (batchBytes >= BATCH_BYTES) {
-        commitBatch();
-        batchBytes = 0;
-      }
+    for (Object[] entry = sorter.takeRow(); entry != null; ) {
+      entry = writeSortedIndex(entry, reporter);
     }
     sorter.close();
-    writeLastBatch();
-    if (isPending) {
-      storageIds.forEach(
-          id -> context.getTransaction().delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
+    flush();
+    if (loader != null) {
+      storageIds.forEach(id -> transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
+    }
+  }
+
+  private void addEntry(int indexNumber, byte[] key, byte[] value, long lineNumber) {
+    if (Arrays.compareUnsigned(key, highestKeys[indexNumber]) > 0) {
+      highestKeys[indexNumber] = key;
+      write(key, value);
+    } else {
+      sorter.add(new Object[] {key, value, lineNumber});
+    }
+  }
+
+  /** Writes the sorted entries of {@code first}'s index, and returns the entry after them. */
+  private Object @Nullable [] writeSortedIndex(Object[] first, DuplicateReporter reporter) {
+    int storageId = KeySpace.getId((byte[]) first[0]);
+    Index index =
+        expressions.getTable().indexes().stream()
+            .filter(candidate -> candidate.storageId() == storageId)
+            .findFirst()
+            .orElse(null);
+    // Only a unique index has equal keys to look for among the entries that are already written.
+    byte[] from = (byte[]) first[0];
+    byte[] to = index != null && index.isUnique() ? KeySpace.DATA.getPrefix(storageId + 1) : from;
+    flush();
+    try (KeyCursor written = transaction.scanWithoutValidation(from, to, false)) {
+      boolean hasWritten = written.next();
+      byte[] previousKey = null;
+      Object[] entry = first;
+      while (entry != null && KeySpace.getId((byte[]) entry[0]) == storageId) {
+        byte[] key = (byte[]) entry[0];
+        while (hasWritten && Arrays.compareUnsigned(written.getKey(), key) < 0) {
+          hasWritten = written.next();
+        }
+        if (Arrays.equals(key, previousKey)
+            || (hasWritten && Arrays.equals(key, written.getKey()))) {
+          throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
+        }
+        write(key, (byte[]) entry[1]);
+        previousKey = key;
+        entry = sorter.takeRow();
+      }
+      return entry;
     }
   }
 
   private SqlException createDuplicateError(
-      Entry entry, long lineNumber, DuplicateReporter reporter) {
-    Index index =
-        expressions.getTable().indexes().stream()
-            .filter(candidate -> candidate.storageId() == KeySpace.getId(entry.key()))
-            .findFirst()
-            .orElseThrow();
-    // Rows sort before index entries, so this makes the entry's row readable.
-    writeLastBatch();
+      Index index, Object[] entry, DuplicateReporter reporter) {
+    // Rows sort before index entries, so the entry's row has been flushed.
     byte[] value =
         index.isPrimary()
-            ? entry.value()
-            : context.getTransaction().get(layout.toRowKey(entry.value()), ColumnMasks.ALL);
+            ? (byte[]) entry[1]
+            : transaction.get(layout.toRowKey((byte[]) entry[1]), ColumnMasks.ALL);
     return reporter.createError(
         context,
         new IndexWriter(expressions, index),
         layout.getRowCodec().decode(Objects.requireNonNull(value)),
-        lineNumber);
+        (Long) entry[2]);
   }
 
-  private void writeLastBatch() {
-    if (isPending) {
-      commitBatch();
-    } else {
-      writeBatch(context.getTransaction());
-      context.getTransaction().exposeWrites();
+  private void write(byte[] key, byte[] value) {
+    if (loader == null) {
+      transactionalBytes += ENTRY_OVERHEAD_BYTES + key.length + value.length;
+      if (transactionalBytes <= MAX_TRANSACTIONAL_BYTES) {
+        transaction.put(key, value, ColumnMasks.ALL);
+        return;
+      }
+      loader = transaction.createLoader();
+      SideTransactions.run(context, this::markStorageAsPending);
     }
+    loader.put(key, value);
   }
 
-  private void commitBatch() {
-    Transaction transaction = context.getTransaction();
-    transaction.forbidRerun();
-    SideTransactions.run(
-        context,
-        side -> {
-          if (!isPending) {
-            storageIds.forEach(id ->
-                side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL));
-          }
-          return writeBatch(side);
-        });
-    // This shows the batch to the statement, and keeps its earlier reads within reach of
-    // validation.
-    transaction.refreshSnapshot();
-    isPending = true;
-    batch.clear();
-  }
-
-  private int writeBatch(Transaction transaction) {
-    for (Entry entry : batch) {
-      transaction.put(entry.key(), entry.value(), ColumnMasks.ALL);
+  private int markStorageAsPending(Transaction side) {
+    for (int id : storageIds) {
+      side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL);
     }
-    return batch.size();
+    return storageIds.size();
+  }
+
+  private void flush() {
+    transaction.exposeWrites();
+    if (loader != null) {
+      loader.flush();
+    }
   }
 }

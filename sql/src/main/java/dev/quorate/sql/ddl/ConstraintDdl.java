@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds constraints to a locked table, and checks its rows against them. */
@@ -134,8 +133,7 @@ final class ConstraintDdl {
       for (int position : columns) {
         changed = changed.withColumn(position, changed.columns().get(position).withNotNull(true));
       }
-      StorageBuilder.rewriteTable(
-          context, table, changed.withIndex(index), UnaryOperator.identity());
+      StorageBuilder.changePrimaryKey(context, table, changed.withIndex(index));
     } else if (definition.existingIndex() == null) {
       StorageBuilder.buildIndex(context, changed, index);
     } else {

@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /** Drops objects together with what they own and, under CASCADE, with what depends on them. */
 final class Dropper {
@@ -196,7 +195,7 @@ final class Dropper {
                     .filter(constraint -> !droppedConstraints.contains(constraint))
                     .toList());
     if (droppedIndexes.stream().anyMatch(Index::isPrimary)) {
-      StorageBuilder.rewriteTable(context, table, changed, UnaryOperator.identity());
+      StorageBuilder.changePrimaryKey(context, table, changed);
     } else {
       droppedIndexes.forEach(index -> context.discardStorage(index.storageId()));
       context.editor.put(changed);

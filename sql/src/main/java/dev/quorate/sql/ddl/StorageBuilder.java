@@ -36,7 +36,8 @@ final class StorageBuilder {
   static void buildIndex(DdlContext context, Table table, Index index) {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
-    scanRows(context, table, columns, (key, row) -> output.addIndexEntries(key, row, 0));
+    scanRows(
+        context, table, columns, (cursor, row) -> output.addIndexEntries(cursor.getKey(), row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
@@ -62,6 +63,33 @@ final class StorageBuilder {
             checkNotNull(execution, newTable, position, row);
           }
           output.addRow(row, 0);
+        });
+    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+    context.discardStorage(oldTable);
+  }
+
+  /**
+   * Is {@link #rewriteTable} for a {@code newTable} that differs in its keys alone, so that rows
+   * are copied without being encoded again.
+   */
+  static void changePrimaryKey(DdlContext context, Table oldTable, Table newTable) {
+    if (context.isKnownEmpty(oldTable)) {
+      context.editor.put(newTable);
+      return;
+    }
+    ExecutionContext execution = context.createExecutionContext();
+    BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
+    BitSet columns = output.getKeyColumns();
+    int[] positions = columns.stream().toArray();
+    scanRows(
+        context,
+        oldTable,
+        columns,
+        (cursor, row) -> {
+          for (int position : positions) {
+            checkNotNull(execution, newTable, position, row);
+          }
+          output.addEncodedRow(row, cursor.getValue(), 0);
         });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     context.discardStorage(oldTable);
@@ -156,9 +184,9 @@ final class StorageBuilder {
     scanRows(context, table, columns, (_, row) -> visitor.accept(row));
   }
 
-  /** Passes {@code visitor} each row's key and a new array with the given {@code columns} set. */
+  /** Passes {@code visitor} the cursor on each row, and a new array with its {@code columns}. */
   private static void scanRows(
-      DdlContext context, Table table, BitSet columns, BiConsumer<byte[], Object[]> visitor) {
+      DdlContext context, Table table, BitSet columns, BiConsumer<KeyCursor, Object[]> visitor) {
     if (context.isKnownEmpty(table)) {
       return;
     }
@@ -173,7 +201,7 @@ final class StorageBuilder {
         }
         Object[] row = new Object[table.columns().size()];
         layout.getRowCodec().decodeColumns(cursor.getValue(), positions, row, 0);
-        visitor.accept(cursor.getKey(), row);
+        visitor.accept(cursor, row);
       }
     }
   }

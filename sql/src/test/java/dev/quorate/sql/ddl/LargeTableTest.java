@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schema changes on a table that is large enough to be written by side transactions. */
 class LargeTableTest extends DatabaseTest {
@@ -56,6 +58,28 @@ class LargeTableTest extends DatabaseTest {
     assertThat(countDataKeys()).isEqualTo(ROW_COUNT + 1);
     session.execute("DROP TABLE big");
     assertThat(countDataKeys()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000, ROW_COUNT})
+  void duplicateIsFoundWhereverItsKeyWasWrittenInOrder(int id) {
+    session.execute("INSERT INTO big VALUES (-5, -5), (%d, %d), (-9, -9)".formatted(id, id * 7));
+
+    assertThat(session.getSqlState("ALTER TABLE big ADD PRIMARY KEY (id)")).isEqualTo("23505");
+    assertThat(session.getSqlState("CREATE UNIQUE INDEX ON big (value)")).isEqualTo("23505");
+    session.execute("CREATE INDEX ON big (value)");
+    assertThat(session.query("SELECT count(*) FROM big WHERE value = " + id * 7))
+        .containsExactly("2");
+    assertThat(countDataKeys()).isEqualTo(2 * (ROW_COUNT + 3));
+  }
+
+  @Test
+  void largeInsertFindsAStoredDuplicateAmongAscendingKeys() {
+    session.execute("ALTER TABLE big ADD PRIMARY KEY (id); DELETE FROM big WHERE id % 9000 <> 0");
+    String insert = "INSERT INTO big SELECT generate_series(1, 50000)";
+
+    assertThat(session.getSqlState(insert)).isEqualTo("23505");
+    assertThat(session.execute(insert + " ON CONFLICT DO NOTHING").tag).isEqualTo("INSERT 0 49996");
   }
 
   @Test

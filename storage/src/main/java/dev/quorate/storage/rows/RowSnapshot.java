@@ -8,6 +8,7 @@ import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
@@ -15,6 +16,7 @@ import org.rocksdb.Snapshot;
 /** The row store between two batches. Any thread that holds a reference may read it. */
 public final class RowSnapshot extends ReferenceCounted {
   private static final int TYPICAL_STORED_ROW_BYTES = 24;
+  private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
   private static final byte[] KEY_LIMIT = {-1, -1, -1, -1, -1, -1, -1, -1};
 
@@ -66,6 +68,13 @@ public final class RowSnapshot extends ReferenceCounted {
   /** Returns an iterator over [{@code from}, {@code to}), which holds its own reference. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
     return new RowIterator(this, rocksDb, new ReadOptions(readOptions), from, to, reverse);
+  }
+
+  /** Returns an iterator that fails instead of stepping over a long run of tombstones. */
+  RocksIterator createSkipLimitedIterator() {
+    try (ReadOptions limited = new ReadOptions(readOptions)) {
+      return rocksDb.newIterator(limited.setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT));
+    }
   }
 
   /**

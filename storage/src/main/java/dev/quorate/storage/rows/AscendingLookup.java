@@ -1,0 +1,142 @@
+package dev.quorate.storage.rows;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Point reads of one snapshot, for a statement that makes thousands. Where the keys of a table or
+ * an index ascend, or it is empty, an iterator answers with a comparison or a step, instead of a
+ * search of every memtable and level. Other keys cost about as much as {@link RowSnapshot#get}. See
+ * journal/bulk-writes.md.
+ *
+ * <p>One thread uses a lookup, and closes it before the snapshot.
+ */
+public final class AscendingLookup implements AutoCloseable {
+  /** The length of the key prefix that names a table or an index. */
+  private static final int PREFIX_BYTES = 5;
+
+  private static final int MAX_ITERATOR_COUNT = 16;
+
+  /** A seek costs about ten point reads, so it is repeated only after this many. */
+  private static final int READS_PER_SEEK = 128;
+
+  private static final int MAX_STEPS_PER_READ = 4;
+
+  private final RowSnapshot snapshot;
+  private final List<Position> positions = new ArrayList<>();
+
+  public AscendingLookup(RowSnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  public byte @Nullable [] get(byte[] key) {
+    Position position = findPosition(key);
+    if (position == null || !position.tryMoveTo(key)) {
+      return snapshot.get(key);
+    }
+    return Arrays.equals(position.storedKey, key) ? position.iterator.value() : null;
+  }
+
+  @Override
+  public void close() {
+    positions.forEach(position -> position.iterator.close());
+    positions.clear();
+  }
+
+  private @Nullable Position findPosition(byte[] key) {
+    for (Position position : positions) {
+      if (position.covers(key)) {
+        return position;
+      }
+    }
+    if (key.length < PREFIX_BYTES || positions.size() == MAX_ITERATOR_COUNT) {
+      return null;
+    }
+    positions.add(new Position(Arrays.copyOf(key, PREFIX_BYTES)));
+    return positions.getLast();
+  }
+
+  /** An iterator over the keys of one prefix. */
+  private final class Position {
+    final byte[] prefix;
+    final RocksIterator iterator = snapshot.createSkipLimitedIterator();
+
+    /**
+     * No key is stored from here up to {@link #storedKey}. Null if the iterator has no position.
+     */
+    byte @Nullable [] gapStart;
+
+    /** The iterator's key, or null if it is past the prefix. */
+    byte @Nullable [] storedKey;
+
+    int unansweredCount = READS_PER_SEEK - 1;
+
+    Position(byte[] prefix) {
+      this.prefix = prefix;
+    }
+
+    boolean covers(byte[] key) {
+      return key.length >= PREFIX_BYTES
+          && Arrays.equals(prefix, 0, PREFIX_BYTES, key, 0, PREFIX_BYTES);
+    }
+
+    /** Returns whether {@link #storedKey} is now the first stored key at or above {@code key}. */
+    boolean tryMoveTo(byte[] key) {
+      if (tryStepTo(key)) {
+        return true;
+      }
+      if (++unansweredCount < READS_PER_SEEK) {
+        return false;
+      }
+      unansweredCount = 0;
+      // A gap from the start of the prefix answers for keys in any order.
+      seek(prefix);
+      if (gapStart == null || isBehind(key)) {
+        seek(key);
+      }
+      return gapStart != null;
+    }
+
+    private boolean tryStepTo(byte[] key) {
+      if (gapStart == null || Arrays.compareUnsigned(key, gapStart) < 0) {
+        return false;
+      }
+      for (int stepCount = 0; gapStart != null && isBehind(key); stepCount++) {
+        if (stepCount == MAX_STEPS_PER_READ) {
+          gapStart = null;
+        } else {
+          iterator.next();
+          readPosition(key);
+        }
+      }
+      return gapStart != null;
+    }
+
+    private boolean isBehind(byte[] key) {
+      return storedKey != null && Arrays.compareUnsigned(storedKey, key) < 0;
+    }
+
+    private void seek(byte[] key) {
+      iterator.seek(key);
+      readPosition(key);
+    }
+
+    private void readPosition(byte[] start) {
+      gapStart = start;
+      byte[] key = iterator.isValid() ? iterator.key() : null;
+      storedKey = key != null && covers(key) ? key : null;
+      try {
+        if (key == null) {
+          iterator.status();
+        }
+      } catch (RocksDBException _) {
+        // Too many tombstones, or a damaged block, which the point read then reports.
+        gapStart = null;
+      }
+    }
+  }
+}

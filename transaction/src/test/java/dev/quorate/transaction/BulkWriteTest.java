@@ -1,0 +1,71 @@
+package dev.quorate.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.transaction.TransactionException.Reason;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BulkWriteTest extends TransactionFixture {
+  private static final int KEY_COUNT = 100_000;
+
+  @Test
+  void loadedKeysAreVisibleToTheLoaderAndToAnOlderTransactionThatAdvances() {
+    Transaction older = begin();
+    put(older, -1, 0);
+    Transaction publisher = begin();
+    run(publisher, () -> loadKeys(publisher));
+    assertThat(get(publisher, KEY_COUNT - 1)).isEqualTo(KEY_COUNT - 1);
+    put(publisher, -2, 0);
+    publisher.commit().join();
+
+    add(older, -2, 1);
+    assertThat(get(older, KEY_COUNT - 1)).isEqualTo(KEY_COUNT - 1);
+    older.commit().join();
+    database.restartTerm();
+    assertThat(readCommittedRows()).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void loadThatWaitsForTheApplierEndsWithItsTerm() {
+    Transaction publisher = begin();
+    put(publisher, -1, 0);
+    database.setStalled(true);
+    CompletableFuture<?> load =
+        CompletableFuture.runAsync(() -> run(publisher, () -> loadKeys(publisher)));
+    assertThat(load).failsWithin(Duration.ofMillis(200));
+
+    database.restartTerm();
+    assertFails(Reason.TERM_ENDED, load::join);
+    publisher.rollback();
+  }
+
+  @Test
+  void largeCommitHasReleasedItsLocksWhenItIsAcknowledged() {
+    Transaction writer = begin();
+    run(
+        writer,
+        () -> {
+          for (int id = 0; id < KEY_COUNT; id++) {
+            writer.put(encodeKey(id), encodeValue(id), ColumnMasks.ALL);
+          }
+        });
+    writer.commit().join();
+
+    Transaction next = begin();
+    assertThat(next.runStatement(() -> next.tryLock(encodeKey(KEY_COUNT - 1), LockMode.EXCLUSIVE)))
+        .isTrue();
+    add(next, KEY_COUNT - 1, 1);
+    next.commit().join();
+    assertThat(readCommittedRows()).containsEntry(KEY_COUNT - 1, (long) KEY_COUNT);
+  }
+
+  private static void loadKeys(Transaction transaction) {
+    StorageLoader loader = transaction.createLoader();
+    for (int id = 0; id < KEY_COUNT; id++) {
+      loader.put(encodeKey(id), encodeValue(id));
+    }
+    loader.flush();
+  }
+}

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,18 @@ public final class RowBatch {
       index++;
     }
     return index < writes.size() ? writes.get(index).key() : null;
+  }
+
+  /** Passes the highest key that the batch puts in each table or index. */
+  void forEachLastPutOfTable(Consumer<byte[]> action) {
+    int shift = (Long.BYTES - RowStoreOptions.TABLE_PREFIX_BYTES) * Byte.SIZE;
+    long lastPrefix = -1;
+    for (Write write : writes.reversed()) {
+      if (write.high() >>> shift != lastPrefix && write.value() != null) {
+        lastPrefix = write.high() >>> shift;
+        action.accept(write.key());
+      }
+    }
   }
 
   byte[] serialize() {

@@ -8,7 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,7 @@ final class RowCache implements AutoCloseable {
   private static final int SHARD_COUNT = 256;
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int MAX_ROW_BYTES = 2 << 10;
+  private static final int MAX_READ_ATTEMPTS = 3;
 
   // An entry is its batch number, the key and value lengths, the key, and the value.
   private static final int KEY_LENGTH_OFFSET = Long.BYTES;
@@ -79,6 +80,7 @@ final class RowCache implements AutoCloseable {
   }
 
   private final class Shard {
+    private final StampedLock lock = new StampedLock();
     private final long bucketCount;
     private final MemorySegment index;
 
@@ -94,37 +96,70 @@ final class RowCache implements AutoCloseable {
       chunks = new MemorySegment[chunkCount];
     }
 
-    synchronized byte @Nullable [] get(long hash, byte[] key, long batchNumber) {
+    /** Takes no lock, so readers share no written cache line. A concurrent write makes it miss. */
+    byte @Nullable [] get(long hash, byte[] key, long batchNumber) {
+      for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+        long stamp = lock.tryOptimisticRead();
+        byte[] value = readUnvalidated(hash, key, batchNumber);
+        if (lock.validate(stamp)) {
+          return value;
+        }
+      }
+      return null;
+    }
+
+    /** A concurrent write can make any field that this reads inconsistent with the others. */
+    private byte @Nullable [] readUnvalidated(long hash, byte[] key, long batchNumber) {
       long slot = index.get(JAVA_LONG, findSlot(hash));
       long position = slot >>> TAG_BITS;
       boolean isOverwritten = head / CHUNK_BYTES - position / CHUNK_BYTES >= chunks.length;
       if (slot == 0 || (short) slot != (short) hash || isOverwritten) {
         return null;
       }
-      MemorySegment chunk = Objects.requireNonNull(chunks[getChunkIndex(position)]);
+      MemorySegment chunk = chunks[getChunkIndex(position)];
       long offset = position % CHUNK_BYTES;
+      if (chunk == null
+          || chunk.get(JAVA_LONG_UNALIGNED, offset) > batchNumber
+          || chunk.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET) != key.length) {
+        return null;
+      }
       long keyStart = offset + KEY_OFFSET;
-      long keyEnd = keyStart + chunk.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET);
+      long keyEnd = keyStart + key.length;
+      int valueLength = chunk.get(JAVA_SHORT_UNALIGNED, offset + VALUE_LENGTH_OFFSET);
       MemorySegment expectedKey = MemorySegment.ofArray(key);
-      if (chunk.get(JAVA_LONG_UNALIGNED, offset) > batchNumber
+      if (valueLength < 0
+          || keyEnd + valueLength > CHUNK_BYTES
           || MemorySegment.mismatch(chunk, keyStart, keyEnd, expectedKey, 0, key.length) != -1) {
         return null;
       }
-      byte[] value = new byte[chunk.get(JAVA_SHORT_UNALIGNED, offset + VALUE_LENGTH_OFFSET)];
-      MemorySegment.copy(chunk, JAVA_BYTE, keyEnd, value, 0, value.length);
+      byte[] value = new byte[valueLength];
+      MemorySegment.copy(chunk, JAVA_BYTE, keyEnd, value, 0, valueLength);
       return value;
     }
 
-    synchronized void offer(long hash, byte[] key, byte[] value, long batchNumber) {
-      long lastWrite = index.get(JAVA_LONG, getBucket(hash));
-      if (lastWrite <= batchNumber) {
-        store(hash, key, value, lastWrite);
+    void offer(long hash, byte[] key, byte[] value, long batchNumber) {
+      long stamp = lock.tryWriteLock();
+      if (stamp == 0) {
+        return;
+      }
+      try {
+        long lastWrite = index.get(JAVA_LONG, getBucket(hash));
+        if (lastWrite <= batchNumber) {
+          store(hash, key, value, lastWrite);
+        }
+      } finally {
+        lock.unlockWrite(stamp);
       }
     }
 
-    synchronized void update(long hash, byte[] key, byte @Nullable [] value, long batchNumber) {
-      index.set(JAVA_LONG, getBucket(hash), batchNumber);
-      store(hash, key, value, batchNumber);
+    void update(long hash, byte[] key, byte @Nullable [] value, long batchNumber) {
+      long stamp = lock.writeLock();
+      try {
+        index.set(JAVA_LONG, getBucket(hash), batchNumber);
+        store(hash, key, value, batchNumber);
+      } finally {
+        lock.unlockWrite(stamp);
+      }
     }
 
     private void store(long hash, byte[] key, byte @Nullable [] value, long batchNumber) {

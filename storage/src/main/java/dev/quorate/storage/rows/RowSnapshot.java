@@ -39,7 +39,7 @@ public final class RowSnapshot extends ReferenceCounted {
 
   public byte @Nullable [] get(byte[] key) {
     byte[] value = cache.get(key, batchNumber);
-    if (value != null) {
+    if (value != null || store.keyCeilings.isAboveCeiling(key, batchNumber)) {
       return value;
     }
     try {

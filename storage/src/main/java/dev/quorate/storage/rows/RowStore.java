@@ -18,6 +18,7 @@ public final class RowStore extends ReferenceCounted {
   }
 
   final EmptyPrefixes emptyPrefixes = new EmptyPrefixes();
+  final KeyCeilings keyCeilings;
 
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
@@ -30,6 +31,7 @@ public final class RowStore extends ReferenceCounted {
 
   private RowStore(RowStoreOptions options, RocksDB rocksDb, long cacheBytes, Runnable onFreed) {
     cache = new RowCache(cacheBytes);
+    keyCeilings = new KeyCeilings(rocksDb);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -57,6 +59,7 @@ public final class RowStore extends ReferenceCounted {
     batch.sort();
     batch.updateCache(cache, ++lastBatchNumber);
     emptyPrefixes.update(batch, lastBatchNumber);
+    keyCeilings.update(batch, lastBatchNumber);
     try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
       rocksDb.write(writeOptions, writeBatch);
     } catch (RocksDBException e) {

@@ -20,7 +20,7 @@ final class RowStoreOptions implements AutoCloseable {
   private static final int MEMTABLE_COUNT = 4;
 
   /** The length of the key prefix that names a table or an index. */
-  private static final int TABLE_PREFIX_BYTES = 5;
+  static final int TABLE_PREFIX_BYTES = 5;
 
   private final SstPartitionerFactory partitioner =
       new SstPartitionerFixedPrefixFactory(TABLE_PREFIX_BYTES);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,28 @@ class RowStoreTest {
   /** Keys share their first 16 bytes, which are all that a batch compares inline. */
   private static byte[] encodeKey(int id) {
     return ("0123456789abcdef" + id).getBytes(US_ASCII);
+  }
+
+  @Test
+  void neverReturnsATornValueWhileTheCacheIsWritten() {
+    try (RowCache cache = new RowCache(0)) {
+      CompletableFuture<?> writer =
+          CompletableFuture.runAsync(() -> {
+            for (int batchNumber = 1; batchNumber <= 500_000; batchNumber++) {
+              byte[] value = new byte[1 + batchNumber % 100 * 10];
+              Arrays.fill(value, (byte) (batchNumber % 100));
+              cache.update(encodeKey(0), value, batchNumber);
+            }
+          });
+      while (!writer.isDone()) {
+        byte[] value = cache.get(encodeKey(0), Long.MAX_VALUE);
+        if (value != null) {
+          assertThat(value).hasSize(1 + value[0] * 10).containsOnly(value[0]);
+        }
+      }
+      writer.join();
+      assertThat(cache.get(encodeKey(0), Long.MAX_VALUE)).containsExactly(0);
+    }
   }
 
   @Test

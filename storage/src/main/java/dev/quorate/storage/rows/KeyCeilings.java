@@ -1,0 +1,95 @@
+package dev.quorate.storage.rows;
+
+import static dev.quorate.storage.rows.RowStoreOptions.TABLE_PREFIX_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/**
+ * An upper bound on the keys of each table and index that is being written. Most inserts have a key
+ * above it, so their uniqueness check needs no lookup. See journal/throughput.md.
+ */
+final class KeyCeilings {
+  /** Bounds the writer's search for a table's last key. Past it, the table gets no ceiling. */
+  private static final int MAX_SKIPPED_KEY_COUNT = 10_000;
+
+  /** No snapshot from {@code batchNumber} on has a key of the table above {@code key}. */
+  private record Ceiling(long batchNumber, byte @Nullable [] key) {}
+
+  private final RocksDB rocksDb;
+  private final Map<Long, Ceiling> ceilingsByPrefix = new ConcurrentHashMap<>();
+
+  KeyCeilings(RocksDB rocksDb) {
+    this.rocksDb = rocksDb;
+  }
+
+  /** Returns true only if the snapshot at {@code batchNumber} lacks {@code key}. */
+  boolean isAboveCeiling(byte[] key, long batchNumber) {
+    Ceiling ceiling = key.length < TABLE_PREFIX_BYTES ? null : ceilingsByPrefix.get(getPrefix(key));
+    return ceiling != null && ceiling.batchNumber() <= batchNumber && isAbove(key, ceiling);
+  }
+
+  /** Raises the ceilings to cover {@code batch}, which is sorted, before it becomes visible. */
+  void update(RowBatch batch, long batchNumber) {
+    if (batch.hasRangeDeletion()) {
+      // Dropped tables would otherwise keep their entries.
+      ceilingsByPrefix.clear();
+    }
+    batch.forEachLastPutOfTable(key -> {
+      long prefix = getPrefix(key);
+      Ceiling ceiling =
+          ceilingsByPrefix.computeIfAbsent(prefix, _ -> readCeiling(prefix, batchNumber));
+      if (isAbove(key, ceiling)) {
+        ceilingsByPrefix.put(prefix, new Ceiling(ceiling.batchNumber(), key));
+      }
+    });
+  }
+
+  private Ceiling readCeiling(long prefix, long batchNumber) {
+    byte[] start = encodePrefix(prefix);
+    byte[] end = encodePrefix(prefix + 1);
+    if (Arrays.compareUnsigned(start, end) > 0) {
+      return new Ceiling(batchNumber, null);
+    }
+    try (Slice lowerBound = new Slice(start);
+        Slice upperBound = new Slice(end);
+        ReadOptions options =
+            new ReadOptions()
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT);
+        RocksIterator iterator = rocksDb.newIterator(options)) {
+      iterator.seekToLast();
+      iterator.status();
+      return new Ceiling(batchNumber, iterator.isValid() ? iterator.key() : start);
+    } catch (RocksDBException e) {
+      // The search met too many tombstones, or damage that a reader of those keys will report.
+      return new Ceiling(batchNumber, null);
+    }
+  }
+
+  private static boolean isAbove(byte[] key, Ceiling ceiling) {
+    return ceiling.key() != null && Arrays.compareUnsigned(key, ceiling.key()) > 0;
+  }
+
+  private static long getPrefix(byte[] key) {
+    long prefix = 0;
+    for (int index = 0; index < TABLE_PREFIX_BYTES; index++) {
+      prefix = prefix << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+    }
+    return prefix;
+  }
+
+  private static byte[] encodePrefix(long prefix) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
+    return Arrays.copyOfRange(bytes, Long.BYTES - TABLE_PREFIX_BYTES, Long.BYTES);
+  }
+}

@@ -28,6 +28,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
+  private static final int NO_INITIAL_RESPONSE = -1;
   private static final int TIMEOUT_SECONDS = 60;
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
@@ -46,6 +47,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   private boolean isSslRequested;
   private boolean isGssRequested;
   private @Nullable ScramExchange exchange;
+  private @Nullable String mechanism;
   private @Nullable Future<?> timeout;
 
   /** With a null {@code tls}, requests for TLS are declined. */
@@ -150,6 +152,9 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
         parameters.put(name, value);
       }
     }
+    if (body.isReadable()) {
+      throw ProtocolException.violation("the startup packet has data after its terminator");
+    }
     if (minorVersion > 0 || !unknownOptions.isEmpty()) {
       ByteBuf output = context.alloc().buffer();
       int lengthIndex = BackendEncoder.beginMessage(output, 'v');
@@ -208,18 +213,26 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     if (body == null) {
       return;
     }
-    if (state == State.CLIENT_FIRST) {
-      String mechanism = WireStrings.read(body);
-      String message = new String(FrontendDecoder.readBytes(body, body.readInt()), UTF_8);
-      writeAuthentication(
-          context, AUTHENTICATION_SASL_CONTINUE, exchange.handleClientFirst(mechanism, message));
-      context.flush();
-      state = State.CLIENT_FINAL;
-    } else {
+    if (state == State.CLIENT_FINAL) {
       writeAuthentication(
           context, AUTHENTICATION_SASL_FINAL, exchange.handleClientFinal(body.toString(UTF_8)));
       startSession(context);
+      return;
     }
+    int length = body.readableBytes();
+    if (mechanism == null) {
+      mechanism = WireStrings.read(body);
+      length = body.readInt();
+    }
+    // A client that leaves out the initial response sends it in answer to an empty challenge.
+    String challenge = "";
+    if (length != NO_INITIAL_RESPONSE) {
+      String message = new String(FrontendDecoder.readBytes(body, length), UTF_8);
+      challenge = exchange.handleClientFirst(mechanism, message);
+      state = State.CLIENT_FINAL;
+    }
+    writeAuthentication(context, AUTHENTICATION_SASL_CONTINUE, challenge);
+    context.flush();
   }
 
   private void startSession(ChannelHandlerContext context) {
@@ -227,7 +240,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     try {
       // Removing a decoder passes its unread bytes to the next handler.
       context.pipeline().addLast(listener.createSessionHandler(parameters)).remove(this);
-    } catch (ProtocolException refusal) {
+    } catch (RuntimeException refusal) {
       refuseConnection(context, refusal);
     }
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 // A failed write closes the channel, which is all the handling that it needs.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class ClientOutput {
+final class ClientOutput implements RowDestination {
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
@@ -33,8 +33,8 @@ final class ClientOutput {
     this.timer = timer;
   }
 
-  /** Returns the buffer to append whole messages to. */
-  ByteBuf getBuffer() {
+  @Override
+  public ByteBuf getBuffer() {
     if (buffer == null) {
       // A statement can end after its connection, when nothing would release a pooled buffer.
       buffer =
@@ -57,8 +57,8 @@ final class ClientOutput {
     }
   }
 
-  /** Writes CommandComplete, which ends the step. */
-  CompletableFuture<?> complete(String tag) {
+  @Override
+  public CompletableFuture<?> complete(String tag) {
     BackendEncoder.writeCommandComplete(getBuffer(), tag);
     return Steps.DONE;
   }

@@ -35,7 +35,7 @@ final class DataStatements {
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
     int rowLimit = portal.prepared.isCopy() ? 0 : options.rowLimit();
-    if (options.isLast() && session.block.isImplicit()) {
+    if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
     // A first request may have to be repeated on another coordinator, so nothing follows it early.
@@ -98,16 +98,29 @@ final class DataStatements {
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
   BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
-    BufferedResult result =
-        new BufferedResult(
-            session.transaction,
-            session.output,
-            new RowSpool(session.services.temporaryDirectory()),
-            getStatement(portal).getKind() == StatementKind.WRITE,
-            isScrollable);
+    BufferedResult result = createResult(portal, isScrollable);
     session.portals.attachResult(portal, result);
     result.accept(firstReply);
     return result;
+  }
+
+  /** Returns where the rows go that {@code portal} computes on this node. */
+  RowDestination openDestination(Portal portal, int rowLimit) {
+    if (rowLimit == 0) {
+      return session.output;
+    }
+    BufferedResult result = createResult(portal, false);
+    portal.result = result;
+    return new LimitedRows(result, () -> resume(result, rowLimit));
+  }
+
+  private BufferedResult createResult(Portal portal, boolean isScrollable) {
+    return new BufferedResult(
+        session.transaction,
+        session.output,
+        new RowSpool(session.services.temporaryDirectory()),
+        getStatement(portal).getKind() == StatementKind.WRITE,
+        isScrollable);
   }
 
   /** Returns {@code tag} with {@code rowCount} in place of its count, if it has one. */

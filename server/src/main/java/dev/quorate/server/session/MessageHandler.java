@@ -14,11 +14,9 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.settings.Settings;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +32,7 @@ final class MessageHandler {
   private final ClientInput input;
   private final ClientOutput output;
   private final StatementDispatcher dispatcher;
+  private final ParameterReporter reporter;
 
   /** The statements that remain of the current simple query. */
   private Iterator<SqlStatement> script = Collections.emptyIterator();
@@ -44,13 +43,13 @@ final class MessageHandler {
   private boolean isReadyDue;
 
   private boolean isSkippingUntilSync;
-  private @Nullable Settings reportedSettings;
 
-  MessageHandler(Session session) {
+  MessageHandler(Session session, boolean isSuperuser) {
     this.session = session;
     input = session.input;
     output = session.output;
     dispatcher = new StatementDispatcher(session);
+    reporter = new ParameterReporter(session, isSuperuser);
   }
 
   /** Starts the next step, or returns null if that needs more input. */
@@ -88,19 +87,10 @@ final class MessageHandler {
 
   /** Writes the reported settings that have changed, then ReadyForQuery. */
   CompletableFuture<?> writeReadyForQuery() {
-    Settings settings = session.state.getSettings();
-    if (settings != reportedSettings) {
-      Map<String, String> previous =
-          reportedSettings == null ? Map.of() : reportedSettings.getReportedValues();
-      settings
-          .getReportedValues()
-          .forEach((name, value) -> {
-            if (!value.equals(previous.get(name))) {
-              BackendEncoder.writeParameterStatus(output.getBuffer(), name, value);
-            }
-          });
-      reportedSettings = settings;
-    }
+    return Steps.runAfter(reporter.reportChanges(), this::endCycle);
+  }
+
+  private CompletableFuture<?> endCycle() {
     isReadyDue = false;
     script = Collections.emptyIterator();
     session.clearCancel();
@@ -160,6 +150,7 @@ final class MessageHandler {
     if (statements.isEmpty()) {
       output.writeSignal(BackendEncoder.Signal.EMPTY_QUERY);
     }
+    session.block.startScript();
     script = statements.iterator();
     isScriptMultiStatement = statements.size() > 1;
   }
@@ -226,7 +217,7 @@ final class MessageHandler {
 
   private CompletableFuture<?> describeStatement(String name) {
     PreparedStatement prepared = session.statements.get(name);
-    session.block.checkAllowed(prepared.getStatement());
+    checkDescribable(prepared);
     return dispatcher
         .getAnalyzed(name)
         .thenAccept(analyzed -> {
@@ -246,8 +237,16 @@ final class MessageHandler {
       return execute(execute, DESCRIBE_PORTAL);
     }
     Portal portal = session.portals.get(name, "portal");
-    session.block.checkAllowed(portal.prepared.getStatement());
+    checkDescribable(portal.prepared);
     return dispatcher.describePortal(portal, DESCRIBE_PORTAL);
+  }
+
+  /** A failed transaction can still describe a statement that is known to return no rows. */
+  private void checkDescribable(PreparedStatement prepared) {
+    Description description = prepared.getDescription();
+    if (description == null || description.columns() != null) {
+      session.block.checkAllowed(prepared.getStatement());
+    }
   }
 
   private CompletableFuture<?> execute(FrontendMessage.Execute execute, int describeFlags) {

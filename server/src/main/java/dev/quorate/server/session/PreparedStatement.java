@@ -1,4 +1,5 @@
 package dev.quorate.server.session;
+import dev.quorate.sql.ast.DdlStatement;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
@@ -46,6 +47,16 @@ final class PreparedStatement {
 
   int @Nullable [] getResultTypeOids() {
     return resultTypeOids;
+  }
+
+  /** Returns whether the statement cannot share its transaction, so that it commits before Sync. */
+  boolean commitsAtOnce() {
+    return switch (statement == null ? null : statement.getSyntaxTree()) {
+      case DdlStatement.CreateIndex create -> create.concurrently();
+      case DdlStatement.Drop drop -> drop.concurrently();
+      case UtilityStatement.Vacuum _ -> true;
+      case null, default -> false;
+    };
   }
 
   boolean isCopy() {

@@ -48,7 +48,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final SessionTimer timer;
   private final MessageHandler messages;
   private final int secretKey;
-  private final boolean isSuperuser;
+
   private final long startTimestamp = DateTimes.readClock();
   private String lastQuery = "";
 
@@ -74,7 +74,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     this.channel = channel;
     this.state = state;
     this.secretKey = secretKey;
-    this.isSuperuser = isSuperuser;
+
     eventLoop = channel.eventLoop();
     timer = new SessionTimer(eventLoop, this);
     input =
@@ -91,7 +91,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
             eventLoop,
             new LocalBackend(services.execution(), eventLoop, state, null));
     block = new TransactionBlock(state, transaction, portals, output);
-    messages = new MessageHandler(this);
+    messages = new MessageHandler(this, isSuperuser);
   }
 
   int getSecretKey() {
@@ -166,8 +166,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     services.registry().add(this);
-    BackendEncoder.writeParameterStatus(
-        output.getBuffer(), "is_superuser", isSuperuser ? "on" : "off");
+
     BackendEncoder.writeBackendKeyData(output.getBuffer(), state.getProcessId(), secretKey);
     messages.writeReadyForQuery();
     output.flush();

@@ -117,8 +117,7 @@ final class SessionCommands {
               "Expected %d parameters but got %d."
                   .formatted(typeOids.length, execute.arguments().size()));
     }
-    ExecuteOptions unlimited =
-        new ExecuteOptions(options.origin(), 0, options.describeFlags(), options.isLast());
+
     return session
         .portals
         .drainRunning()
@@ -126,8 +125,13 @@ final class SessionCommands {
         .thenCompose(parameters -> {
           Portal target = new Portal(prepared, parameters, portal.resultFormats);
           return dispatcher
-              .execute(target, unlimited)
-              .thenRun(() -> portal.completedTag = target.completedTag);
+              .execute(target, options)
+              .whenComplete((_, _) -> {
+                portal.completedTag = target.completedTag;
+                if (target.result != null) {
+                  session.portals.attachResult(portal, target.result);
+                }
+              });
         });
   }
 
@@ -234,12 +238,14 @@ final class SessionCommands {
     // Bind chooses the formats; a simple query has none, and gets those of the cursor.
     Portal formatSource = options.isExtended() ? portal : cursor;
     dispatcher.writeDescription(formatSource, columns, options.describeFlags());
+    RowDestination destination =
+        dataStatements.openDestination(portal, columns == null ? 0 : options.rowLimit());
     Consumer<ByteBuffer> sink =
         columns == null
             ? _ -> {}
             : row ->
                 DataRows.writeConverted(
-                    session.output.getBuffer(),
+                    destination.getBuffer(),
                     row,
                     columns,
                     cursor.resultFormats,
@@ -247,7 +253,7 @@ final class SessionCommands {
                     session.state);
     return moveCursor(result, fetch.direction(), fetch.count(), sink)
         .thenCompose(
-            rowCount -> session.output.complete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount));
+            rowCount -> destination.complete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount));
   }
 
   private static CompletableFuture<Long> moveCursor(

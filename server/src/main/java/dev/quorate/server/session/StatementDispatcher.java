@@ -217,10 +217,12 @@ final class StatementDispatcher {
   private CompletableFuture<?> executeSetting(
       Portal portal, SqlStatement statement, ExecuteOptions options) {
     session.block.startStatement(options.isInScript());
-    writeDescription(portal, describeSetting(statement).columns(), options.describeFlags());
-    ResultEncoder encoder = new ResultEncoder(session.output.getBuffer(), portal.resultFormats);
-    return session.output.complete(
-        engine.executeSetting(statement, session.state, encoder).getTag());
+    List<Column> columns = describeSetting(statement).columns();
+    writeDescription(portal, columns, options.describeFlags());
+    RowDestination destination =
+        dataStatements.openDestination(portal, columns == null ? 0 : options.rowLimit());
+    ResultEncoder encoder = new ResultEncoder(destination.getBuffer(), portal.resultFormats);
+    return destination.complete(engine.executeSetting(statement, session.state, encoder).getTag());
   }
 
   private Description describeSetting(SqlStatement statement) {

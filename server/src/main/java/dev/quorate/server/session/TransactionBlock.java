@@ -43,6 +43,7 @@ final class TransactionBlock {
   private State state = State.NONE;
   private SessionSettings settingsAtStart;
   private String isolationName = "";
+  private long scriptTimestamp;
 
   TransactionBlock(
       SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
@@ -84,8 +85,14 @@ final class TransactionBlock {
     }
   }
 
+  /** Reads the clock for all statements of a simple query, which share one timestamp. */
+  void startScript() {
+    scriptTimestamp = DateTimes.readClock();
+  }
+
   /** Opens an implicit transaction if none is open; {@code isInScript} makes it a block at once. */
   void startStatement(boolean isInScript) {
+    session.setStatementTimestamp(isInScript ? scriptTimestamp : DateTimes.readClock());
     if (state == State.NONE) {
       state = State.IMPLICIT;
       open(
@@ -94,7 +101,6 @@ final class TransactionBlock {
           isInScript);
     } else {
       session.setTransactionModes(isolationName, session.isReadOnly(), true);
-      session.setStatementTimestamp(DateTimes.readClock());
     }
   }
 
@@ -272,7 +278,7 @@ final class TransactionBlock {
   private void open(String newIsolationName, boolean isReadOnly, boolean isBlock) {
     isolationName = newIsolationName;
     settingsAtStart = session.getSessionSettings();
-    session.beginTransaction(DateTimes.readClock());
+    session.beginTransaction(session.getStatementTimestamp());
     session.setTransactionModes(isolationName, isReadOnly, isBlock);
   }
 

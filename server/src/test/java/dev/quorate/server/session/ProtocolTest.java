@@ -332,4 +332,59 @@ class ProtocolTest {
         "SELECT count(*), length('" + "y".repeat(1 << 20) + "') FROM t",
         "T D(2000,1048576) C(SELECT 1) Z(I)");
   }
+
+  @Test
+  void statementsOfOneQueryShareTheirTimestamp() throws IOException {
+    String query = "SELECT pg_sleep(0.01) IS NULL, statement_timestamp() = now()";
+    assertQuery(query + "; " + query, "T D(f,t) C(SELECT 1) T D(f,t) C(SELECT 1) Z(I)");
+    client.query("BEGIN; " + query);
+    assertQuery(query, "T D(f,f) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  void concurrentIndexCommitsBeforeTheRestOfItsPipeline() throws IOException {
+    assertThat(client.run("CREATE INDEX CONCURRENTLY i ON t (k)").run("SELECT 1 / 0").sync())
+        .isEqualTo("1 2 C(CREATE INDEX) 1 2 E(22012) Z(I)");
+    assertThat(client.run("DROP INDEX CONCURRENTLY i").run("SELECT 1 / 0").sync())
+        .isEqualTo("1 2 C(DROP INDEX) 1 2 E(22012) Z(I)");
+    assertQuery("DROP INDEX i", "E(42704) Z(I)");
+  }
+
+  @Test
+  void failedTransactionDescribesOnlyStatementsWithoutRows() throws IOException {
+    client.parse("write", "DELETE FROM t").parse("read", "TABLE t").sync();
+    client.query("BEGIN; SELECT 1 / 0");
+    assertThat(client.add('D', 'S', "write").add('D', 'S', "read").sync())
+        .isEqualTo("t n E(25P02) Z(E)");
+  }
+
+  @Test
+  void rowLimitAppliesToExecuteFetchAndShow() throws IOException {
+    client.query("PREPARE p AS SELECT generate_series(1, 3); BEGIN");
+    client.query("DECLARE c CURSOR FOR " + LARGE_QUERY);
+    assertThat(client.parse("", "EXECUTE p").bind("", "").execute("", 2).execute("", 2).sync())
+        .isEqualTo("1 2 D(1) D(2) s D(3) C(SELECT 1) Z(T)");
+    client.parse("", "FETCH 19999 FROM c").bind("", "").execute("", 1).execute("", 19_997);
+    assertThat(client.execute("", 2).run("FETCH ALL FROM c").sync().replace("x", ""))
+        .startsWith("1 2 D(1,) s D(2,)")
+        .endsWith("D(19998,) s D(19999,) C(FETCH 1) 1 2 D(20000,) C(FETCH 1) Z(T)");
+    assertThat(client.parse("", "SHOW ALL").bind("", "").execute("", 1).sync())
+        .matches("1 2 D\\([^)]*\\) s Z\\(T\\)");
+  }
+
+  @Test
+  void changeOfRoleReportsIsSuperuser() throws IOException {
+    client.query("CREATE ROLE app; CREATE ROLE administrator SUPERUSER");
+    assertQuery("SET ROLE administrator", "C(SET) Z(I)");
+    assertQuery("BEGIN; SET ROLE app", "C(BEGIN) C(SET) S(is_superuser=off) Z(T)");
+    assertQuery("ROLLBACK", "C(ROLLBACK) S(is_superuser=on) Z(I)");
+  }
+
+  @Test
+  void voidParameterIsLeftOutOfAFunctionCall() throws IOException {
+    int voidOid = 2278;
+    client.add('P', "", "SELECT * FROM upper($1, 'a') AS result", (short) 1, voidOid);
+    client.add('B', "", "", (short) 0, (short) 1, -1, (short) 0).execute("", 0);
+    assertThat(client.sync()).isEqualTo("1 2 D(A) C(SELECT 1) Z(I)");
+  }
 }

@@ -11,6 +11,7 @@ import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -140,7 +141,10 @@ final class FunctionBinder {
       arguments.addAll(array.elements());
     }
     arguments.replaceAll(item -> item instanceof Expr.NamedArgument named ? named.value() : item);
-    return expressions.bindAll(arguments);
+    // A driver sends a void parameter where a routine would have an OUT parameter.
+    return expressions.bindAll(arguments).stream()
+        .filter(argument -> !(argument instanceof Parameter && argument.type().is(Types.VOID)))
+        .toList();
   }
 
   /** Binds {@code pg_typeof(x)}, and {@code type(x)} if no function has the name of the type. */

@@ -9,14 +9,18 @@ import dev.quorate.cli.admin.VerifyCommand;
 import dev.quorate.cli.bench.BenchCommand;
 import dev.quorate.cli.bench.DemoCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of {@code bin/quorate}. */
 @Command(
@@ -49,12 +53,28 @@ public final class QuorateCommand implements IVersionProvider {
     return new CommandLine(new QuorateCommand())
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(QuorateCommand::reportUsageError)
         .setExecutionExceptionHandler(QuorateCommand::reportFailure);
   }
 
   @Override
   public String[] getVersion() {
     return new String[] {"quorate " + getClass().getPackage().getImplementationVersion()};
+  }
+
+  /** Lists the subcommands, if there are any, but not the options, which would hide the message. */
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    CommandSpec spec = command.getCommandSpec();
+    PrintWriter output = command.getErr();
+    output.println(spec.qualifiedName() + ": " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, output);
+    if (spec.subcommands().isEmpty()) {
+      output.println("'" + spec.qualifiedName() + " --help' lists the options.");
+    } else {
+      command.usage(output);
+    }
+    return spec.exitCodeOnInvalidInput();
   }
 
   /** Prints one line for a failure that the user can act on, and a stack trace for a defect. */

@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.Node;
 import dev.quorate.server.NodeConfig;
@@ -17,11 +18,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
@@ -42,6 +45,8 @@ final class ServerCommand implements Callable<Integer> {
 
   /** Part of the heap. It matters only for a node with under 1 GB. */
   private static final int LOG_CACHE_PERCENT = 10;
+
+  private static final int MAX_PORT = 65_535;
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -117,7 +122,14 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Node node = Node.start(createConfig());
+    NodeConfig config;
+    try {
+      config = createConfig();
+    } catch (IllegalArgumentException e) {
+      // The exit code of a usage error tells a supervisor that a restart cannot help.
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    Node node = Node.start(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());
@@ -136,6 +148,13 @@ final class ServerCommand implements Callable<Integer> {
     int peerPort = cluster.getOrDefault(nodeId, new InetSocketAddress(0)).getPort();
     if (Set.copyOf(List.of(sqlPort, httpPort, peerPort)).size() < 3) {
       throw new IllegalArgumentException("the SQL, HTTP and peer ports of a node must differ");
+    }
+    if (IntStream.of(sqlPort, httpPort).anyMatch(port -> port < 1 || port > MAX_PORT)) {
+      throw new IllegalArgumentException(
+          "--sql-port and --http-port must be from 1 to " + MAX_PORT);
+    }
+    if (maxConnections < 1) {
+      throw new IllegalArgumentException("--max-connections must be at least 1");
     }
     if (electionTimeoutMillis < 100 || retainedLogMebibytes < 0) {
       throw new IllegalArgumentException(
@@ -170,8 +189,9 @@ final class ServerCommand implements Callable<Integer> {
   static final class NodeIdConverter implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
-      if (!text.matches("[1-9][0-9]{0,3}")) {
-        throw new TypeConversionException("node ID '" + text + "' is not between 1 and 9999");
+      if (!text.matches("[1-9][0-9]{0,3}") || Integer.parseInt(text) > Member.MAX_NODE_ID) {
+        throw new TypeConversionException(
+            "node ID '" + text + "' is not between 1 and " + Member.MAX_NODE_ID);
       }
       return Integer.valueOf(text);
     }

@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import dev.quorate.cli.local.StatusClient;
+import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -48,12 +49,14 @@ final class StatusCommand implements Callable<Integer> {
         continue;
       }
       if (json) {
-        System.out.println(StatusClient.MAPPER.writeValueAsString(statuses));
+        System.out.println(Json.format(statuses));
       } else {
         System.out.print(watch && Ansi.AUTO.enabled() ? CLEAR_SCREEN : "");
         System.out.println(
             statuses.isEmpty()
-                ? "No node answers at " + String.join(", ", addresses) + ". Name one with --http."
+                ? "No node answers at "
+                    + String.join(", ", addresses)
+                    + ". Give --http a node's --http-port, not its SQL or peer port."
                 : StatusTable.format(statuses));
       }
       if (!watch) {

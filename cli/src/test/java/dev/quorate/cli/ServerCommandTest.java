@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.server.NodeConfig;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,8 @@ class ServerCommandTest {
           --cluster=1=db1                  | is not HOST:PORT
           --cluster=1=db1:7001/path        | is not HOST:PORT
           --cluster=0=db1:7001             | node ID '0'
+          --cluster=4096=db1:7001          | between 1 and 4095
+          --cluster=1=db1:7001 --max-connections=0 | at least 1
           --cluster=2=db2:7001             | no entry for --node-id 1
           --cluster=1=db1:5441             | must differ
           --cluster=1=db1:7001 --memory=4  | is not a size
@@ -33,6 +37,21 @@ class ServerCommandTest {
           """)
   void rejectsInvalidOptions(String options, String expectedMessage) {
     assertThatThrownBy(() -> parse(options)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void exitsWithTheUsageCodeIfOptionsContradictEachOther() {
+    StringWriter errors = new StringWriter();
+    String arguments =
+        "server --node-id=1 --data-dir=data --sql-port=1 --http-port=1 --cluster=1=a:2";
+
+    int exitCode =
+        QuorateCommand.createCommandLine()
+            .setErr(new PrintWriter(errors))
+            .execute(arguments.split(" "));
+
+    assertThat(exitCode).isEqualTo(2);
+    assertThat(errors.toString()).contains("must differ").hasLineCount(2);
   }
 
   private static NodeConfig parse(String options) {

@@ -2,7 +2,7 @@ package dev.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.cli.local.StatusClient;
+import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.util.List;
@@ -28,6 +28,6 @@ class StatusTableTest {
   }
 
   private static NodeStatus parse(String json) throws IOException {
-    return StatusClient.MAPPER.readValue(json.replace('\'', '"'), NodeStatus.class);
+    return Json.parse(json.replace('\'', '"'), NodeStatus.class);
   }
 }

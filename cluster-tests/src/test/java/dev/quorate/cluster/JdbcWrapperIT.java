@@ -92,6 +92,41 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void commitThatFailsAfterAFailoverEndsItsTransaction() throws Exception {
+    int victimId = cluster.waitForCoordinator();
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().get(victimId % 5)))) {
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(INSERT);
+      cluster.restart(victimId);
+      cluster.waitUntilCaughtUp();
+
+      assertSqlState("40001", connection::commit);
+      insert(connection, false);
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void autocommitWriteKeepsTheFetchSize() throws Exception {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.setFetchSize(10);
+      statement.execute(INSERT);
+
+      assertThat(statement.getFetchSize()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void setClientInfoFailsWithItsDeclaredException() throws Exception {
+    Connection connection = connect();
+    connection.close();
+
+    assertSqlState("08003", () -> connection.setClientInfo("ApplicationName", "closed"));
+  }
+
+  @Test
   void restOfALostTransactionCannotCommit() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.NodeConnector.NodeConnection;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLClientInfoException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.LinkedHashMap;
@@ -68,6 +69,7 @@ final class ConnectionHandler implements Invocation.Handler {
       case "rollback" -> rollback(call);
       case "setAutoCommit" -> setAutoCommit(Boolean.TRUE.equals(call.getFirstArgument()));
       case "setNetworkTimeout" -> setNetworkTimeout(call);
+      case "setClientInfo" -> setClientInfo(call);
       case "createStatement", "prepareStatement", "prepareCall" -> {
         leaveFailedNodeIfIdle();
         Statement statement = StatementHandler.open(this, call);
@@ -158,6 +160,17 @@ final class ConnectionHandler implements Invocation.Handler {
     return null;
   }
 
+  /** The JDBC method declares only this subclass, so a proxy would wrap any other exception. */
+  private void setClientInfo(Invocation call) throws SQLClientInfoException {
+    try {
+      applySetting(call);
+    } catch (SQLClientInfoException e) {
+      throw e;
+    } catch (SQLException e) {
+      throw new SQLClientInfoException(e.getMessage(), e.getSQLState(), Map.of(), e);
+    }
+  }
+
   /** Pools raise the network timeout, which must not delay the detection of a silent node. */
   private void setNetworkTimeout(Invocation call) throws SQLException {
     int millis = (int) Objects.requireNonNull(call.arguments()[1]);
@@ -197,6 +210,7 @@ final class ConnectionHandler implements Invocation.Handler {
   private @Nullable Object executeInOwnTransaction(
       BaseConnection physical, Invocation call, Statement statement) throws SQLException {
     // In a transaction block a fetch size opens a cursor, which the commit would close.
+    int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
     physical.setAutoCommit(false);
     try {
@@ -204,6 +218,9 @@ final class ConnectionHandler implements Invocation.Handler {
       commit();
       return result;
     } finally {
+      if (!statement.isClosed()) {
+        statement.setFetchSize(fetchSize);
+      }
       if (!physical.isClosed()) {
         rollbackPhysical(physical);
       }
@@ -243,7 +260,14 @@ final class ConnectionHandler implements Invocation.Handler {
       }
       physical.commit();
     } catch (SQLException e) {
-      if (closed || !SqlErrors.isNodeFailure(e)) {
+      if (closed) {
+        throw e;
+      }
+      if (!SqlErrors.isNodeFailure(e)) {
+        // A failed commit ends its transaction, even if it was the query of the ID that failed.
+        if (isInTransaction(physical)) {
+          rollbackPhysical(physical);
+        }
         throw e;
       }
       disconnect();

@@ -92,7 +92,7 @@ final class NodeConnector {
   private NodeConnection connect(long deadlineNanos) throws SQLException {
     int timeoutSeconds = silenceTimeoutSeconds;
     while (true) {
-      SQLException failure = new SQLException("no node is available at " + addresses, "08001");
+      List<SQLException> failures = new ArrayList<>();
       boolean timedOut = false;
       for (String address : orderAddresses()) {
         long startNanos = System.nanoTime();
@@ -105,14 +105,26 @@ final class NodeConnector {
           recordFailure(address);
           timedOut |=
               System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(timeoutSeconds) / 2;
-          failure.addSuppressed(e);
+          failures.add(e);
         }
       }
-      // When thousands of clients reconnect at once, handshakes queue; a fixed timeout would
-      // livelock.
+      // When thousands of clients reconnect at once, handshakes queue, so a fixed timeout
+      // livelocks.
       timeoutSeconds += timedOut ? 1 : 0;
-      sleepBeforeRetry(deadlineNanos, failure);
+      sleepBeforeRetry(deadlineNanos, createUnavailableError(failures));
     }
+  }
+
+  private SQLException createUnavailableError(List<SQLException> failures) {
+    SQLException error =
+        new SQLException(
+            "no node is available at "
+                + addresses
+                + "; first error: "
+                + failures.get(0).getMessage(),
+            "08001");
+    failures.forEach(error::addSuppressed);
+    return error;
   }
 
   private List<String> orderAddresses() {

@@ -105,8 +105,7 @@ final class StatementHandler implements Invocation.Handler {
     } else if (isImmutable(call.arguments()[1])) {
       parameters.put(Objects.requireNonNull(call.getFirstArgument()), call);
     } else {
-      // A stream is consumed and an array may change: an unset parameter fails, a stale one would
-      // not.
+      // A stream is consumed and an array may change. Unset, it fails instead of being stale.
       parameters.remove(call.getFirstArgument());
     }
   }

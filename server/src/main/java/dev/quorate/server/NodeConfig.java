@@ -88,10 +88,15 @@ public record NodeConfig(
     /** Reads the {@code QUORATE_*} variables. An empty variable counts as unset. */
     public static Secrets readFrom(Map<String, String> environment) {
       return new Secrets(
-          readSecret(environment, "QUORATE_PASSWORD"),
+          readPassword(environment),
           readSecret(environment, "QUORATE_CLUSTER_SECRET"),
           getPath(environment, "QUORATE_TLS_CERTIFICATE_FILE"),
           getPath(environment, "QUORATE_TLS_KEY_FILE"));
+    }
+
+    /** Reads the password alone, for a client that may have no access to the other secrets. */
+    public static @Nullable String readPassword(Map<String, String> environment) {
+      return readSecret(environment, "QUORATE_PASSWORD");
     }
 
     private static @Nullable String readSecret(Map<String, String> environment, String name) {

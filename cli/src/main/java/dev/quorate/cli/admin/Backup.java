@@ -67,6 +67,9 @@ record Backup(Path directory, Manifest manifest) {
           "%s has format version %d; this release reads %d"
               .formatted(file, manifest.formatVersion(), FORMAT_VERSION));
     }
+    if (manifest.fileChecksums() == null) {
+      throw new CorruptDataException("the backup is damaged: " + file + " lists no files");
+    }
     return new Backup(directory, manifest);
   }
 

@@ -3,13 +3,13 @@ package dev.quorate.cli.admin;
 import dev.quorate.storage.snapshot.SnapshotArchive;
 import java.time.Duration;
 
-/** Prints a long operation's progress to stderr, one line per interval. */
-final class ProgressPrinter {
+/** Prints a long operation's progress to stderr, one line per interval. It is thread-safe. */
+public final class ProgressPrinter {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private long nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
 
-  void printProgress(String line) {
+  public synchronized void printProgress(String line) {
     if (System.nanoTime() - nextLineNanos >= 0) {
       nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
       System.err.println(line);

@@ -113,6 +113,10 @@ public final class RestoreCommand implements Callable<Integer> {
       return new SecureRandom().nextLong(1, Integer.MAX_VALUE) << Integer.SIZE
           | checksum.getValue();
     }
+    if (!clusterIdText.matches("\\p{XDigit}{16}")) {
+      throw new IllegalArgumentException(
+          "--cluster-id " + clusterIdText + " is not 16 hexadecimal digits");
+    }
     long clusterId = HexFormat.fromHexDigitsToLong(clusterIdText);
     if ((int) clusterId != (int) checksum.getValue()) {
       throw new IllegalArgumentException(

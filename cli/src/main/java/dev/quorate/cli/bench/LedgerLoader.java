@@ -1,5 +1,6 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.admin.ProgressPrinter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
@@ -38,7 +39,7 @@ final class LedgerLoader {
 
   private LedgerLoader() {}
 
-  static void load(Target target, int shipmentCount, int jobCount, PrintStream progress)
+  static void load(Target target, int shipmentCount, int jobCount, PrintStream output)
       throws SQLException, IOException, InterruptedException {
     if (shipmentCount < LedgerTransaction.BATCH_ROW_COUNT || jobCount < 1) {
       throw new IllegalArgumentException("--shipments must be at least 5000, and --jobs positive");
@@ -50,18 +51,20 @@ final class LedgerLoader {
     addChunks(chunks, 600_000, INVENTORY);
     addChunks(chunks, 1_004_000, ACCOUNTS);
     addChunks(chunks, shipmentCount, SHIPMENTS);
+    ProgressPrinter progress = new ProgressPrinter();
     AtomicInteger finishedCount = new AtomicInteger();
     ParallelTasks.runAll(
         chunks,
         jobCount,
         chunk -> {
           execute(target, chunk);
-          progress.printf("\rLoading: %d%%", 100 * finishedCount.incrementAndGet() / chunks.size());
+          int percent = 100 * finishedCount.incrementAndGet() / chunks.size();
+          progress.printProgress("loaded " + percent + "%");
         });
     // Inserted last, so that a run refuses a partial load.
     execute(target, List.of("INSERT INTO ledger_config VALUES (" + shipmentCount + ")", "ANALYZE"));
-    progress.printf(
-        "\rLoaded 30,000 warehouses, 1,004,000 accounts and %,d shipments in %.1f s.%n",
+    output.printf(
+        "Loaded 30,000 warehouses, 1,004,000 accounts and %,d shipments in %.1f s.%n",
         shipmentCount, (System.nanoTime() - startNanos) / 1e9);
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ final class TemporaryLedger {
         return 1;
       }
     }
-    LocalCluster.deleteRecursively(directory);
+    DurableFiles.deleteRecursively(directory);
     return 0;
   }
 }

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.postgresql.util.PSQLState;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -39,11 +40,21 @@ public abstract class ConnectionOptions {
     properties.setProperty("user", user);
     properties.setProperty("PGDBNAME", database);
     properties.setProperty("ApplicationName", applicationName);
-    String password = NodeConfig.Secrets.readFrom(System.getenv()).password();
+    String password = NodeConfig.Secrets.readPassword(System.getenv());
     if (password != null) {
       properties.setProperty("password", password);
     }
     properties.putAll(driverProperties);
-    return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
+    try {
+      return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
+    } catch (SQLException e) {
+      if (password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState())) {
+        throw new SQLException(
+            e.getMessage() + " Neither QUORATE_PASSWORD nor QUORATE_PASSWORD_FILE is set.",
+            e.getSQLState(),
+            e);
+      }
+      throw e;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.cli.local;
 
 import dev.quorate.server.NodeStatus;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -22,7 +23,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,15 +301,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills a node, if it is running, and deletes its data directory. */
   public void wipe(int nodeId) throws IOException {
     kill(nodeId);
-    deleteRecursively(getDataDirectory(nodeId));
-  }
-
-  public static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    DurableFiles.deleteRecursively(getDataDirectory(nodeId));
   }
 
   /** Returns a node's status, or nothing if it does not answer within a second. */
@@ -319,14 +311,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until a running node is coordinator in the highest term, and returns its ID. */
   public int waitForCoordinator() throws IOException, InterruptedException {
-    return waitFor("a coordinator", this::findCoordinator).nodeId();
+    return waitForStatus("a coordinator", this::findCoordinator).nodeId();
   }
 
   /** Waits until every running node follows the coordinator and has applied all it committed. */
   public void waitUntilCaughtUp() throws IOException, InterruptedException {
-    long commitLsn = waitFor("a coordinator", this::findCoordinator).commitLsn();
+    long commitLsn = waitForStatus("a coordinator", this::findCoordinator).commitLsn();
     for (int nodeId : getRunningNodeIds()) {
-      waitFor(
+      waitForStatus(
           "node " + nodeId + " to apply LSN " + commitLsn,
           () -> getStatus(nodeId).filter(s -> s.ready() && s.appliedLsn() >= commitLsn));
     }
@@ -339,7 +331,7 @@ public final class LocalCluster implements AutoCloseable {
         .filter(status -> StatusClient.isCoordinator(status) && status.ready());
   }
 
-  private NodeStatus waitFor(String description, Supplier<Optional<NodeStatus>> probe)
+  private NodeStatus waitForStatus(String description, Supplier<Optional<NodeStatus>> probe)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
     while (true) {

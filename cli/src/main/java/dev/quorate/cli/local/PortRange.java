@@ -15,24 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param reservation a listener that keeps other processes from choosing the same range while one
  *     of its nodes is down
  */
-record PortRange(int firstSqlPort, @Nullable ServerSocket reservation) implements Closeable {
+public record PortRange(int firstSqlPort, @Nullable ServerSocket reservation) implements Closeable {
   static final int MAX_NODE_ID = 9;
   static final int PEER_OFFSET = 100;
   static final int HTTP_OFFSET = 200;
 
   /** Finds an unused range below the ephemeral ports, which any outgoing connection could take. */
-  static PortRange reserveFreeRange() throws IOException {
+  public static PortRange reserveFreeRange() throws IOException {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     for (int attempt = 1; ; attempt++) {
-      int firstSqlPort = 10_000 + 300 * random.nextInt(33) + 10 * random.nextInt(10);
       try {
-        new PortRange(firstSqlPort, null).checkFree(MAX_NODE_ID);
-        return new PortRange(firstSqlPort, listen(firstSqlPort + MAX_NODE_ID));
+        return reserveRange(10_000 + 300 * random.nextInt(33) + 10 * random.nextInt(10));
       } catch (BindException e) {
         if (attempt == 1_000) {
           throw e;
         }
       }
+    }
+  }
+
+  /** Reserves before it probes: a probe of another's range could take a restarting node's port. */
+  private static PortRange reserveRange(int firstSqlPort) throws IOException {
+    PortRange range = new PortRange(firstSqlPort, listen(firstSqlPort + MAX_NODE_ID));
+    try {
+      range.checkFree(MAX_NODE_ID);
+      return range;
+    } catch (IOException e) {
+      range.close();
+      throw e;
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.quorate.cli.local;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,11 +13,6 @@ import java.util.Optional;
 
 /** Reads a node's {@code GET /status}. */
 public final class StatusClient {
-  /** Ignores unknown fields, which a newer node sends during a rolling upgrade. */
-  public static final ObjectMapper MAPPER =
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private static final int TIMEOUT_MILLIS = 1_000;
 
@@ -31,7 +26,7 @@ public final class StatusClient {
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {
-        return Optional.of(MAPPER.readValue(body, NodeStatus.class));
+        return Optional.of(Json.parse(new String(body.readAllBytes(), UTF_8), NodeStatus.class));
       }
     } catch (IOException e) {
       return Optional.empty();

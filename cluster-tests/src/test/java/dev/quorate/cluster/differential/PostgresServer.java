@@ -1,10 +1,9 @@
 package dev.quorate.cluster.differential;
 
-import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cli.local.PortRange;
 import dev.quorate.cluster.CommandResult;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -22,11 +21,11 @@ public final class PostgresServer implements AutoCloseable {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final Path directory;
-  private final int port;
+  private final PortRange ports;
 
-  private PostgresServer(Path directory, int port) {
+  private PostgresServer(Path directory, PortRange ports) {
     this.directory = directory;
-    this.port = port;
+    this.ports = ports;
   }
 
   /** Creates a database cluster with the C.UTF-8 locale and UTC, and waits until it is ready. */
@@ -41,10 +40,7 @@ public final class PostgresServer implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("postgres"));
     }
-    PostgresServer server;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      server = new PostgresServer(directory, socket.getLocalPort());
-    }
+    PostgresServer server = new PostgresServer(directory, PortRange.reserveFreeRange());
     server.runProgram(
         "initdb",
         "--auth=trust",
@@ -58,7 +54,7 @@ public final class PostgresServer implements AutoCloseable {
         "--wait",
         "--log=server.log",
         "--options=-p "
-            + server.port
+            + server.getPort()
             + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC");
     return server;
   }
@@ -70,16 +66,16 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   public int getPort() {
-    return port;
+    return ports.firstSqlPort();
   }
 
   public String getJdbcUrl() {
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
+    return "jdbc:postgresql://127.0.0.1:" + getPort() + "/postgres?user=postgres";
   }
 
   /** Returns the connection string for libpq programs. */
   public String getConnectionString() {
-    return "host=127.0.0.1 port=" + port + " user=postgres dbname=postgres";
+    return "host=127.0.0.1 port=" + getPort() + " user=postgres dbname=postgres";
   }
 
   public Connection connect() throws SQLException {
@@ -93,7 +89,8 @@ public final class PostgresServer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    LocalCluster.deleteRecursively(directory);
+    ports.close();
+    DurableFiles.deleteRecursively(directory);
   }
 
   private void runProgram(String name, String... arguments)

@@ -1,7 +1,7 @@
 package dev.quorate.cluster.faults;
 
-import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.Attempt.Result;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -84,7 +84,7 @@ public final class FaultCampaign implements Callable<Integer> {
       FaultRun run = FaultRun.execute(directory, seed, shuffledFaults);
       addResult(seed, run);
       if (run.failure().isEmpty()) {
-        LocalCluster.deleteRecursively(directory);
+        DurableFiles.deleteRecursively(directory);
       }
     }
     return true;

@@ -14,8 +14,18 @@ import java.util.function.Supplier;
 
 /** Serves {@code GET /status}, {@code /health} and {@code /metrics}. */
 public final class StatusServer implements AutoCloseable {
+  static final int MAX_CONNECTION_COUNT = 256;
+
+  private static final int REQUEST_TIMEOUT_SECONDS = 10;
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  // The port has no authentication, and by default the JDK lets idle or unfinished requests take
+  // the file descriptors that the log needs. It reads these limits once, from system properties.
+  static {
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(REQUEST_TIMEOUT_SECONDS));
+  }
 
   private final Supplier<NodeStatus> statusSupplier;
   private final Supplier<String> metricsSupplier;
@@ -29,7 +39,7 @@ public final class StatusServer implements AutoCloseable {
     this.statusSupplier = statusSupplier;
     this.metricsSupplier = metricsSupplier;
     try {
-      server = HttpServer.create(address, 0, "/", this::handleRequest);
+      server = HttpServer.create(address, MAX_CONNECTION_COUNT, "/", this::handleRequest);
     } catch (BindException e) {
       throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
     }

@@ -1,10 +1,10 @@
 package dev.quorate.server.session;
-import dev.quorate.sql.ast.DdlStatement;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import java.util.List;
 import java.util.Objects;

@@ -27,16 +27,27 @@ public final class AscendingLookup implements AutoCloseable {
   private static final int MAX_STEPS_PER_READ = 4;
 
   private final RowSnapshot snapshot;
+  private final RowSnapshot.Layers layers;
   private final List<Position> positions = new ArrayList<>();
 
   public AscendingLookup(RowSnapshot snapshot) {
     this.snapshot = snapshot;
+    layers = snapshot.getLayers();
   }
 
   public byte @Nullable [] get(byte[] key) {
     Position position = findPosition(key);
     if (position == null || !position.tryMoveTo(key)) {
       return snapshot.get(key);
+    }
+    SearchKey searchKey = new SearchKey(key);
+    for (int number = layers.runs().length - 1; number >= 0; number--) {
+      SortedRun run = layers.runs()[number];
+      int index = run.findLowerBoundNear(searchKey, position.runIndexes[number]);
+      position.runIndexes[number] = index;
+      if (index < run.size && run.compare(index, searchKey) == 0) {
+        return run.getValue(index);
+      }
     }
     return Arrays.equals(position.storedKey, key) ? position.iterator.value() : null;
   }
@@ -63,7 +74,10 @@ public final class AscendingLookup implements AutoCloseable {
   /** An iterator over the keys of one prefix. */
   private final class Position {
     final byte[] prefix;
-    final RocksIterator iterator = snapshot.createSkipLimitedIterator();
+    final RocksIterator iterator = snapshot.createSkipLimitedIterator(layers.base());
+
+    /** Where the previous key was in each run of the write buffer. */
+    final int[] runIndexes = new int[layers.runs().length];
 
     /**
      * No key is stored from here up to {@link #storedKey}. Null if the iterator has no position.

@@ -25,9 +25,11 @@ final class KeyCeilings {
   private record Ceiling(long batchNumber, byte @Nullable [] key) {}
 
   private final RocksDB rocksDb;
+  private final WritePipeline pipeline;
   private final Map<Long, Ceiling> ceilingsByPrefix = new ConcurrentHashMap<>();
 
-  KeyCeilings(RocksDB rocksDb) {
+  KeyCeilings(RocksDB rocksDb, WritePipeline pipeline) {
+    this.pipeline = pipeline;
     this.rocksDb = rocksDb;
   }
 
@@ -59,6 +61,8 @@ final class KeyCeilings {
     if (Arrays.compareUnsigned(start, end) > 0) {
       return new Ceiling(batchNumber, null);
     }
+    // The buffer is read first, so that a key that drains meanwhile is found in RocksDB.
+    RunCursor buffered = new RunCursor(pipeline.getRuns(), start, end, true);
     try (Slice lowerBound = new Slice(start);
         Slice upperBound = new Slice(end);
         ReadOptions options =
@@ -69,7 +73,9 @@ final class KeyCeilings {
         RocksIterator iterator = rocksDb.newIterator(options)) {
       iterator.seekToLast();
       iterator.status();
-      return new Ceiling(batchNumber, iterator.isValid() ? iterator.key() : start);
+      byte[] storedKey = iterator.isValid() ? iterator.key() : start;
+      boolean isBufferedHigher = buffered.hasEntry() && buffered.compareTo(storedKey) < 0;
+      return new Ceiling(batchNumber, isBufferedHigher ? buffered.getKey() : storedKey);
     } catch (RocksDBException e) {
       // The search met too many tombstones, or damage that a reader of those keys will report.
       return new Ceiling(batchNumber, null);

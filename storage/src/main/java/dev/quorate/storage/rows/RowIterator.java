@@ -1,136 +1,115 @@
 package dev.quorate.storage.rows;
 
-import java.util.Arrays;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A scan of one key range. Both bounds are given to RocksDB, so that it never crosses the
- * tombstones outside the range.
- */
+/** A scan of one key range, which merges the write buffer's entries with RocksDB's rows. */
 public final class RowIterator implements AutoCloseable {
   /** The time to step over a few hundred tombstones. */
   private static final long SLOW_SEEK_NANOS = 100_000;
 
-  private static final int COPY_BUFFER_BYTES = 256;
+  private enum Position {
+    BEFORE_FIRST,
+    BUFFERED,
+    STORED,
+    AFTER_LAST,
+    CLOSED
+  }
 
   private final RowSnapshot snapshot;
+  private final RunCursor buffered;
+  private final StoredIterator stored;
   private final byte[] from;
   private final byte[] to;
-  private final ReadOptions readOptions;
-  private final Slice lowerBound;
-  private final Slice upperBound;
-  private final RocksIterator iterator;
   private final boolean reverse;
 
-  /** Receives short keys and values, because JNI allocates an array more slowly than Java does. */
-  private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+  private Position position = Position.BEFORE_FIRST;
 
-  private boolean started;
-  private boolean exhausted;
-  private boolean positioned;
-  private boolean closed;
+  /** The key that {@link #stored} is on, or null at its end. */
+  private byte @Nullable [] storedKey;
+
+  private boolean storedKeyConsumed = true;
 
   RowIterator(
       RowSnapshot snapshot,
-      RocksDB rocksDb,
-      ReadOptions readOptions,
+      RunCursor buffered,
+      StoredIterator stored,
       byte[] from,
       byte[] to,
       boolean reverse) {
     snapshot.retain();
     this.snapshot = snapshot;
-    this.readOptions = readOptions;
-    this.reverse = reverse;
+    this.buffered = buffered;
+    this.stored = stored;
     this.from = from;
     this.to = to;
-    byte[] start = snapshot.skipEmptyPrefix(from);
-    exhausted = Arrays.compareUnsigned(start, to) >= 0;
-    lowerBound = new Slice(start);
-    upperBound = new Slice(to);
-    iterator =
-        rocksDb.newIterator(
-            readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
+    this.reverse = reverse;
   }
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   public boolean next() {
-    if (exhausted) {
-      return false;
-    }
-    if (!started) {
-      started = true;
-      return seekFirstRow();
-    }
-    if (reverse) {
-      iterator.prev();
-    } else {
-      iterator.next();
-    }
-    return checkPosition();
+    return switch (position) {
+      case BEFORE_FIRST -> reverse ? findRow() : findFirstRow();
+      case BUFFERED -> {
+        buffered.advance();
+        yield findRow();
+      }
+      case STORED -> findRow();
+      case AFTER_LAST, CLOSED -> false;
+    };
   }
 
-  private boolean seekFirstRow() {
-    if (reverse) {
-      iterator.seekToLast();
-      return checkPosition();
-    }
+  private boolean findFirstRow() {
     long startNanos = System.nanoTime();
-    iterator.seekToFirst();
-    boolean found = checkPosition();
+    boolean found = findRow();
     if (System.nanoTime() - startNanos >= SLOW_SEEK_NANOS) {
-      snapshot.recordEmptyPrefix(from, found ? iterator.key() : to);
+      snapshot.recordEmptyPrefix(from, found ? getKey() : to);
     }
     return found;
   }
 
-  private boolean checkPosition() {
-    positioned = iterator.isValid();
-    if (!positioned) {
-      exhausted = true;
-      try {
-        iterator.status();
-      } catch (RocksDBException e) {
-        throw snapshot.recordReadFailure(e);
+  private boolean findRow() {
+    // A failed read leaves the iterator on no row.
+    position = Position.AFTER_LAST;
+    while (true) {
+      if (storedKeyConsumed) {
+        storedKey = stored.next() ? stored.getKey() : null;
       }
+      int order = !buffered.hasEntry() ? 1 : storedKey == null ? -1 : buffered.compareTo(storedKey);
+      storedKeyConsumed = order >= 0;
+      if (order > 0) {
+        position = storedKey == null ? Position.AFTER_LAST : Position.STORED;
+        return storedKey != null;
+      }
+      if (!buffered.isDeletion()) {
+        position = Position.BUFFERED;
+        return true;
+      }
+      buffered.advance();
     }
-    return positioned;
   }
 
   public byte[] getKey() {
-    requireRow();
-    int length = iterator.key(copyBuffer);
-    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+    return isOnStoredRow() ? Objects.requireNonNull(storedKey) : buffered.getKey();
   }
 
   public byte[] getValue() {
-    requireRow();
-    int length = iterator.value(copyBuffer);
-    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();
+    return isOnStoredRow() ? stored.getValue() : buffered.getValue();
   }
 
-  /** Reading an invalid native iterator would crash the process. */
-  private void requireRow() {
-    if (!positioned) {
+  private boolean isOnStoredRow() {
+    if (position != Position.STORED && position != Position.BUFFERED) {
       throw new IllegalStateException("the iterator is not on a row");
     }
+    return position == Position.STORED;
   }
 
   @Override
   public void close() {
-    if (closed) {
-      return;
+    if (position != Position.CLOSED) {
+      position = Position.CLOSED;
+      stored.close();
+      snapshot.close();
     }
-    closed = true;
-    exhausted = true;
-    positioned = false;
-    iterator.close();
-    readOptions.close();
-    lowerBound.close();
-    upperBound.close();
-    snapshot.close();
   }
 }

@@ -1,6 +1,8 @@
 package dev.quorate.storage.rows;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 
 /** The row store between two batches. Any thread that holds a reference may read it. */
 public final class RowSnapshot extends ReferenceCounted {
@@ -20,12 +21,19 @@ public final class RowSnapshot extends ReferenceCounted {
   private static final byte[] FIRST_KEY = {};
   private static final byte[] KEY_LIMIT = {-1, -1, -1, -1, -1, -1, -1, -1};
 
+  /** The snapshot's rows: {@code runs}, oldest first, over {@code base}. */
+  record Layers(SortedRun[] runs, StoredSnapshot base) {}
+
   private final RowStore store;
   private final RocksDB rocksDb;
   private final RowCache cache;
   private final long batchNumber;
-  private final Snapshot snapshot;
-  private final ReadOptions readOptions;
+
+  /** Replaced by equivalent layers as the write buffers drain. Null once the snapshot is freed. */
+  private volatile @Nullable Layers layers;
+
+  /** The bases so far, at most three: a reader may still use an earlier one. Guarded by itself. */
+  private final List<StoredSnapshot> bases = new ArrayList<>(3);
 
   RowSnapshot(RowStore store, RocksDB rocksDb, RowCache cache, long batchNumber) {
     store.retain();
@@ -33,24 +41,49 @@ public final class RowSnapshot extends ReferenceCounted {
     this.rocksDb = rocksDb;
     this.cache = cache;
     this.batchNumber = batchNumber;
-    snapshot = rocksDb.getSnapshot();
-    readOptions = new ReadOptions().setSnapshot(snapshot);
+  }
+
+  /** Takes a reference to {@code base}, unless this snapshot has been freed. */
+  void setLayers(SortedRun[] runs, StoredSnapshot base) {
+    synchronized (bases) {
+      if (!isFreed()) {
+        base.retain();
+        bases.add(base);
+        layers = new Layers(runs, base);
+      }
+    }
   }
 
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = cache.get(key, batchNumber);
-    if (value != null || store.keyCeilings.isAboveCeiling(key, batchNumber)) {
-      return value;
+    long hash = RowCache.hashKey(key);
+    byte[] value = cache.get(hash, key, batchNumber);
+    if (value == null && !store.keyCeilings.isAboveCeiling(key, batchNumber)) {
+      value = readLayers(key, cache.getLastWrite(hash));
+      if (value != null) {
+        cache.offer(hash, key, value, batchNumber);
+      }
+    }
+    return value;
+  }
+
+  /** No batch after {@code lastWrite} wrote {@code key}, which spares most searches of runs. */
+  private byte @Nullable [] readLayers(byte[] key, long lastWrite) {
+    Layers current = getLayers();
+    for (int number = current.runs().length - 1; number >= 0; number--) {
+      SortedRun run = current.runs()[number];
+      if (run.firstBatchNumber <= lastWrite) {
+        SearchKey searchKey = new SearchKey(key);
+        int index = run.findLowerBound(searchKey);
+        if (index < run.size && run.compare(index, searchKey) == 0) {
+          return run.getValue(index);
+        }
+      }
     }
     try {
-      value = rocksDb.get(readOptions, key);
+      return rocksDb.get(current.base().readOptions, key);
     } catch (RocksDBException e) {
       throw recordReadFailure(e);
     }
-    if (value != null) {
-      cache.offer(key, value, batchNumber);
-    }
-    return value;
   }
 
   byte[] skipEmptyPrefix(byte[] from) {
@@ -67,27 +100,44 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** Returns an iterator over [{@code from}, {@code to}), which holds its own reference. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
-    return new RowIterator(this, rocksDb, new ReadOptions(readOptions), from, to, reverse);
+    return iterate(from, to, reverse, true);
+  }
+
+  private RowIterator iterate(byte[] from, byte[] to, boolean reverse, boolean fillCache) {
+    Layers current = getLayers();
+    byte[] start = skipEmptyPrefix(from);
+    ReadOptions readOptions = new ReadOptions(current.base().readOptions).setFillCache(fillCache);
+    return new RowIterator(
+        this,
+        new RunCursor(current.runs(), start, to, reverse),
+        new StoredIterator(this, rocksDb, readOptions, start, to, reverse),
+        from,
+        to,
+        reverse);
   }
 
   /** Returns an iterator that fails instead of stepping over a long run of tombstones. */
-  RocksIterator createSkipLimitedIterator() {
-    try (ReadOptions limited = new ReadOptions(readOptions)) {
+  RocksIterator createSkipLimitedIterator(StoredSnapshot base) {
+    try (ReadOptions limited = new ReadOptions(base.readOptions)) {
       return rocksDb.newIterator(limited.setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT));
     }
   }
 
-  /**
-   * Estimates the keys now in [{@code from}, {@code to}) from file indexes and memtable samples.
-   */
+  /** Estimates the keys in [{@code from}, {@code to}) from indexes and memtable samples. */
   public long estimateKeyCount(byte[] from, byte[] to) {
+    long bufferedCount = 0;
+    for (SortedRun run : getLayers().runs()) {
+      int count = run.findLowerBound(new SearchKey(to)) - run.findLowerBound(new SearchKey(from));
+      bufferedCount += Math.max(0, count);
+    }
     try (Slice start = new Slice(from);
         Slice limit = new Slice(to)) {
       Range range = new Range(start, limit);
       long fileBytes =
           rocksDb.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0];
       return fileBytes / TYPICAL_STORED_ROW_BYTES
-          + rocksDb.getApproximateMemTableStats(range).count;
+          + rocksDb.getApproximateMemTableStats(range).count
+          + bufferedCount;
     }
   }
 
@@ -98,10 +148,11 @@ public final class RowSnapshot extends ReferenceCounted {
    * @param onProgress called after each row with its size in bytes; it may sleep, or throw to stop
    */
   public long computeChecksum(IntConsumer onProgress) {
-    ReadOptions uncached = new ReadOptions(readOptions).setFillCache(false);
+    // Range deletions take effect in RocksDB, and a long scan must not keep a buffer in memory.
+    store.drainWriteBuffer();
     CRC32C crc = new CRC32C();
     long checksum = 0;
-    try (RowIterator rows = new RowIterator(this, rocksDb, uncached, FIRST_KEY, KEY_LIMIT, false)) {
+    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, false)) {
       while (rows.next()) {
         byte[] key = rows.getKey();
         byte[] value = rows.getValue();
@@ -115,10 +166,16 @@ public final class RowSnapshot extends ReferenceCounted {
     return checksum;
   }
 
+  Layers getLayers() {
+    return Objects.requireNonNull(layers, "the snapshot is closed");
+  }
+
   @Override
   protected void free() {
-    readOptions.close();
-    rocksDb.releaseSnapshot(snapshot);
+    synchronized (bases) {
+      layers = null;
+      bases.forEach(StoredSnapshot::close);
+    }
     store.close();
   }
 }

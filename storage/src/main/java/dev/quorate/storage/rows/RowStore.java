@@ -8,14 +8,18 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
-/** One RocksDB instance. One thread writes; any thread that holds a reference reads. */
+/**
+ * One RocksDB instance behind a write buffer and a row cache. One thread writes; any thread that
+ * holds a reference reads.
+ */
 public final class RowStore extends ReferenceCounted {
   static {
     RocksDB.loadLibrary();
   }
+
+  private static final long MIN_BUFFER_BYTES = 1 << 20;
+  private static final long MAX_BUFFER_BYTES = 32 << 20;
 
   final EmptyPrefixes emptyPrefixes = new EmptyPrefixes();
   final KeyCeilings keyCeilings;
@@ -24,30 +28,40 @@ public final class RowStore extends ReferenceCounted {
   private final RocksDB rocksDb;
   private final RowCache cache;
   private final Runnable onFreed;
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WritePipeline pipeline;
   private volatile @Nullable RowStoreException readCorruption;
 
   private long lastBatchNumber;
 
-  private RowStore(RowStoreOptions options, RocksDB rocksDb, long cacheBytes, Runnable onFreed) {
+  private RowStore(
+      RowStoreOptions options,
+      RocksDB rocksDb,
+      long cacheBytes,
+      long bufferBytes,
+      Runnable onFreed) {
     cache = new RowCache(cacheBytes);
-    keyCeilings = new KeyCeilings(rocksDb);
+    pipeline = new WritePipeline(rocksDb, bufferBytes);
+    keyCeilings = new KeyCeilings(rocksDb, pipeline);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
   }
 
-  /** Opens or creates the store in {@code directory}, with a budget for caches and memtables. */
+  /**
+   * Opens or creates the store in {@code directory}, with a budget for caches and memtables, which
+   * are off the heap. The two write buffers take up to a 32nd of that amount on the heap.
+   */
   public static RowStore open(Path directory, long memoryBytes) {
     return open(directory, memoryBytes, () -> {});
   }
 
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
+    long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     RowStoreOptions options = new RowStoreOptions(memoryBytes - cacheBytes);
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
-      return new RowStore(options, rocksDb, cacheBytes, onFreed);
+      return new RowStore(options, rocksDb, cacheBytes, bufferBytes, onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);
@@ -57,18 +71,15 @@ public final class RowStore extends ReferenceCounted {
   /** Writes {@code batch} atomically. It is durable only after a flush. */
   public void write(RowBatch batch) {
     batch.sort();
-    batch.updateCache(cache, ++lastBatchNumber);
+    cache.update(batch.writes, ++lastBatchNumber);
     emptyPrefixes.update(batch, lastBatchNumber);
     keyCeilings.update(batch, lastBatchNumber);
-    try (WriteBatch writeBatch = new WriteBatch(batch.serialize())) {
-      rocksDb.write(writeOptions, writeBatch);
-    } catch (RocksDBException e) {
-      throw new RowStoreException(e);
-    }
+    pipeline.add(batch, lastBatchNumber);
   }
 
-  /** Throws if any read has met a damaged block. */
+  /** Throws if any read has met a damaged block, or a buffered write has failed. */
   public void checkIntact() {
+    pipeline.checkNoFailure();
     RowStoreException corruption = readCorruption;
     if (corruption != null) {
       throw corruption;
@@ -85,7 +96,13 @@ public final class RowStore extends ReferenceCounted {
 
   /** Only the thread that writes may call this, so that the snapshot's batch number is exact. */
   public RowSnapshot createSnapshot() {
-    return new RowSnapshot(this, rocksDb, cache, lastBatchNumber);
+    RowSnapshot snapshot = new RowSnapshot(this, rocksDb, cache, lastBatchNumber);
+    pipeline.attach(snapshot);
+    return snapshot;
+  }
+
+  void drainWriteBuffer() {
+    pipeline.drain();
   }
 
   /** Returns the value of {@code key} that would survive a power loss. */
@@ -99,6 +116,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Makes every batch written so far durable. */
   public void flush() {
+    pipeline.drain();
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       rocksDb.flush(flushOptions);
     } catch (RocksDBException e) {
@@ -108,6 +126,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Hard-links a consistent copy into {@code directory}, which must not exist. */
   public void createCheckpoint(Path directory) {
+    pipeline.drain();
     try (Checkpoint checkpoint = Checkpoint.create(rocksDb)) {
       checkpoint.createCheckpoint(directory.toString());
     } catch (RocksDBException e) {
@@ -127,9 +146,9 @@ public final class RowStore extends ReferenceCounted {
 
   @Override
   protected void free() {
+    pipeline.close();
     rocksDb.close();
     cache.close();
-    writeOptions.close();
     options.close();
     onFreed.run();
   }

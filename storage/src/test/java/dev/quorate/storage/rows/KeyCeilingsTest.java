@@ -55,6 +55,17 @@ class KeyCeilingsTest {
   }
 
   @Test
+  void coversKeysInTheWriteBuffer() {
+    try (RowStore store = RowStore.open(directory, 8 << 20)) {
+      put(store, encodeKey(1, 50));
+      discardTable(store, 7);
+      put(store, encodeKey(1, 10));
+      assertThat(store.keyCeilings.isAboveCeiling(encodeKey(1, 50), 3)).isFalse();
+      assertThat(store.keyCeilings.isAboveCeiling(encodeKey(1, 51), 3)).isTrue();
+    }
+  }
+
+  @Test
   void hidesNoDeletedKeyFromAnOlderSnapshot() {
     try (RowStore store = RowStore.open(directory, 8 << 20)) {
       put(store, encodeKey(1, 50));
@@ -72,6 +83,7 @@ class KeyCeilingsTest {
     try (RowStore store = RowStore.open(directory, 64 << 20)) {
       put(store, encodeKey(1, 50));
       deleteIds(store, 100, 30_000);
+      store.flush();
       discardTable(store, 7);
       put(store, encodeKey(1, 10));
       try (RowSnapshot snapshot = store.createSnapshot()) {

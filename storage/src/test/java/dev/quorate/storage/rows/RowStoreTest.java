@@ -27,23 +27,24 @@ class RowStoreTest {
 
   @Test
   void neverReturnsATornValueWhileTheCacheIsWritten() {
+    long hash = RowCache.hashKey(encodeKey(0));
     try (RowCache cache = new RowCache(0)) {
       CompletableFuture<?> writer =
           CompletableFuture.runAsync(() -> {
             for (int batchNumber = 1; batchNumber <= 500_000; batchNumber++) {
               byte[] value = new byte[1 + batchNumber % 100 * 10];
               Arrays.fill(value, (byte) (batchNumber % 100));
-              cache.update(encodeKey(0), value, batchNumber);
+              cache.update(List.of(new RowBatch.Write(encodeKey(0), value)), batchNumber);
             }
           });
       while (!writer.isDone()) {
-        byte[] value = cache.get(encodeKey(0), Long.MAX_VALUE);
+        byte[] value = cache.get(hash, encodeKey(0), Long.MAX_VALUE);
         if (value != null) {
           assertThat(value).hasSize(1 + value[0] * 10).containsOnly(value[0]);
         }
       }
       writer.join();
-      assertThat(cache.get(encodeKey(0), Long.MAX_VALUE)).containsExactly(0);
+      assertThat(cache.get(hash, encodeKey(0), Long.MAX_VALUE)).containsExactly(0);
     }
   }
 
@@ -124,12 +125,13 @@ class RowStoreTest {
   void cachesValueOnlyForSnapshotsThatHoldIt() {
     try (RowCache cache = new RowCache(1 << 20)) {
       byte[] key = encodeKey(1);
-      cache.update(key, new byte[] {5}, 5);
-      assertThat(cache.get(key, 4)).isNull();
-      assertThat(cache.get(key, 6)).containsExactly(5);
-      cache.update(key, null, 7);
-      cache.offer(key, new byte[] {5}, 6);
-      assertThat(cache.get(key, 7)).isNull();
+      long hash = RowCache.hashKey(key);
+      cache.update(List.of(new RowBatch.Write(key, new byte[] {5})), 5);
+      assertThat(cache.get(hash, key, 4)).isNull();
+      assertThat(cache.get(hash, key, 6)).containsExactly(5);
+      cache.update(List.of(new RowBatch.Write(key, null)), 7);
+      cache.offer(hash, key, new byte[] {5}, 6);
+      assertThat(cache.get(hash, key, 7)).isNull();
     }
   }
 

@@ -1,0 +1,93 @@
+package dev.quorate.storage.rows;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Writes sealed buffers to RocksDB. The changes between two boundaries are one atomic write, so a
+ * flush or a checkpoint always holds a prefix of the batches.
+ */
+final class BufferDrainer implements AutoCloseable {
+  /** Key order is random order in the pages. This many cache misses are made to overlap. */
+  private static final int PREFETCH_COUNT = 32;
+
+  private final RocksDB rocksDb;
+  private final long maxRetainedBytes;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /** Reused, because faulting in its memory costs more than filling it. */
+  private WriteBatch writeBatch = new WriteBatch();
+
+  /** Never read. Storing it keeps the compiler from removing the loads that prefetch. */
+  int prefetchResult;
+
+  BufferDrainer(RocksDB rocksDb, long maxRetainedBytes) {
+    this.rocksDb = rocksDb;
+    this.maxRetainedBytes = maxRetainedBytes;
+  }
+
+  /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
+  void drain(WriteBuffer buffer) throws RocksDBException {
+    WriteBuffer.Boundary previous = null;
+    for (WriteBuffer.Boundary boundary : buffer.getBoundaries()) {
+      if (boundary.isObsolete()) {
+        continue;
+      }
+      addChanges(boundary.collectChanges(previous));
+      for (RowBatch.KeyRange range : boundary.deletedRanges()) {
+        writeBatch.deleteRange(range.from(), range.to());
+      }
+      writeAndClear();
+      if (boundary.snapshot() != null) {
+        try (StoredSnapshot stored = new StoredSnapshot(rocksDb)) {
+          boundary.snapshot().setLayers(WriteBuffer.NO_RUNS, stored);
+        }
+      }
+      previous = boundary;
+    }
+  }
+
+  private void addChanges(@Nullable SortedRun changes) throws RocksDBException {
+    for (int index = 0; changes != null && index < changes.size; index++) {
+      if (index % PREFETCH_COUNT == 0) {
+        prefetchEntries(changes, index, Math.min(changes.size, index + PREFETCH_COUNT));
+      }
+      long address = changes.getAddress(index);
+      if (changes.pages.isDeletion(address)) {
+        writeBatch.delete(changes.pages.getKey(address));
+      } else {
+        writeBatch.put(changes.pages.getKey(address), changes.pages.getValue(address));
+      }
+    }
+  }
+
+  private void prefetchEntries(SortedRun run, int start, int end) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += run.pages.getKeyLength(run.getAddress(index));
+    }
+    prefetchResult = sum;
+  }
+
+  private void writeAndClear() throws RocksDBException {
+    if (writeBatch.count() == 0) {
+      return;
+    }
+    rocksDb.write(writeOptions, writeBatch);
+    if (writeBatch.getDataSize() > maxRetainedBytes) {
+      writeBatch.close();
+      writeBatch = new WriteBatch();
+    } else {
+      writeBatch.clear();
+    }
+  }
+
+  @Override
+  public void close() {
+    writeBatch.close();
+    writeOptions.close();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.quorate.storage.rows;
+
+import java.util.Arrays;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/**
+ * A scan of one key range in RocksDB. Both bounds are given to RocksDB, so that it never crosses
+ * the tombstones outside the range. Reading it while it is not on a row would crash the process.
+ */
+final class StoredIterator implements AutoCloseable {
+  private static final int COPY_BUFFER_BYTES = 256;
+
+  private final RowSnapshot snapshot;
+  private final ReadOptions readOptions;
+  private final Slice lowerBound;
+  private final Slice upperBound;
+  private final RocksIterator iterator;
+  private final boolean reverse;
+
+  /** Receives short keys and values, because JNI allocates an array more slowly than Java does. */
+  private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+
+  private boolean started;
+  private boolean exhausted;
+
+  /** Takes ownership of {@code readOptions}. */
+  StoredIterator(
+      RowSnapshot snapshot,
+      RocksDB rocksDb,
+      ReadOptions readOptions,
+      byte[] from,
+      byte[] to,
+      boolean reverse) {
+    this.snapshot = snapshot;
+    this.readOptions = readOptions;
+    this.reverse = reverse;
+    exhausted = Arrays.compareUnsigned(from, to) >= 0;
+    lowerBound = new Slice(from);
+    upperBound = new Slice(to);
+    iterator =
+        rocksDb.newIterator(
+            readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
+  }
+
+  /** Moves to the next row, or to the first on the first call; returns false at the end. */
+  boolean next() {
+    if (exhausted) {
+      return false;
+    }
+    if (started && reverse) {
+      iterator.prev();
+    } else if (started) {
+      iterator.next();
+    } else if (reverse) {
+      iterator.seekToLast();
+    } else {
+      iterator.seekToFirst();
+    }
+    started = true;
+    if (!iterator.isValid()) {
+      exhausted = true;
+      try {
+        iterator.status();
+      } catch (RocksDBException e) {
+        throw snapshot.recordReadFailure(e);
+      }
+    }
+    return !exhausted;
+  }
+
+  byte[] getKey() {
+    int length = iterator.key(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+  }
+
+  byte[] getValue() {
+    int length = iterator.value(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();
+  }
+
+  @Override
+  public void close() {
+    iterator.close();
+    readOptions.close();
+    lowerBound.close();
+    upperBound.close();
+  }
+}

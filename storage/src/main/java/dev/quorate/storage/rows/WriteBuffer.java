@@ -1,0 +1,107 @@
+package dev.quorate.storage.rows;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive batches that RocksDB does not hold yet, as a stack of immutable sorted runs. A reader
+ * needs no lock or version check: its snapshot is the stack as it was. Not thread-safe.
+ */
+final class WriteBuffer {
+  static final SortedRun[] NO_RUNS = {};
+
+  /** Each run has at least this many times the keys of the next. See journal/write-buffer.md. */
+  private static final int SIZE_RATIO = 8;
+
+  private static final int MIN_PRUNE_THRESHOLD = 16;
+
+  /**
+   * The buffer's state after one batch, which RocksDB must pass through: for a range deletion, for
+   * a snapshot that is still open when the buffer is drained, or because it is the last.
+   */
+  record Boundary(
+      SortedRun[] runs,
+      long batchNumber,
+      long endAddress,
+      List<RowBatch.KeyRange> deletedRanges,
+      @Nullable RowSnapshot snapshot) {
+    boolean isObsolete() {
+      return snapshot != null && snapshot.isFreed();
+    }
+
+    /** Returns the keys that were written after {@code previous}, or null if there are none. */
+    @Nullable SortedRun collectChanges(@Nullable Boundary previous) {
+      SortedRun changes = null;
+      for (int index = runs.length - 1; index >= 0; index--) {
+        if (previous != null && runs[index].lastBatchNumber <= previous.batchNumber) {
+          break;
+        }
+        SortedRun run =
+            previous == null ? runs[index] : runs[index].filterFrom(previous.endAddress);
+        changes = changes == null ? run : run.merge(changes);
+      }
+      return changes;
+    }
+  }
+
+  private final EntryPages pages = new EntryPages();
+  private final List<Boundary> boundaries = new ArrayList<>();
+  private int pruneThreshold = MIN_PRUNE_THRESHOLD;
+
+  /** Oldest first. The array is replaced, never modified. */
+  private SortedRun[] runs = NO_RUNS;
+
+  private long lastBatchNumber;
+  private long sizeBytes;
+
+  /** Adds a sorted batch. */
+  void add(RowBatch batch, long batchNumber) {
+    SortedRun run = SortedRun.create(batch.writes, pages, batchNumber);
+    int keptCount = runs.length;
+    while (keptCount > 0 && runs[keptCount - 1].size / SIZE_RATIO <= run.size) {
+      run = runs[--keptCount].merge(run);
+    }
+    runs = Arrays.copyOf(runs, keptCount + 1);
+    runs[keptCount] = run;
+    lastBatchNumber = batchNumber;
+    sizeBytes += batch.getSizeBytes() + (long) batch.writes.size() * SortedRun.ELEMENT_BYTES;
+    if (batch.hasRangeDeletion()) {
+      // A boundary keeps its runs alive after they have been merged.
+      sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;
+      addBoundary(batch.deletedRanges, null);
+    }
+  }
+
+  SortedRun[] getRuns() {
+    return runs;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the boundaries in the order of their batches. */
+  List<Boundary> getBoundaries() {
+    return boundaries;
+  }
+
+  void addSnapshot(RowSnapshot snapshot) {
+    if (boundaries.size() >= pruneThreshold) {
+      boundaries.removeIf(Boundary::isObsolete);
+      pruneThreshold = MIN_PRUNE_THRESHOLD + 2 * boundaries.size();
+    }
+    addBoundary(List.of(), snapshot);
+  }
+
+  /** Adds the last boundary. Nothing may be added afterwards. */
+  void seal() {
+    addBoundary(List.of(), null);
+  }
+
+  private void addBoundary(List<RowBatch.KeyRange> deletedRanges, @Nullable RowSnapshot snapshot) {
+    boundaries.add(
+        new Boundary(runs, lastBatchNumber, pages.getEndAddress(), deletedRanges, snapshot));
+  }
+}

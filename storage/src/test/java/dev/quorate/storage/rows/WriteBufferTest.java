@@ -1,0 +1,204 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store with no memory budget has 1 MiB write buffers, so these tests drain many of them. */
+class WriteBufferTest {
+  private record Expectation(RowSnapshot snapshot, NavigableMap<byte[], byte[]> rows) {}
+
+  private static final byte[] KEY_BYTES = {0, 1, -1};
+
+  @TempDir Path directory;
+
+  /** Keys end on both sides of the inline prefix, and some differ only in trailing zeros. */
+  private static byte[] generateKey(Random random) {
+    byte[] key = new byte[12 + random.nextInt(8)];
+    key[0] = (byte) random.nextInt(3);
+    for (int index = 14; index < key.length; index++) {
+      key[index] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
+    }
+    return key;
+  }
+
+  private static byte[] encodeInt(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  @Test
+  void readsEverySnapshotAsWrittenWhileBuffersDrain() {
+    Random random = new Random(1);
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    List<Expectation> open = new ArrayList<>();
+    try (RowStore store = RowStore.open(directory, 0)) {
+      for (int round = 0; round < 3_000; round++) {
+        store.write(generateBatch(random, rows));
+        open.add(new Expectation(store.createSnapshot(), new TreeMap<>(rows)));
+        checkReads(random, open.get(random.nextInt(open.size())));
+        if (open.size() > 12) {
+          // Mostly a recent one, so that some snapshots outlive several buffers.
+          open.remove(random.nextInt(50) == 0 ? random.nextInt(12) : 10).snapshot().close();
+        }
+        if (random.nextInt(500) == 0) {
+          store.flush();
+        }
+      }
+      open.forEach(expectation -> expectation.snapshot().close());
+    }
+    try (RowStore store = RowStore.open(directory, 0);
+        RowSnapshot snapshot = store.createSnapshot()) {
+      checkScan(new Expectation(snapshot, rows), new byte[0], new byte[] {3}, false);
+    }
+  }
+
+  private static RowBatch generateBatch(Random random, Map<byte[], byte[]> rows) {
+    RowBatch batch = new RowBatch();
+    for (int count = random.nextInt(1 + random.nextInt(60)); count > 0; count--) {
+      byte[] key = generateKey(random);
+      if (random.nextInt(4) == 0) {
+        batch.delete(key);
+        rows.remove(key);
+      } else {
+        byte[] value = new byte[random.nextInt(random.nextInt(2_000) == 0 ? 300_000 : 500)];
+        random.nextBytes(value);
+        batch.put(key, value);
+        rows.put(key, value);
+      }
+    }
+    return batch;
+  }
+
+  private static void checkReads(Random random, Expectation expected) {
+    for (int count = 0; count < 20; count++) {
+      byte[] key = generateKey(random);
+      assertThat(expected.snapshot().get(key)).isEqualTo(expected.rows().get(key));
+    }
+    checkScan(expected, generateKey(random), generateKey(random), random.nextBoolean());
+  }
+
+  private static void checkScan(Expectation expected, byte[] from, byte[] to, boolean reverse) {
+    try (RowIterator iterator = expected.snapshot().iterate(from, to, reverse)) {
+      if (Arrays.compareUnsigned(from, to) < 0) {
+        NavigableMap<byte[], byte[]> range = expected.rows().subMap(from, true, to, false);
+        (reverse ? range.descendingMap() : range)
+            .forEach((key, value) -> {
+              assertThat(iterator.next()).isTrue();
+              assertThat(Arrays.equals(iterator.getKey(), key)).isTrue();
+              assertThat(Arrays.equals(iterator.getValue(), value)).isTrue();
+            });
+      }
+      assertThat(iterator.next()).isFalse();
+    }
+  }
+
+  @Test
+  void computesChecksumWithoutDeletedRangeButWithLaterPuts() {
+    try (RowStore store = RowStore.open(directory.resolve("deleted"), 0);
+        RowStore expected = RowStore.open(directory.resolve("expected"), 0)) {
+      writeKeys(store, 1, 2, 3, 9);
+      try (RowSnapshot before = store.createSnapshot()) {
+        RowBatch deletion = new RowBatch();
+        deletion.put(encodeInt(4), encodeInt(4));
+        deletion.deleteRange(encodeInt(2), encodeInt(9));
+        store.write(deletion);
+        writeKeys(store, 3);
+        writeKeys(expected, 1, 3, 9);
+        assertThat(computeChecksum(store)).isEqualTo(computeChecksum(expected));
+        writeKeys(expected, 2);
+        assertThat(before.computeChecksum(size -> {})).isEqualTo(computeChecksum(expected));
+      }
+    }
+  }
+
+  private static void writeKeys(RowStore store, int... keys) {
+    RowBatch batch = new RowBatch();
+    for (int key : keys) {
+      batch.put(encodeInt(key), encodeInt(key));
+    }
+    store.write(batch);
+  }
+
+  private static long computeChecksum(RowStore store) {
+    try (RowSnapshot snapshot = store.createSnapshot()) {
+      return snapshot.computeChecksum(size -> {});
+    }
+  }
+
+  @Test
+  void showsWholeBatchesToConcurrentReadersAndCheckpoints() {
+    int keyCount = 300;
+    AtomicBoolean finished = new AtomicBoolean();
+    try (RowStore store = RowStore.open(directory.resolve("store"), 0)) {
+      writeRound(store, keyCount, 0);
+      AtomicReference<RowSnapshot> newest = new AtomicReference<>(store.createSnapshot());
+      Runnable reader =
+          () -> {
+            while (!finished.get()) {
+              RowSnapshot snapshot = newest.get();
+              if (snapshot.tryRetain()) {
+                try (snapshot) {
+                  checkRound(snapshot, keyCount);
+                }
+              }
+            }
+          };
+      Runnable checkpointer =
+          () -> {
+            for (int number = 0; number < 5; number++) {
+              Path checkpoint = directory.resolve("checkpoint" + number);
+              store.createCheckpoint(checkpoint);
+              assertThat(RowStore.getFromCheckpoint(checkpoint, encodeInt(0)))
+                  .isNotNull()
+                  .isEqualTo(RowStore.getFromCheckpoint(checkpoint, encodeInt(keyCount - 1)));
+            }
+          };
+      List<CompletableFuture<Void>> tasks =
+          List.of(reader, reader, checkpointer).stream()
+              .map(task -> CompletableFuture.runAsync(task, run -> new Thread(run).start()))
+              .toList();
+      for (int round = 1; round < 1_500; round++) {
+        writeRound(store, keyCount, round);
+        newest.getAndSet(store.createSnapshot()).close();
+      }
+      finished.set(true);
+      tasks.forEach(CompletableFuture::join);
+      newest.get().close();
+    }
+  }
+
+  /** Gives every key the same value, so that the row cache wraps around every few rounds. */
+  private static void writeRound(RowStore store, int keyCount, int round) {
+    byte[] value = new byte[100 + round % 200];
+    Arrays.fill(value, (byte) round);
+    RowBatch batch = new RowBatch();
+    for (int key = 0; key < keyCount; key++) {
+      batch.put(encodeInt(key), value);
+    }
+    store.write(batch);
+  }
+
+  private static void checkRound(RowSnapshot snapshot, int keyCount) {
+    byte[] expected = snapshot.get(encodeInt(0));
+    try (RowIterator iterator = snapshot.iterate(encodeInt(0), encodeInt(keyCount), false)) {
+      for (int key = 0; key < keyCount; key++) {
+        assertThat(iterator.next()).isTrue();
+        assertThat(Arrays.equals(iterator.getValue(), expected)).isTrue();
+        assertThat(Arrays.equals(snapshot.get(encodeInt(key)), expected)).isTrue();
+      }
+    }
+  }
+}

@@ -37,6 +37,7 @@ public sealed interface MessageBody {
   /**
    * Asserts the term and starts a confirmation round.
    *
+   * @param round increases with each round, and carries the coordinator's clock
    * @param logEndLsn the end of the coordinator's in-memory log: a recovering node's target
    * @param neededLsn where the laggards need the log from, so that a successor still has it
    * @param unanimous whether every voter, the recipient's incarnation included, elected the sender

@@ -70,6 +70,11 @@ public record ReplicaSettings(
         maxApplyLagEvents);
   }
 
+  /** Returns for how long a node that has failed ranks below the others in elections. */
+  public long getSuspicionMillis() {
+    return 2 * stallTimeoutMillis;
+  }
+
   public long getHeartbeatIntervalMillis() {
     return electionTimeoutMillis / 10;
   }

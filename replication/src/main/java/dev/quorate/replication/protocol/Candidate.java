@@ -56,7 +56,7 @@ final class Candidate implements Role {
 
   private void schedulePreVote(long startMillis) {
     preVoteStartMillis = startMillis;
-    long maxMillis = node.settings.electionTimeoutMillis() * 2 / 5;
+    long maxMillis = node.failover.getTimeoutMillis() * 2 / 5;
     deferenceMillis = maxMillis - node.random.nextLong(maxMillis / 2);
   }
 
@@ -99,7 +99,8 @@ final class Candidate implements Role {
     switch (message.body()) {
       case PreVoteRequest _ -> {
         // The sender has lost the coordinator too, so an earlier refusal is obsolete.
-        if (!isEngaged() && responses.containsKey(senderId) && !preVoters.contains(senderId)) {
+        Response response = responses.get(senderId);
+        if (!isEngaged() && response != null && response.rank().readiness() == Readiness.INELIGIBLE) {
           responses.remove(senderId);
           node.send(senderId, new PreVoteRequest(node.log.getEnd()));
         }
@@ -175,7 +176,14 @@ final class Candidate implements Role {
     return node.nowMillis - preVoteStartMillis < deferenceMillis
         && responses.values().stream()
             .map(Response::rank)
+            .filter(rank -> !node.failover.isSuspect(rank.nodeId()))
             .anyMatch(rank -> Rank.ORDER.compare(rank, ownRank) > 0 && canWin(rank.logEnd()));
+  }
+
+  /** Returns true if {@code candidateId} has just failed, and the others have yet to try. */
+  boolean prefersOthersTo(int candidateId) {
+    return node.failover.isSuspect(candidateId)
+        && node.nowMillis - preVoteStartMillis < node.settings.electionTimeoutMillis() / 2;
   }
 
   /** Returns false if so many voters are known to have a better log that no majority remains. */

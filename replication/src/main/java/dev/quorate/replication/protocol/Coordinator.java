@@ -62,7 +62,7 @@ final class Coordinator implements Role {
       appendConfiguration(new Configuration(clusterId, configuration.members()));
     }
     readConfirmer = new ReadConfirmer(node, followers, openingLsn);
-    watchdog = new Watchdog(node, followers);
+    watchdog = new Watchdog(node, followers, openingLsn);
     margin = new ReplicaMargin(node, followers, openingLsn);
   }
 
@@ -123,6 +123,10 @@ final class Coordinator implements Role {
   @Override
   public void onConnectionClosed(int peerId) {
     // A probe finds whatever the connection lost.
+    FollowerStream stream = followers.find(peerId);
+    if (stream != null) {
+      stream.onConnectionClosed();
+    }
   }
 
   @Override
@@ -151,10 +155,9 @@ final class Coordinator implements Role {
     for (FollowerStream stream : followers.getStreams()) {
       stream.flush();
     }
-    long majorityAppliedLsn =
-        followers.getMajorityValue(node.applyFeed.getAppliedLsn(), FollowerStream::getAppliedLsn);
     applyLagExceeded =
-        node.log.getCommitLsn() - majorityAppliedLsn > node.settings.maxApplyLagEvents();
+        node.log.getCommitLsn() - followers.getAppliedLsn(node.applyFeed.getAppliedLsn())
+            > node.settings.maxApplyLagEvents();
     if (!ready && node.applyFeed.getConsumedLsn() >= takeover.openingLsn()) {
       ready = true;
       margin.update();
@@ -185,7 +188,7 @@ final class Coordinator implements Role {
     if (!intervalElapsed && !readConfirmer.needsRound()) {
       return;
     }
-    long round = readConfirmer.startRound();
+    long round = readConfirmer.startRound(watchdog.getHeartbeatTimestampMillis());
     if (ready) {
       // Before that, the streams do not yet know where their followers are.
       node.retention.setNeededLsn(followers.getNeededLsn());

@@ -47,8 +47,7 @@ final class Follower implements Role {
   }
 
   static Follower ofCoordinator(NodeContext node, int coordinatorId) {
-    long timeoutMillis = node.settings.electionTimeoutMillis();
-    String reason = "coordinator " + coordinatorId + " was silent for " + timeoutMillis + " ms";
+    String reason = "coordinator " + coordinatorId + " was silent or stalled for too long";
     return new Follower(node, coordinatorId, coordinatorId, reason);
   }
 
@@ -88,6 +87,13 @@ final class Follower implements Role {
     }
   }
 
+  @Override
+  public void exit() {
+    if (isEngaged()) {
+      node.failover.onSupportEnded(supportedId, coordinatorId != Member.NO_NODE);
+    }
+  }
+
   /** Becomes a candidate if eligible, and in any case stops supporting {@code suspectId}. */
   void stand(String reason, int suspectId) {
     if (node.getReadiness() != Readiness.INELIGIBLE) {
@@ -115,7 +121,7 @@ final class Follower implements Role {
   }
 
   private void onHeartbeat(PeerMessage message, Heartbeat heartbeat) {
-    deadlineMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+    deadlineMillis = node.heartbeats.getDeadlineMillis();
     round = Math.max(round, heartbeat.round());
     heartbeatUnanswered = true;
     node.retention.setNeededLsn(heartbeat.neededLsn());

@@ -76,6 +76,23 @@ final class FollowerGroup {
     return values[values.length - getMajority()];
   }
 
+  /**
+   * Returns the LSN that a majority, and at least one responsive follower, has applied. A follower
+   * that is not heard may be healthy, so it does not count as lagging: it would otherwise let one
+   * hung applier stop the writes of a coordinator that reaches a bare majority.
+   */
+  long getAppliedLsn(long ownAppliedLsn) {
+    long commitLsn = node.log.getCommitLsn();
+    long bestLsn = voterStreams.isEmpty() ? commitLsn : 0;
+    for (FollowerStream stream : voterStreams) {
+      bestLsn = stream.isResponsive() ? Math.max(bestLsn, stream.getAppliedLsn()) : bestLsn;
+    }
+    return Math.min(
+        bestLsn,
+        getMajorityValue(
+            ownAppliedLsn, stream -> stream.isResponsive() ? stream.getAppliedLsn() : commitLsn));
+  }
+
   int getMajority() {
     return values.length / 2 + 1;
   }

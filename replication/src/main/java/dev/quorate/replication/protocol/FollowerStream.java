@@ -31,6 +31,7 @@ final class FollowerStream {
   private long appliedLsn;
   private long round;
   private boolean proven;
+  private boolean disconnected;
   private long lastHeardMillis;
   private long lastProgressMillis;
   private long nextSnapshotMillis;
@@ -54,6 +55,15 @@ final class FollowerStream {
 
   boolean isResponsive() {
     return node.nowMillis - lastHeardMillis < node.settings.electionTimeoutMillis();
+  }
+
+  void onConnectionClosed() {
+    disconnected = true;
+  }
+
+  /** Returns true if a connection has closed since the follower was last heard. */
+  boolean isDisconnected() {
+    return disconnected;
   }
 
   /** Returns true if the follower has synced more of the log within the election timeout. */
@@ -104,6 +114,7 @@ final class FollowerStream {
           "node " + followerId + " sent " + acknowledgment + " beyond " + node.log.getEnd());
     }
     lastHeardMillis = node.nowMillis;
+    disconnected = false;
     round = Math.max(round, acknowledgment.round());
     proven |= acknowledgment.proven();
     // These two fall when the follower's process restarts; they affect only the flow.

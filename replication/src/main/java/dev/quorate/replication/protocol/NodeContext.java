@@ -26,6 +26,8 @@ final class NodeContext {
   final ApplyFeed applyFeed;
   final LogRetention retention;
   final ReadRounds readRounds;
+  final FailoverHistory failover = new FailoverHistory(this);
+  final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this);
 
   private final Startup startup;
 
@@ -155,7 +157,7 @@ final class NodeContext {
   void limitReadiness(Readiness limit) {
     if (nowMillis >= readinessLimitEndMillis || limit.compareTo(readinessLimit) <= 0) {
       readinessLimit = limit;
-      readinessLimitEndMillis = nowMillis + 2 * settings.stallTimeoutMillis();
+      readinessLimitEndMillis = nowMillis + settings.getSuspicionMillis();
     }
   }
 
@@ -166,13 +168,16 @@ final class NodeContext {
 
   /** Returns when an election that starts now has failed; it is random, to break ties. */
   long drawElectionDeadline() {
-    long minMillis = settings.electionTimeoutMillis() * 3 / 10;
+    long minMillis = failover.getTimeoutMillis() * 3 / 10;
     return nowMillis + minMillis + random.nextLong(minMillis);
   }
 
   void advanceCommit(long lsn) {
     if (log.advanceCommit(lsn)) {
       diskTrusted = false;
+      if (log.getTerms().getPosition(lsn - 1).term() == state.getTerm()) {
+        failover.onWriteCommitted();
+      }
       adoptClusterId();
       effects.onCommitted(lsn);
     }

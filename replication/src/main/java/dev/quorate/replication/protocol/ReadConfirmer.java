@@ -15,6 +15,7 @@ final class ReadConfirmer {
   private final FollowerGroup followers;
   private final long openingLsn;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
+  private long previousRound;
   private long startedRound;
   private long confirmedRound;
 
@@ -31,14 +32,17 @@ final class ReadConfirmer {
     pendingReads.addLast(new PendingRead(requesterId, startedRound + 1, reply));
   }
 
+  /** Returns true if a read waits for a new round, and at most one round is in flight. */
   boolean needsRound() {
     return !pendingReads.isEmpty()
         && pendingReads.getLast().round() > startedRound
-        && startedRound - getConfirmedRound() < ReadRounds.MAX_ROUNDS_IN_FLIGHT;
+        && getConfirmedRound() >= previousRound;
   }
 
-  long startRound() {
-    return ++startedRound;
+  long startRound(long timestampMillis) {
+    previousRound = startedRound;
+    startedRound = Math.max(startedRound + 1, HeartbeatMonitor.toRound(timestampMillis));
+    return startedRound;
   }
 
   private long getConfirmedRound() {

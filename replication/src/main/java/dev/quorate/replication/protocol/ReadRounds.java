@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadRounds {
   /** A second round in flight shortens the wait; more would only shrink the batches. */
-  static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
 
   private final long processId;
   private final ReplicaSettings settings;

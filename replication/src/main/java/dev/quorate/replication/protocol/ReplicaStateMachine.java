@@ -62,7 +62,9 @@ public final class ReplicaStateMachine implements Replica {
       return;
     }
     node.nowMillis += elapsedMillis;
-    node.getRole().tick(Math.max(0, elapsedMillis - node.settings.getHeartbeatIntervalMillis()));
+    long pauseMillis = Math.max(0, elapsedMillis - node.settings.getHeartbeatIntervalMillis());
+    node.heartbeats.onPause(pauseMillis);
+    node.getRole().tick(pauseMillis);
     if (node.recovery != null) {
       node.recovery.tick();
     }
@@ -164,16 +166,21 @@ public final class ReplicaStateMachine implements Replica {
     switch (message.body()) {
       case PreVoteRequest request -> voter.onPreVoteRequest(message.senderId(), request);
       case VoteRequest request -> voter.onVoteRequest(message.senderId(), request);
-      case Heartbeat _, Append _, Resignation _ -> followCoordinator(message.senderId());
+      case Heartbeat heartbeat -> {
+        node.heartbeats.onHeartbeat(message.senderId(), heartbeat.round());
+        followCoordinator(message.senderId(), !node.heartbeats.isExpired());
+      }
+      case Append _ -> followCoordinator(message.senderId(), !node.heartbeats.isExpired());
+      case Resignation _ -> followCoordinator(message.senderId(), true);
       default -> {} // The role alone handles the rest.
     }
     node.getRole().onMessage(message);
   }
 
-  private void followCoordinator(int coordinatorId) {
+  private void followCoordinator(int coordinatorId, boolean mayJoin) {
     int knownId = node.getRole().getCoordinatorId();
     long term = node.state.getTerm();
-    if (knownId == Member.NO_NODE && term != node.resignedTerm) {
+    if (knownId == Member.NO_NODE && term != node.resignedTerm && mayJoin) {
       node.transitionTo(Follower.ofCoordinator(node, coordinatorId));
     } else if (knownId != Member.NO_NODE && knownId != coordinatorId) {
       throw new IllegalStateException(

@@ -32,12 +32,15 @@ final class Voter {
       node.send(candidateId, new PreVoteReply(false, node.getBallot(), Readiness.INELIGIBLE));
       return;
     }
-    boolean granted = isAtLeastAsComplete(request.logEnd());
-    node.send(candidateId, new PreVoteReply(granted, node.getBallot(), node.getReadiness()));
     if (node.getRole() instanceof Follower follower) {
       // The candidate may defer to this node, which therefore has to stand now.
       follower.stand("node " + candidateId + " has no coordinator either", Member.NO_NODE);
     }
+    boolean granted = isAtLeastAsComplete(request.logEnd());
+    if (node.getRole() instanceof Candidate candidate && candidate.prefersOthersTo(candidateId)) {
+      granted = false;
+    }
+    node.send(candidateId, new PreVoteReply(granted, node.getBallot(), node.getReadiness()));
   }
 
   void onVoteRequest(int candidateId, VoteRequest request) {

@@ -1,6 +1,7 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Backpressure;
+import dev.quorate.replication.ReplicaSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +13,25 @@ final class Watchdog {
 
   private final NodeContext node;
   private final FollowerGroup followers;
+  private final long openingLsn;
   private final long startMillis;
   private final StallTimer shippingTimer = new StallTimer();
+  private final StallTimer syncTimer = new StallTimer();
   private final StallTimer commitTimer = new StallTimer();
   private final StallTimer applyTimer = new StallTimer();
   private final StallTimer peersApplyTimer = new StallTimer();
   private long receivedLsn;
 
+  /** When this node resigns unless it makes progress first. */
+  private long resignationMillis = Long.MAX_VALUE;
+
+  private boolean peersAreReady;
+
   /** Keeps the commit timer running between the end of a backlog and the next write. */
   private long backlogGraceEndMillis;
 
-  Watchdog(NodeContext node, FollowerGroup followers) {
+  Watchdog(NodeContext node, FollowerGroup followers, long openingLsn) {
+    this.openingLsn = openingLsn;
     this.node = node;
     this.followers = followers;
     startMillis = node.nowMillis;
@@ -41,42 +50,76 @@ final class Watchdog {
   @Nullable String findStall(boolean ready, Backpressure backpressure) {
     long nowMillis = node.nowMillis;
     updateTimers(nowMillis, ready, backpressure);
-    // Clients have already waited for the election, so a takeover gets less time.
+    // Clients have already waited for the election, so a new coordinator gets less time.
+    boolean established = ready && node.log.getCommitLsn() > openingLsn;
     long electionTimeoutMillis = node.settings.electionTimeoutMillis();
     long stallTimeoutMillis = node.settings.stallTimeoutMillis();
+    resignationMillis = Long.MAX_VALUE;
+
     long shippingMillis = shippingTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    if (shippingMillis >= (ready ? electionTimeoutMillis * 3 / 2 : electionTimeoutMillis)) {
+    if (checkTimeout(shippingMillis, electionTimeoutMillis * (established ? 3 : 2) / 2)) {
       return "no majority received its events for " + shippingMillis + " ms";
     }
+    long syncMillis = syncTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
+    if (checkTimeout(syncMillis, established ? stallTimeoutMillis / 2 : electionTimeoutMillis)) {
+      return "no majority synced its events for " + syncMillis + " ms";
+    }
     long applyMillis = getApplyStallMillis(nowMillis);
-    if (applyMillis >= (ready ? stallTimeoutMillis : electionTimeoutMillis)) {
+    if (checkTimeout(applyMillis, ready ? stallTimeoutMillis : electionTimeoutMillis)) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
     long commitMillis = commitTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    return commitMillis >= stallTimeoutMillis
+    return checkTimeout(commitMillis, stallTimeoutMillis)
         ? "nothing committed for " + commitMillis + " ms"
         : null;
+  }
+
+  /** Returns true if the stall has reached its timeout, and otherwise records when it will. */
+  private boolean checkTimeout(long stallMillis, long timeoutMillis) {
+    resignationMillis = Math.min(resignationMillis, node.nowMillis + timeoutMillis - stallMillis);
+    return stallMillis >= timeoutMillis;
+  }
+
+  /**
+   * Returns the time, held back during a stall so that the followers' deadline is one heartbeat
+   * after the resignation. They then stand on time even if this node dies silently before it.
+   */
+  long getHeartbeatTimestampMillis() {
+    ReplicaSettings settings = node.settings;
+    long leadMillis = settings.electionTimeoutMillis() - settings.getHeartbeatIntervalMillis();
+    return Math.min(node.nowMillis, resignationMillis - leadMillis);
   }
 
   private void updateTimers(long nowMillis, boolean ready, Backpressure backpressure) {
     ReplicatedLog log = node.log;
     long writtenLsn = log.getWrittenLsn();
-    boolean majorityStalled = isMajorityStalled(nowMillis) || (!ready && isAwaitingSnapshot());
+    int stalledCount = countStalledDisks(nowMillis);
+    boolean majorityStalled = blocksEveryMajority(stalledCount) || (!ready && isAwaitingSnapshot());
     receivedLsn =
         followers.getMajorityValue(
             writtenLsn, stream -> stream.isWaitingForDisk() ? writtenLsn : stream.getMatchedLsn());
     shippingTimer.update(nowMillis, receivedLsn < writtenLsn && !majorityStalled, receivedLsn);
 
-    // A stalled disk shows here too, since only durable events are applied.
+    // One stalled disk stops commits only if this node reaches a bare majority. The other voters
+    // are then probably healthy, unless their connections have closed.
     long commitLsn = log.getCommitLsn();
-    long peersAppliedLsn = followers.getMajorityValue(commitLsn, FollowerStream::getAppliedLsn);
+    long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
+    boolean mayHaveHealthyMajority =
+        !majorityStalled
+            && !blocksEveryMajority(stalledCount + followers.countVoters(FollowerStream::isDisconnected));
+    syncTimer.update(nowMillis, commitLsn < writtenLsn && mayHaveHealthyMajority, commitLsn + syncedLsn);
+
+    // A stalled disk shows here too, since only durable events are applied.
+    long peersAppliedLsn = followers.getAppliedLsn(commitLsn);
     peersApplyTimer.update(nowMillis, peersAppliedLsn < commitLsn, peersAppliedLsn);
     boolean trailsPeers =
         peersAppliedLsn > node.applyFeed.getAppliedLsn()
             && !majorityStalled
             && !isMajorityLagging()
             && peersApplyTimer.getStallMillis(nowMillis) < node.settings.stallTimeoutMillis() / 2;
-    applyTimer.update(nowMillis, trailsPeers, node.applyFeed.getConsumedLsn());
+    // Once its peers could serve, neither slow progress nor a large commit excuses a takeover.
+    peersAreReady = !ready && peersAppliedLsn >= openingLsn;
+    applyTimer.update(nowMillis, trailsPeers, peersAreReady ? -1 : node.applyFeed.getConsumedLsn());
 
     // This timer also spans a series of different stalls, each shorter than its own timeout.
     // An applier that is merely slow does not start it: that is what backpressure is for.
@@ -85,18 +128,14 @@ final class Watchdog {
       backlogGraceEndMillis = nowMillis + node.settings.getHeartbeatIntervalMillis() * 4;
     }
     boolean delaysWrites = commitLsn < writtenLsn || nowMillis < backlogGraceEndMillis;
-    long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
     commitTimer.update(nowMillis, delaysWrites && !majorityStalled, commitLsn + syncedLsn);
   }
 
-  /** Returns true if no coordinator could commit, because every majority has a stalled disk. */
-  private boolean isMajorityStalled(long nowMillis) {
+  private int countStalledDisks(long nowMillis) {
     boolean ownDiskStalled =
         node.log.getSyncWaitMillis(nowMillis) >= node.settings.electionTimeoutMillis();
-    int stalledCount =
-        (ownDiskStalled ? 1 : 0)
+    return (ownDiskStalled ? 1 : 0)
             + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
-    return blocksEveryMajority(stalledCount);
   }
 
   /** Returns true if apply lag would delay writes under a successor too. */
@@ -122,7 +161,8 @@ final class Watchdog {
   }
 
   private long getApplyStallMillis(long nowMillis) {
-    return applyTimer.getStallMillis(nowMillis) - node.applyFeed.getAllowanceMillis();
+    return applyTimer.getStallMillis(nowMillis)
+        - (peersAreReady ? 0 : node.applyFeed.getAllowanceMillis());
   }
 
   /** A huge event shows no progress until all of it has arrived. */

@@ -60,7 +60,9 @@ class RecoveryTest {
 
   @Test
   void deposedCoordinatorCannotProveNodeThatForgotItsSuccessor() {
+    // A follower with a faster clock would leave the deposed coordinator.
     scenario.getNode(1).setClockRate(0.1);
+    scenario.getNode(2).setClockRate(0.1);
     Cut partition = scenario.network.partition(1, 2);
     scenario.electAndWaitUntilReady(5);
     scenario.commitTransaction(5);
@@ -68,6 +70,7 @@ class RecoveryTest {
     scenario.runFor(10);
     scenario.network.partition(4, 5);
     scenario.network.removeCut(partition);
+    scenario.getNode(3).setClockRate(0.1);
     scenario.getNode(3).start();
     Transaction conflicting = scenario.begin(1).write().commit();
     scenario.runFor(2_000);

@@ -127,9 +127,7 @@ final class FaultInjector {
 
   private void inject(SimulatedNode node, Fault fault) {
     int id = node.getId();
-    // Timeouts bound the outage only on working clocks. Safety is checked on broken ones too.
-    if ((profile.checksOutage()
-            && (fault == Fault.CLOCK_DRIFT || !admits(catchUpLsns.keySet(), id)))
+    if ((profile.checksOutage() && !admits(catchUpLsns.keySet(), id))
         || (fault.losesState() && !admits(amnesicIds, id))) {
       return;
     }

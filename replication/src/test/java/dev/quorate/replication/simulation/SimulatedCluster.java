@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** Nodes, a network and a clock. Any step that violates safety throws an assertion error. */
 public final class SimulatedCluster {
+  private static final long MIN_TRACED_OUTAGE_MILLIS = 1_000;
+
   public final Scheduler scheduler = new Scheduler();
   public final SplittableRandom random;
   public final SimulatedNetwork network;
@@ -116,6 +118,10 @@ public final class SimulatedCluster {
 
   /** A ready coordinator has advanced its commit LSN, which acknowledges clients' writes. */
   void recordAcknowledgment() {
+    long outageMillis = getNowMillis() - lastAcknowledgmentMillis;
+    if (outageMillis > Math.max(longestOutageMillis, MIN_TRACED_OUTAGE_MILLIS)) {
+      trace(0, "outage of " + outageMillis + " ms ends");
+    }
     longestOutageMillis = getLongestOutageMillis();
     lastAcknowledgmentMillis = getNowMillis();
   }

@@ -167,6 +167,11 @@ public final class SimulatedProcess implements Effects {
     return paused;
   }
 
+  /** Returns true from the election on, before the takeover has finished. */
+  public boolean isCoordinator() {
+    return coordinatedTerm != 0;
+  }
+
   /** Returns the term in which the replica accepts appends, or 0. */
   public long getReadyTerm() {
     return readyTerm;

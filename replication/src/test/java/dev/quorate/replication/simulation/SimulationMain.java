@@ -1,6 +1,8 @@
 package dev.quorate.replication.simulation;
 
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.stream.Collectors;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -8,10 +10,11 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds in parallel, or one seed with its trace: FIRST_SEED SEED_COUNT. */
 public final class SimulationMain {
   private static final int MAX_PRINTED_FAILURES = 30;
+  private static final int PRINTED_OUTAGE_COUNT = 5;
 
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong failureCount = new AtomicLong();
-  private final AtomicLong longestOutageMillis = new AtomicLong();
+  private final NavigableMap<Long, Long> seedsByOutageMillis = new ConcurrentSkipListMap<>();
 
   private SimulationMain() {}
 
@@ -23,11 +26,14 @@ public final class SimulationMain {
         .parallel()
         .forEach(seed -> runner.runSeed(seed, seedCount == 1));
     System.out.printf(
-        "%d seeds from %d: %d failed; longest outage with at most two faulty nodes: %d ms%n%s%n",
+        "%d seeds from %d: %d failed; longest outages with at most two faulty nodes: %s%n%s%n",
         seedCount,
         firstSeed,
         runner.failureCount.get(),
-        runner.longestOutageMillis.get(),
+        runner.seedsByOutageMillis.reversed().entrySet().stream()
+            .limit(PRINTED_OUTAGE_COUNT)
+            .map(entry -> entry.getKey() + " ms in seed " + entry.getValue())
+            .collect(Collectors.joining(", ")),
         runner.totals);
     System.exit(runner.failureCount.get() == 0 ? 0 : 1);
   }
@@ -37,7 +43,7 @@ public final class SimulationMain {
     try {
       Simulation.Result result = simulation.run();
       result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
-      longestOutageMillis.accumulateAndGet(result.longestOutageMillis(), Math::max);
+      seedsByOutageMillis.merge(result.longestOutageMillis(), seed, Math::min);
     } catch (AssertionError e) {
       if (failureCount.incrementAndGet() <= MAX_PRINTED_FAILURES) {
         System.out.println(e.getMessage());

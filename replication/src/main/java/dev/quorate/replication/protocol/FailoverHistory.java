@@ -1,0 +1,67 @@
+package dev.quorate.replication.protocol;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Remembers the coordinators and candidates that have failed since the last commit of a write, so
+ * that a faulty node prolongs an outage only once. The voters keep this, because a faulty node may
+ * not know of its own failure. See journal/outage-bound.md.
+ */
+final class FailoverHistory {
+  private final NodeContext node;
+  private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
+  private final Set<Integer> failedCoordinatorIds = new HashSet<>();
+
+  private long lastWriteMillis;
+
+  FailoverHistory(NodeContext node) {
+    this.node = node;
+  }
+
+  /** Records that this node has stopped supporting {@code nodeId}. */
+  void onSupportEnded(int nodeId, boolean wasCoordinator) {
+    failureMillisByNode.put(nodeId, node.nowMillis);
+    if (wasCoordinator) {
+      failedCoordinatorIds.add(nodeId);
+    }
+  }
+
+  /** Records the commit of an event that follows the opening event of the current term. */
+  void onWriteCommitted() {
+    lastWriteMillis = node.nowMillis;
+    if (!failureMillisByNode.isEmpty()) {
+      failureMillisByNode.clear();
+      failedCoordinatorIds.clear();
+    }
+  }
+
+  boolean isSuspect(int nodeId) {
+    Long failureMillis = failureMillisByNode.get(nodeId);
+    return failureMillis != null
+        && node.nowMillis - failureMillis < node.settings.getSuspicionMillis();
+  }
+
+  /**
+   * Returns the election timeout. It is halved for the first successor of a coordinator that has
+   * used up most of the outage bound, which leaves the time for a second successor.
+   */
+  long getTimeoutMillis() {
+    long timeoutMillis = node.settings.electionTimeoutMillis();
+    long outageMillis = node.nowMillis - lastWriteMillis;
+    boolean isUrgent =
+        failedCoordinatorIds.size() == 1
+            && outageMillis >= 3 * timeoutMillis
+            && outageMillis < node.settings.stallTimeoutMillis() + 2 * timeoutMillis;
+    return isUrgent ? timeoutMillis / 2 : timeoutMillis;
+  }
+
+  /** Returns the timeout for the heartbeats of {@code coordinatorId}, which may have returned. */
+  long getTimeoutMillis(int coordinatorId) {
+    return failedCoordinatorIds.contains(coordinatorId)
+        ? node.settings.electionTimeoutMillis()
+        : getTimeoutMillis();
+  }
+}

@@ -11,5 +11,7 @@ public enum ChannelKind {
   /** SQL statements on their way to the coordinator, and their results. */
   FORWARDING,
   /** One administrative request and its response. */
-  ADMIN
+  ADMIN,
+  /** Nothing but its closing; see {@link ExitSignal}. Version 0.1.0 refuses it, which is harmless. */
+  EXIT_SIGNAL
 }

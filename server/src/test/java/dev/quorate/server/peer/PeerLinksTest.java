@@ -9,6 +9,20 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.util.Set;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +35,8 @@ class PeerLinksTest implements PeerLinks.Listener {
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+
+  private final BlockingQueue<Integer> disconnectedIds = new LinkedBlockingQueue<>();
 
   @AfterEach
   void stopEventLoops() {
@@ -49,9 +65,78 @@ class PeerLinksTest implements PeerLinks.Listener {
     assertThat(acceptedChannels.poll(10, SECONDS)).isNotNull();
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "a cluster secret of sufficient length")
+  void holdsExitSignalInPrivateDescriptorTableUntilPeerCloses(String secret) throws Exception {
+    assumeThat(ExitSignal.isSupported()).isTrue();
+    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
+    BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
+    PeerEndpoint peer = endpoints.createEndpoint(1, 7, secret);
+    peer.setAcceptor(
+        ChannelKind.EXIT_SIGNAL, eventLoops, (_, channel) -> acceptedChannels.add(channel));
+    peer.startListening(eventLoops);
+    Channel opened =
+        endpoints
+            .createEndpoint(2, 7, secret)
+            .openChannel(1, ChannelKind.EXIT_SIGNAL, eventLoops.next(), (_, _) -> {})
+            .join();
+    Path descriptor = Path.of("fd", String.valueOf(((UnixChannel) opened).fd().intValue()));
+    Path socket = Files.readSymbolicLink(Path.of("/proc/self").resolve(descriptor));
+
+    eventLoops.execute(() -> ExitSignal.takeSocket(opened));
+
+    Channel accepted = acceptedChannels.take();
+    waitUntil(() -> countThreadsHolding(descriptor, socket) == 1);
+    assertThat(accepted.closeFuture().await(200, MILLISECONDS)).isFalse();
+    accepted.close();
+    waitUntil(() -> countThreadsHolding(descriptor, socket) == 0);
+  }
+
+  @Test
+  void closedExitSignalDisconnectsPeerWhoseOtherChannelsAreOpen() throws Exception {
+    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
+    PeerEndpoint endpoint = endpoints.createEndpoint(1, 7, null);
+    PeerLinks links = new PeerLinks(endpoint, eventLoops.next(), 60_000, this);
+    eventLoops.submit(links::start).sync();
+    endpoint.startListening(eventLoops);
+    PeerEndpoint peer = endpoints.createEndpoint(2, 7, null);
+    List<Channel> channels =
+        Stream.of(ChannelKind.CONTROL, ChannelKind.LOG, ChannelKind.EXIT_SIGNAL)
+            .map(kind -> peer.openChannel(1, kind, eventLoops.next(), (_, _) -> {}).join())
+            .toList();
+
+    channels.getLast().close();
+
+    assertThat(disconnectedIds.take()).isEqualTo(2);
+    waitUntil(() -> channels.stream().noneMatch(Channel::isOpen));
+  }
+
+  private static int countThreadsHolding(Path descriptor, Path socket) throws IOException {
+    int count = 0;
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        try {
+          count += Files.readSymbolicLink(thread.resolve(descriptor)).equals(socket) ? 1 : 0;
+        } catch (FileSystemException _) {
+          // The thread has ended, or its table has no such descriptor.
+        }
+      }
+    }
+    return count;
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+
   @Override
   public void onMessage(PeerMessage message) {}
 
   @Override
-  public void onDisconnected(int peerId) {}
+  public void onDisconnected(int peerId) {
+ disconnectedIds.add(peerId);
+}
 }

@@ -1,5 +1,5 @@
 /*
- * An LD_PRELOAD library that injects disk and wall clock faults into one node. It maps the file
+ * An LD_PRELOAD library that injects disk, network and clock faults into one node. It maps the file
  * named by FAULT_SHIM_CONTROL_FILE, which FaultShim.java writes while the node runs.
  */
 #define _GNU_SOURCE
@@ -13,17 +13,19 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <time.h>
 #include <unistd.h>
 
-/* In the order of FaultShim.DiskState. */
-enum disk_state { HEALTHY, SYNC_STALLED, STALLED, SYNC_FAILING, FULL };
+/* In the order of FaultShim.DiskState. benchmarks/replicas.sh uses SLOW and the receive delay. */
+enum disk_state { HEALTHY, SYNC_STALLED, STALLED, SYNC_FAILING, FULL, SLOW };
 
 struct control {
     int32_t disk_state;
     int32_t clock_offset_seconds;
+    int32_t receive_delay_millis;
 };
 
 static const char *data_directory;
@@ -61,10 +63,12 @@ static bool is_data_file(int fd) {
 
 static void wait_while_stalled(int fd) {
     while (control->disk_state == STALLED && is_data_file(fd)) usleep(1000);
+    if (control->disk_state == SLOW && is_data_file(fd)) usleep(5000);
 }
 
 static bool admit_sync(void) {
     while (control->disk_state == STALLED || control->disk_state == SYNC_STALLED) usleep(1000);
+    if (control->disk_state == SLOW) usleep(200000);
     if (control->disk_state != SYNC_FAILING) return true;
     errno = EIO;
     return false;
@@ -108,6 +112,11 @@ ssize_t pread(int fd, void *buffer, size_t count, off_t offset) {
 
 ssize_t pread64(int fd, void *buffer, size_t count, off64_t offset) {
     return pread(fd, buffer, count, offset);
+}
+
+ssize_t recv(int fd, void *buffer, size_t count, int flags) {
+    if (control->receive_delay_millis > 0) usleep(control->receive_delay_millis * 1000);
+    return CALL_NEXT(recv, fd, buffer, count, flags);
 }
 
 int statvfs64(const char *path, struct statvfs64 *status) {

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -37,17 +39,22 @@ final class FailoverCommand implements Callable<Integer> {
 
   enum Fault {
     KILL,
+    KILL_WITH_LAG,
     PAUSE,
     TERMINATE,
     SWITCHOVER
   }
 
-  private record Trial(RunResult result, double recoveryMillis) {}
+  private record Trial(
+      RunResult result, double takeoverMillis, double recoveryMillis, String takeover) {}
 
   @Option(
       names = "--fault",
       paramLabel = "FAULT",
-      description = "KILL, PAUSE (until the trial ends), TERMINATE or SWITCHOVER.")
+      description = {
+        "KILL, PAUSE (until the trial ends), TERMINATE, SWITCHOVER, or KILL_WITH_LAG: a kill with a"
+            + " batch and 150 more transactions open, and two followers 10,000 events behind."
+      })
   Fault fault = Fault.KILL;
 
   @Option(names = "--trials", paramLabel = "COUNT", description = "Number of faults.")
@@ -108,6 +115,8 @@ final class FailoverCommand implements Callable<Integer> {
             " ",
             summarize("outage_ms", trials, trial -> trial.result().getOutageMillis()),
             summarize("longest_wait_ms", trials, trial -> trial.result().getLongestWaitMillis()),
+            summarize("latency_ms", trials, FailoverCommand::getMaxLatencyMillis),
+            summarize("takeover_ms", trials, Trial::takeoverMillis),
             summarize("p99_recovery_ms", trials, Trial::recoveryMillis),
             summarize("interrupted", trials, trial -> trial.result().total().interruptedCount()),
             summarize("failed", trials, trial -> trial.result().total().failedCount())));
@@ -117,11 +126,15 @@ final class FailoverCommand implements Callable<Integer> {
   private Trial runTrial(LocalCluster cluster, Target target)
       throws IOException, SQLException, InterruptedException {
     int victimId = cluster.waitForCoordinator();
+    long victimTerm = cluster.getStatus(victimId).orElseThrow().term();
     LedgerRun run =
         new LedgerRun(
             target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
     FutureTask<Long> injection =
         new FutureTask<>(() -> {
+          if (fault == Fault.KILL_WITH_LAG) {
+            return LaggingTakeover.killCoordinator(cluster, victimId, run);
+          }
           // A random phase relative to batches and heartbeats.
           Thread.sleep(ThreadLocalRandom.current().nextInt(1_000));
           long faultNanos = run.getElapsedNanos();
@@ -139,20 +152,43 @@ final class FailoverCommand implements Callable<Integer> {
       throw new IOException("cannot inject " + fault + ": " + e.getCause(), e);
     }
     switch (fault) {
-      case KILL, TERMINATE -> cluster.start(victimId);
+      case KILL, KILL_WITH_LAG, TERMINATE -> cluster.start(victimId);
       case PAUSE -> cluster.resume(victimId);
       case SWITCHOVER -> {}
     }
     cluster.waitUntilCaughtUp();
     long recoveryNanos = result.timeline().findRecoveryNanos(faultNanos, P99_LIMIT_MILLIS);
     return new Trial(
-        result, recoveryNanos < 0 ? Double.POSITIVE_INFINITY : (recoveryNanos - faultNanos) / 1e6);
+        result,
+        run.measureMillisToFirstWrite(findElectionStart(cluster, victimTerm + 1)),
+        recoveryNanos < 0 ? Double.POSITIVE_INFINITY : (recoveryNanos - faultNanos) / 1e6,
+        String.valueOf(
+            cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().lastTakeover()));
+  }
+
+  /** Reads from the nodes' logs when the first of them stood for {@code term}. */
+  private static Instant findElectionStart(LocalCluster cluster, long term) throws IOException {
+    List<Instant> starts = new ArrayList<>();
+    for (int nodeId : cluster.getNodeIds()) {
+      for (String line : Files.readAllLines(cluster.getLogFile(nodeId))) {
+        if (line.contains("standing for term " + term + " ")) {
+          starts.add(Instant.parse(line.substring(0, line.indexOf(' '))));
+        }
+      }
+    }
+    return starts.stream()
+        .min(Comparator.naturalOrder())
+        .orElseThrow(() -> new IOException("no node stood for term " + term));
+  }
+
+  private static double getMaxLatencyMillis(Trial trial) {
+    return Timeline.getPercentileMillis(trial.result().total().writes(), 100);
   }
 
   private void injectFault(LocalCluster cluster, int victimId)
       throws IOException, InterruptedException {
     switch (fault) {
-      case KILL -> cluster.kill(victimId);
+      case KILL, KILL_WITH_LAG -> cluster.kill(victimId);
       case PAUSE -> cluster.pause(victimId);
       case TERMINATE -> cluster.stop(victimId);
       case SWITCHOVER -> {
@@ -174,11 +210,14 @@ final class FailoverCommand implements Callable<Integer> {
     RunResult result = trial.result();
     System.out.printf(
         Locale.ROOT,
-        "trial=%d outage_ms=%.0f longest_wait_ms=%.0f p99_recovery_ms=%.0f write_tps=%.0f"
-            + " interrupted=%d uncertain=%d failed=%d steal_percent=%.1f errors=%s%n",
+        "trial=%d outage_ms=%.0f longest_wait_ms=%.0f latency_ms=%.0f takeover_ms=%.0f"
+            + " p99_recovery_ms=%.0f write_tps=%.0f"
+            + " interrupted=%d uncertain=%d failed=%d steal_percent=%.1f errors=%s%n  %s%n",
         number,
         result.getOutageMillis(),
         result.getLongestWaitMillis(),
+        getMaxLatencyMillis(trial),
+        trial.takeoverMillis(),
         trial.recoveryMillis(),
         result.total().writes().getTotalCount() / result.seconds(),
         result.total().interruptedCount(),
@@ -187,7 +226,8 @@ final class FailoverCommand implements Callable<Integer> {
         result.stealPercent(),
         result.errors().entrySet().stream()
             .map(entry -> entry.getKey() + ":" + entry.getValue().count().sum())
-            .collect(Collectors.joining(",")));
+            .collect(Collectors.joining(",")),
+        trial.takeover());
   }
 
   private static String summarize(String name, List<Trial> trials, ToDoubleFunction<Trial> metric) {

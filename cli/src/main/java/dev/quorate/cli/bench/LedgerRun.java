@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,7 @@ final class LedgerRun {
   private final Measurements measurements = new Measurements();
   private final List<Worker> workers = new ArrayList<>();
   private volatile long originNanos;
-  private Runnable batchListener = () -> {};
+  private volatile Runnable batchListener = () -> {};
 
   LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
     workload.validate();
@@ -58,6 +59,13 @@ final class LedgerRun {
     return System.nanoTime() - originNanos;
   }
 
+  /** Returns the time from {@code start}, which is in an outage, to the next acknowledged write. */
+  double measureMillisToFirstWrite(Instant start) {
+    long startNanos = getElapsedNanos() - Duration.between(start, Instant.now()).toNanos();
+    Long endNanos = measurements.findOutageEndNanos(startNanos);
+    return endNanos == null ? Double.POSITIVE_INFINITY : (endNanos - startNanos) / 1e6;
+  }
+
   /**
    * Runs the workload, with a line of {@code progress} every second. {@code onWarmedUp} runs on the
    * sampling thread, so it must not block.
@@ -73,7 +81,9 @@ final class LedgerRun {
     }
     if (workload.batchRate > 0) {
       addWorkers(
-          1, new ArrivalSchedule(workload.batchRate, false), _ -> mix.drawBatch(batchListener));
+          1,
+          new ArrivalSchedule(workload.batchRate, false),
+          _ -> mix.drawBatch(() -> batchListener.run()));
     }
     try {
       ParallelTasks.runAll(

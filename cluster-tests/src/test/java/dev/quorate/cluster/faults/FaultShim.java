@@ -15,7 +15,7 @@ import java.util.Map;
 final class FaultShim {
   private static final int DISK_STATE_OFFSET = 0;
   private static final int CLOCK_OFFSET_OFFSET = 4;
-  private static final int CONTROL_FILE_BYTES = 8;
+  private static final int CONTROL_FILE_BYTES = 12;
 
   private final Path directory;
 

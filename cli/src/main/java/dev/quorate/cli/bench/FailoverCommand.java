@@ -130,10 +130,12 @@ final class FailoverCommand implements Callable<Integer> {
     LedgerRun run =
         new LedgerRun(
             target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
+    LaggingTakeover lagging =
+        fault == Fault.KILL_WITH_LAG ? new LaggingTakeover(cluster, victimId) : null;
     FutureTask<Long> injection =
         new FutureTask<>(() -> {
-          if (fault == Fault.KILL_WITH_LAG) {
-            return LaggingTakeover.killCoordinator(cluster, victimId, run);
+          if (lagging != null) {
+            return lagging.killCoordinator(run);
           }
           // A random phase relative to batches and heartbeats.
           Thread.sleep(ThreadLocalRandom.current().nextInt(1_000));

@@ -91,6 +91,33 @@ class SessionFailoverIT {
     runLoad(SessionFailoverIT::incrementInTransaction, () -> cluster.stop(coordinatorId));
   }
 
+  @Test
+  void temporaryTableFollowsItsSessionAndIsFreedAfterIt() throws Exception {
+    String countOwners = "SELECT count(DISTINCT pid) FROM quorate_temporary_storage";
+    try (Connection observer = cluster.connect(followerIds.getLast());
+        Connection survivor = cluster.connect(followerIds.getFirst());
+        Connection victim = cluster.connect(coordinatorId)) {
+      execute(survivor, "CREATE TEMP TABLE scratch AS SELECT 1 AS n");
+      execute(victim, "CREATE TEMP TABLE scratch AS SELECT 100 AS n");
+      try (Connection closed = cluster.connect(followerIds.getFirst())) {
+        execute(closed, "CREATE TEMP TABLE scratch AS SELECT 200 AS n");
+        assertThat(queryLong(observer, countOwners)).isEqualTo(3);
+      }
+      cluster.kill(coordinatorId);
+      execute(survivor, "INSERT INTO scratch VALUES (2)");
+      cluster.start(coordinatorId);
+      while (queryLong(observer, countOwners) > 1) {
+        Thread.sleep(100);
+      }
+
+      assertThat(queryLong(survivor, "SELECT sum(n) FROM scratch")).isEqualTo(3);
+      execute(survivor, "DISCARD TEMP");
+      assertThatThrownBy(() -> execute(survivor, "TABLE scratch"))
+          .extracting("SQLState")
+          .isEqualTo("42P01");
+    }
+  }
+
   /** Runs {@code increment} on every follower around {@code fault}; no call may fail. */
   private void runLoad(Increment increment, Action fault) throws Exception {
     AtomicBoolean isStopping = new AtomicBoolean();

@@ -4,6 +4,7 @@ import dev.quorate.sql.builtin.AdvisoryLockFunctions;
 import dev.quorate.sql.builtin.IdempotencyKeys;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
+import dev.quorate.sql.builtin.TemporaryStorageFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ObjectNames;
@@ -25,6 +26,7 @@ final class BuiltInExtensions {
     all.add(new TransactionFunctions());
     all.add(new AdvisoryLockFunctions());
     all.add(new IdempotencyKeys());
+    all.add(new TemporaryStorageFunctions());
     all.add(new SystemCatalogs());
     all.addAll(extensions);
     return all;

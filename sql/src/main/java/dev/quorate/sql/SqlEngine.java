@@ -7,6 +7,8 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -112,7 +114,11 @@ public final class SqlEngine {
   /** Returns a context in which to resolve names, and to parse and format values. */
   public ExecutionContext createContext(SessionState session, Transaction transaction) {
     return new ExecutionContext(
-        environment, getCatalog(transaction), session, transaction, NO_PARAMETERS);
+        environment,
+        catalogStore.getCatalog(transaction, session.getSettings()),
+        session,
+        transaction,
+        NO_PARAMETERS);
   }
 
   /** Plans a {@code READ} or {@code WRITE} statement, which a read-only transaction can do. */
@@ -168,7 +174,11 @@ public final class SqlEngine {
       ResultSink sink) {
     ExecutionContext context =
         new ExecutionContext(
-            environment, getCatalog(transaction), session, transaction, parameters);
+            environment,
+            catalogStore.getCatalog(transaction, session.getSettings()),
+            session,
+            transaction,
+            parameters);
     CompiledStatement compiled = getPlan(statement, context);
     int parameterCount = compiled.description().parameterTypes().size();
     if (parameters.length < parameterCount) {
@@ -196,12 +206,23 @@ public final class SqlEngine {
    * Returns whether {@link #finishTransaction} must run before the session's transaction commits.
    */
   public boolean hasDeferredWork(SessionState session) {
-    return DeferredChecks.hasPendingChecks(session);
+    return DeferredChecks.hasPendingChecks(session) || hasCommitActions(session);
   }
 
-  /** Checks deferred constraints. If it throws, the transaction must be rolled back. */
+  /**
+   * Checks deferred constraints and runs ON COMMIT actions. If it throws, the transaction must be
+   * rolled back.
+   */
   public void finishTransaction(SessionState session, Transaction transaction) {
-    DeferredChecks.checkAll(createContext(session, transaction));
+    ExecutionContext context = createContext(session, transaction);
+    DeferredChecks.checkAll(context);
+    if (hasCommitActions(session) && transaction.hasEffects()) {
+      TemporaryDdl.runCommitActions(context, catalogStore);
+    }
+  }
+
+  private static boolean hasCommitActions(SessionState session) {
+    return TemporaryObjects.hasCommitActions(session.getSettings().getTemporaryObjects());
   }
 
   private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {

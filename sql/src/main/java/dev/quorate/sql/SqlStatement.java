@@ -19,7 +19,7 @@ public final class SqlStatement {
   private final StatementKind kind;
   private final int[] declaredTypeOids;
 
-  /** Newest first, and all for one catalog. A lost update costs only a replan. */
+  /** Newest first, and all for one permanent catalog. A lost update costs only a replan. */
   private volatile CompiledStatement[] plans = NO_PLANS;
 
   SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
@@ -68,7 +68,9 @@ public final class SqlStatement {
     Stream<CompiledStatement> kept =
         Arrays.stream(plans)
             .filter(old ->
-                old.catalog() == plan.catalog() && !old.environment().equals(plan.environment()));
+                old.catalog().getPermanent() == plan.catalog().getPermanent()
+                    && !(old.catalog() == plan.catalog()
+                        && old.environment().equals(plan.environment())));
     plans =
         Stream.concat(Stream.of(plan), kept)
             .limit(MAX_PLAN_COUNT)

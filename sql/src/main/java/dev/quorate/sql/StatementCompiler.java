@@ -107,7 +107,7 @@ final class StatementCompiler {
   private StatementPlan planExplain(UtilityStatement.Explain explain, Binder binder) {
     if (!(explain.statement() instanceof DataStatement data)) {
       throw SqlException.unsupported(
-          "EXPLAIN of a statement other than SELECT, INSERT, UPDATE or DELETE");
+          "EXPLAIN of a statement other than SELECT, INSERT, UPDATE, DELETE or MERGE");
     }
     binder.planStatement(data);
     return new ExplainPlan(

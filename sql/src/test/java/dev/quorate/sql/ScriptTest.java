@@ -61,7 +61,7 @@ class ScriptTest {
     try {
       TestSession.Result result = session.execute(sql);
       List<String> output = new ArrayList<>(result.formatRows());
-      if (result.tag.matches("(INSERT|UPDATE|DELETE) .*")
+      if (result.tag.matches("(INSERT|UPDATE|DELETE|MERGE) .*")
           || (result.tag.startsWith("SELECT") && result.columns.isEmpty())) {
         output.add(result.tag);
       }

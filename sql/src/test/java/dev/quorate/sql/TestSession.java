@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -83,15 +84,22 @@ public final class TestSession implements AutoCloseable {
     }
   }
 
+  private record Savepoint(int position, SessionSettings settings) {}
+
+  private static final AtomicInteger LAST_PROCESS_ID = new AtomicInteger();
+
   private final TestDatabase database;
   private final SessionState state;
-  private final Map<String, Integer> savepoints = new HashMap<>();
+  private final Map<String, Savepoint> savepoints = new HashMap<>();
   private UnaryOperator<Transaction> transactionDecorator = UnaryOperator.identity();
   private Transaction transaction;
+  private SessionSettings settingsAfterEnd;
 
   TestSession(TestDatabase database, String user) {
     this.database = database;
-    state = new SessionState("quorate", 1, SessionSettings.create(user, Map.of()));
+    state =
+        new SessionState(
+            "quorate", LAST_PROCESS_ID.incrementAndGet(), SessionSettings.create(user, Map.of()));
   }
 
   public void setTransactionDecorator(UnaryOperator<Transaction> decorator) {
@@ -198,15 +206,20 @@ public final class TestSession implements AutoCloseable {
       case TransactionStatement.Commit _ -> commit();
       case TransactionStatement.Rollback _ -> rollBack();
       case TransactionStatement.Savepoint savepoint ->
-          savepoints.put(savepoint.name(), transaction.createSavepoint());
-      case TransactionStatement.RollbackToSavepoint savepoint ->
-          transaction.rollbackToSavepoint(savepoints.get(savepoint.name()));
+          savepoints.put(
+              savepoint.name(),
+              new Savepoint(transaction.createSavepoint(), state.getSessionSettings()));
+      case TransactionStatement.RollbackToSavepoint savepoint -> {
+        transaction.rollbackToSavepoint(savepoints.get(savepoint.name()).position());
+        state.setSessionSettings(savepoints.get(savepoint.name()).settings());
+      }
       default -> throw new IllegalArgumentException("TestSession does not execute " + statement);
     }
   }
 
   private void begin(Transaction newTransaction, boolean isReadOnly, boolean isBlock) {
     transaction = transactionDecorator.apply(newTransaction);
+    settingsAfterEnd = state.getSessionSettings();
     state.beginTransaction(database.readClock());
     state.setTransactionModes("serializable", isReadOnly, isBlock);
   }
@@ -220,7 +233,7 @@ public final class TestSession implements AutoCloseable {
         });
       }
       transaction.commit().join();
-      state.setSessionSettings(state.getSessionSettings().dropLocalValues());
+      settingsAfterEnd = state.getSessionSettings().dropLocalValues();
     } catch (CompletionException e) {
       throw (RuntimeException) e.getCause();
     } finally {
@@ -232,6 +245,7 @@ public final class TestSession implements AutoCloseable {
     if (transaction != null) {
       transaction.rollback().join();
       transaction = null;
+      state.setSessionSettings(settingsAfterEnd);
     }
   }
 }

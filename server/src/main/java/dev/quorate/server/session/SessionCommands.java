@@ -192,6 +192,10 @@ final class SessionCommands {
             session.transaction.releaseResources();
             session.state.setSessionSettings(session.state.getSessionSettings().discardAll());
           }
+          if (target == SessionStatement.DiscardTarget.TEMP) {
+            session.state.setSessionSettings(
+                session.state.getSessionSettings().withTemporaryObjects("", ""));
+          }
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
             session.state.getSequenceValues().clear();
           }

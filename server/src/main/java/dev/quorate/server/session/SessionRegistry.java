@@ -19,6 +19,16 @@ final class SessionRegistry {
     firstProcessId = nodeId % (Integer.MAX_VALUE / IDS_PER_NODE) * IDS_PER_NODE;
   }
 
+  /** Returns the start of this node's range of process IDs, which no session gets. */
+  int getFirstProcessId() {
+    return firstProcessId;
+  }
+
+  /** Returns the exclusive end of that range. */
+  int getProcessIdLimit() {
+    return firstProcessId + IDS_PER_NODE;
+  }
+
   int allocateProcessId() {
     int processId;
     do {

@@ -56,6 +56,7 @@ public final class SqlServer implements AutoCloseable {
   private final Map<EventLoop, Router> routers = new HashMap<>();
   private final @Nullable ServerTls tls;
   private final Channel listener;
+  private final TemporaryStorageCollector temporaryStorageCollector;
   private volatile boolean isClosed;
 
   private SqlServer(NodeContext node, List<Extension> extensions) throws IOException {
@@ -71,6 +72,8 @@ public final class SqlServer implements AutoCloseable {
     refreshViews();
     tls = createTls(node.getConfig().secrets());
     listener = bindListener(node);
+    temporaryStorageCollector =
+        new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
     Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
         .description("Client sessions on this node")
         .register(node.getMeterRegistry());
@@ -85,6 +88,7 @@ public final class SqlServer implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    temporaryStorageCollector.close();
     listener.close().syncUninterruptibly();
     CompletableFuture<?>[] endings =
         services.registry().getSessions().stream()

@@ -5,7 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that reads or writes rows, and that can be prepared and explained. */
 public sealed interface DataStatement extends Statement
-    permits Query, DataStatement.Insert, DataStatement.Update, DataStatement.Delete {
+    permits Query,
+        DataStatement.Insert,
+        DataStatement.Update,
+        DataStatement.Delete,
+        DataStatement.Merge {
   @Nullable With with();
 
   /** A column that is written; {@code subscripts} is not empty for {@code column[i] = ...}. */
@@ -63,4 +67,26 @@ public sealed interface DataStatement extends Statement
       @Nullable Expr where,
       List<SelectItem> returning)
       implements DataStatement {}
+
+  record Merge(
+      @Nullable With with,
+      FromItem.Relation table,
+      FromItem source,
+      Expr on,
+      List<MergeClause> clauses)
+      implements DataStatement {}
+
+  /** {@code WHEN [NOT] MATCHED [AND condition] THEN action}. */
+  record MergeClause(boolean matched, @Nullable Expr condition, MergeAction action) {}
+
+  sealed interface MergeAction {
+    record DoNothing() implements MergeAction {}
+
+    /** The source of {@code insert} is one row of VALUES, or null. */
+    record InsertRow(Insert insert) implements MergeAction {}
+
+    record UpdateRow(List<Assignment> assignments) implements MergeAction {}
+
+    record DeleteRow() implements MergeAction {}
+  }
 }

@@ -32,14 +32,40 @@ public sealed interface DdlStatement extends Statement {
     TEMPORARY
   }
 
+  /** What happens to a temporary table when a transaction commits. */
+  enum OnCommit {
+    PRESERVE_ROWS,
+    DELETE_ROWS,
+    DROP
+  }
+
+  /** What follows the columns of a new table. */
+  record TableOptions(List<Option> storageOptions, @Nullable OnCommit onCommit) {}
+
+  enum LikeOption {
+    COMMENTS,
+    COMPRESSION,
+    CONSTRAINTS,
+    DEFAULTS,
+    GENERATED,
+    IDENTITY,
+    INDEXES,
+    STATISTICS,
+    STORAGE
+  }
+
+  /** {@code LIKE source}, written after {@code precedingColumnCount} column definitions. */
+  record Like(QualifiedName source, List<LikeOption> options, int precedingColumnCount) {}
+
   /** {@code CREATE TABLE}; {@code constraints} excludes those that are written on a column. */
   record CreateTable(
       QualifiedName name,
       boolean ifNotExists,
       Persistence persistence,
       List<ColumnDefinition> columns,
+      List<Like> likes,
       List<TableConstraint> constraints,
-      List<Option> storageOptions)
+      TableOptions options)
       implements DdlStatement {}
 
   record CreateTableAs(
@@ -47,6 +73,7 @@ public sealed interface DdlStatement extends Statement {
       boolean ifNotExists,
       Persistence persistence,
       List<String> columnNames,
+      @Nullable OnCommit onCommit,
       Query query,
       boolean withData)
       implements DdlStatement {}
@@ -70,7 +97,11 @@ public sealed interface DdlStatement extends Statement {
   record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Query query)
       implements DdlStatement {}
 
-  record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
+  record CreateSequence(
+      QualifiedName name,
+      boolean ifNotExists,
+      Persistence persistence,
+      List<SequenceOption> options)
       implements DdlStatement {}
 
   record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)

@@ -47,6 +47,9 @@ public final class Binder {
   /** The rows that an UPDATE or DELETE applies to, and the scope of its SET and RETURNING. */
   public record Target(Scope scope, BoundTable table, LogicalNode rows) {}
 
+  /** The join of a MERGE, and the scopes of its MATCHED and NOT MATCHED clauses. */
+  public record MergeInput(LogicalNode rows, Scope matchedScope, Scope sourceScope) {}
+
   private final StatementState statement;
   private final Planner planner;
 
@@ -188,6 +191,27 @@ public final class Binder {
     RowLock lock =
         new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(returnedValues));
     return planner.plan(new LogicalNode.Lock(target.rows(), lock), consumers);
+  }
+
+  /** Joins {@code source} to {@code table}, with an outer join if {@code keepsUnmatched}. */
+  public MergeInput bindMergeInput(
+      Scope outer, BoundTable table, FromItem source, Expr on, boolean keepsUnmatched) {
+    FromBinder.Result bound = new FromBinder(outer, null).bindItems(List.of(source));
+    Scope scope = outer.withTable(table).withSources(bound.sources());
+    LogicalNode rows =
+        new LogicalNode.Join(
+            keepsUnmatched ? FromItem.JoinType.LEFT : FromItem.JoinType.INNER,
+            bound.node(),
+            new LogicalNode.TableScan(table),
+            new ExpressionBinder(scope, Clause.JOIN).bindCondition(on, "JOIN/ON"));
+    return new MergeInput(rows, scope, outer.withSources(bound.sources()));
+  }
+
+  /** Plans a join that sets the key and value slots of {@code table}, and takes no lock. */
+  public Operator planMergeInput(MergeInput input, BoundTable table, List<Scalar> consumers) {
+    List<Scalar> required = new ArrayList<>(consumers);
+    required.addAll(table.getKeyAndValueSlots());
+    return planner.plan(input.rows(), required);
   }
 
   /** Returns the types of at least {@code minimumCount} parameters; call it after binding. */

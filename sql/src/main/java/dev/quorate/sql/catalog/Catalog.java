@@ -15,6 +15,7 @@ public final class Catalog {
   public static final int PG_CATALOG_OID = 11;
   public static final int PUBLIC_SCHEMA_OID = 2200;
   public static final int INFORMATION_SCHEMA_OID = 13000;
+  public static final int TEMPORARY_SCHEMA_OID = 13001;
   public static final int DATABASE_OID = 5;
   public static final int READ_ALL_DATA_ROLE_OID = 6181;
   public static final int WRITE_ALL_DATA_ROLE_OID = 6182;
@@ -33,7 +34,15 @@ public final class Catalog {
   private final CatalogMaps maps;
   private final List<Relation> systemRelations;
 
+  /** Null unless this is a session's overlay of temporary objects. */
+  private final @Nullable Catalog permanent;
+
   private Catalog(CatalogMaps maps, List<Relation> systemRelations) {
+    this(maps, systemRelations, null);
+  }
+
+  private Catalog(CatalogMaps maps, List<Relation> systemRelations, @Nullable Catalog permanent) {
+    this.permanent = permanent;
     this.maps = maps;
     this.systemRelations = systemRelations;
   }
@@ -62,6 +71,15 @@ public final class Catalog {
   /** Returns the stored schemas, roles, enums, tables, views or sequences. */
   public <T extends CatalogObject> List<T> list(Class<T> kind) {
     return maps.storedObjects.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Returns the version that this one overlays with temporary objects, or else this one. */
+  public Catalog getPermanent() {
+    return permanent == null ? this : permanent;
+  }
+
+  public List<Relation> listTemporaryRelations() {
+    return maps.temporaryRelations.values().stream().toList();
   }
 
   /** Returns the virtual tables and views of {@code pg_catalog} and {@code information_schema}. */
@@ -97,7 +115,9 @@ public final class Catalog {
   }
 
   public @Nullable Schema findSchema(String name) {
-    return findByName(Schema.class, CatalogMaps.GLOBAL_SCOPE, name);
+    return TemporaryObjects.isSchemaName(name)
+        ? find(Schema.class, TEMPORARY_SCHEMA_OID)
+        : findByName(Schema.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
   public @Nullable Role findRole(String name) {
@@ -183,6 +203,10 @@ public final class Catalog {
     CatalogMaps changed = maps.copy();
     changed.store(oid, object);
     return new Catalog(changed, systemRelations);
+  }
+
+  Catalog asOverlayOf(Catalog base) {
+    return new Catalog(maps, systemRelations, base);
   }
 
   Catalog withComments(int objectOid, List<Comment> comments) {

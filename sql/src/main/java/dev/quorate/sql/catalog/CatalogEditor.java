@@ -1,28 +1,57 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.ast.DdlStatement.OnCommit;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the catalog within one statement, under the schema lock. */
+/**
+ * Changes the catalog within one statement. Permanent objects need the schema lock; the session's
+ * temporary ones do not.
+ */
 public final class CatalogEditor {
   private final CatalogStore store;
   private final Transaction transaction;
+  private final SessionState session;
+  private final boolean holdsSchemaLock;
   private final Set<Integer> changedOids = new TreeSet<>();
-  private Catalog catalog;
-  private boolean hasChanges;
+  private final Map<Integer, OnCommit> onCommit;
+  private Catalog permanent;
 
-  CatalogEditor(CatalogStore store, Transaction transaction, Catalog catalog) {
+  /** {@link #permanent} with the temporary objects. */
+  private Catalog catalog;
+
+  private boolean hasPermanentChanges;
+  private boolean hasTemporaryChanges;
+
+  CatalogEditor(
+      CatalogStore store,
+      Transaction transaction,
+      SessionState session,
+      Catalog catalog,
+      boolean holdsSchemaLock) {
     this.store = store;
     this.transaction = transaction;
+    this.session = session;
     this.catalog = catalog;
+    this.holdsSchemaLock = holdsSchemaLock;
+    permanent = catalog.getPermanent();
+    onCommit =
+        new HashMap<>(
+            TemporaryObjects.decode(session.getSettings().getTemporaryObjects()).onCommit());
   }
 
   /** Returns the catalog with the changes so far. */
@@ -35,24 +64,36 @@ public final class CatalogEditor {
     return Math.toIntExact(transaction.allocateObjectId());
   }
 
+  /** Returns the session's temporary schema, which exists only while it has an object. */
+  public Schema openTemporarySchema() {
+    edit(true, old -> old.withObject(Catalog.TEMPORARY_SCHEMA_OID, TemporaryObjects.SCHEMA));
+    return TemporaryObjects.SCHEMA;
+  }
+
+  public OnCommit getOnCommit(int tableOid) {
+    return onCommit.getOrDefault(tableOid, OnCommit.PRESERVE_ROWS);
+  }
+
+  public void setOnCommit(int tableOid, OnCommit action) {
+    if (action != OnCommit.PRESERVE_ROWS) {
+      onCommit.put(tableOid, action);
+    }
+  }
+
   /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
   public void put(CatalogObject object) {
-
-    changedOids.add(object.oid());
+    boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
-    catalog = catalog.withObject(object.oid(), object);
+    store(object.oid(), object, isTemporary);
     if (changesType) {
-      catalog = catalog.withRefreshedColumnTypes();
+      edit(false, Catalog::withRefreshedColumnTypes);
     }
-    hasChanges = true;
   }
 
   /** Removes the object {@code oid} and its comments. */
   public void remove(int oid) {
-    changedOids.add(oid);
-    catalog = catalog.withObject(oid, null);
-    hasChanges = true;
     replaceComments(oid, List.of());
+    store(oid, null, isTemporary(oid));
   }
 
   /** Sets a comment, or removes it if {@code text} is null. */
@@ -68,7 +109,7 @@ public final class CatalogEditor {
   /** Writes the changes, and makes them visible to the transaction's later reads. */
   public void publish() {
     for (int oid : changedOids) {
-      CatalogObject object = catalog.find(CatalogObject.class, oid);
+      CatalogObject object = permanent.find(CatalogObject.class, oid);
       if (object == null) {
         transaction.delete(KeySpace.CATALOG.getPrefix(oid));
       } else {
@@ -77,18 +118,51 @@ public final class CatalogEditor {
       }
     }
     changedOids.clear();
-    if (hasChanges) {
+    if (hasPermanentChanges) {
       String stamp = UUID.randomUUID().toString();
       transaction.put(
           CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
       transaction.markSchemaChanged();
-      store.cache(stamp, catalog);
-      hasChanges = false;
+      store.cache(stamp, permanent);
+      hasPermanentChanges = false;
+    }
+    if (hasTemporaryChanges) {
+      publishTemporaryObjects();
+      hasTemporaryChanges = false;
+    }
+  }
+
+  private void publishTemporaryObjects() {
+    TemporaryStorage.updateClaims(transaction, session.getProcessId(), catalog);
+    // A rerun would start from the changed session state.
+    transaction.forbidRerun();
+    Set<Integer> droppedAtCommit = new HashSet<>(onCommit.keySet());
+    droppedAtCommit.removeIf(oid -> getOnCommit(oid) != OnCommit.DROP);
+    String current = TemporaryObjects.collect(catalog, onCommit, Set.of()).encode();
+    String afterCommit =
+        droppedAtCommit.isEmpty()
+            ? current
+            : TemporaryObjects.collect(catalog, onCommit, droppedAtCommit).encode();
+    session.setSessionSettings(
+        session.getSessionSettings().withTemporaryObjects(current, afterCommit));
+  }
+
+  private void store(int oid, @Nullable CatalogObject object, boolean isTemporary) {
+    requireNotTemporarySchema(oid);
+    edit(isTemporary, old -> old.withObject(oid, object));
+    if (!isTemporary) {
+      changedOids.add(oid);
     }
   }
 
   private void replaceComments(int objectOid, List<Comment> comments) {
     if (comments.equals(catalog.getComments(objectOid))) {
+      return;
+    }
+    requireNotTemporarySchema(objectOid);
+    boolean isTemporary = isTemporary(objectOid);
+    edit(isTemporary, old -> old.withComments(objectOid, comments));
+    if (isTemporary) {
       return;
     }
     byte[] key = KeySpace.COMMENT.getPrefix(objectOid);
@@ -97,7 +171,36 @@ public final class CatalogEditor {
     } else {
       transaction.put(key, CatalogCodec.encode(comments.toArray(Comment[]::new)), ColumnMasks.ALL);
     }
-    catalog = catalog.withComments(objectOid, comments);
-    hasChanges = true;
+  }
+
+  private void edit(boolean isTemporary, UnaryOperator<Catalog> change) {
+    if (isTemporary) {
+      catalog = change.apply(catalog);
+      hasTemporaryChanges = true;
+      return;
+    }
+    if (!holdsSchemaLock) {
+      throw SqlException.unsupported("changing a permanent object through a temporary one");
+    }
+    boolean hasOverlay = catalog != permanent;
+    permanent = change.apply(permanent);
+    catalog = hasOverlay ? change.apply(catalog) : permanent;
+    hasPermanentChanges = true;
+  }
+
+  /** Returns whether {@code oid} is, or was until this statement, part of a temporary object. */
+  private boolean isTemporary(int oid) {
+    return catalog != permanent
+        && permanent.find(CatalogObject.class, oid) == null
+        && permanent.getComments(oid).isEmpty()
+        && (!catalog.getComments(oid).isEmpty()
+            || catalog.listTemporaryRelations().stream()
+                .anyMatch(relation -> TemporaryObjects.listOids(relation).contains(oid)));
+  }
+
+  private static void requireNotTemporarySchema(int oid) {
+    if (oid == Catalog.TEMPORARY_SCHEMA_OID) {
+      throw SqlException.unsupported("changing the temporary schema");
+    }
   }
 }

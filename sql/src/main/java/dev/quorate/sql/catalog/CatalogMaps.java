@@ -21,6 +21,8 @@ final class CatalogMaps {
   PMap<Integer, CatalogObject> storedObjects = TreePMap.empty();
   PMap<Integer, List<Comment>> commentsByObject = TreePMap.empty();
 
+  PMap<Integer, Relation> temporaryRelations = TreePMap.empty();
+
   /** This and the next include the indexes and the system relations. */
   PMap<Integer, CatalogObject> objectsByOid = HashTreePMap.empty();
 
@@ -33,6 +35,7 @@ final class CatalogMaps {
     CatalogMaps copy = new CatalogMaps();
     copy.storedObjects = storedObjects;
     copy.commentsByObject = commentsByObject;
+    copy.temporaryRelations = temporaryRelations;
     copy.objectsByOid = objectsByOid;
     copy.objectsByName = objectsByName;
     copy.enumTypesByOid = enumTypesByOid;
@@ -48,6 +51,10 @@ final class CatalogMaps {
       index(old, false);
     }
     storedObjects = object == null ? storedObjects.minus(oid) : storedObjects.plus(oid, object);
+    temporaryRelations =
+        object instanceof Relation relation && relation.isTemporary()
+            ? temporaryRelations.plus(oid, relation)
+            : temporaryRelations.minus(oid);
     if (object != null) {
       index(object, true);
     }

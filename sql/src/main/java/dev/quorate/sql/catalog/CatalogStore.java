@@ -2,6 +2,8 @@ package dev.quorate.sql.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
@@ -28,6 +30,10 @@ public final class CatalogStore {
   private static final byte[] FIRST_OBJECT_KEY = KeySpace.CATALOG.getPrefix(1);
   private static final int MAX_CACHED_CATALOG_COUNT = 16;
 
+  private static final int MAX_CACHED_OVERLAY_LENGTH = 8 << 20;
+
+  private record OverlayKey(Catalog permanent, String temporaryObjects) {}
+
   private record Versioned(long schemaVersion, Catalog catalog) {}
 
   /** A decoded catalog, and the stored values that it came from by their keys. */
@@ -36,6 +42,11 @@ public final class CatalogStore {
   private final Catalog initialCatalog;
   private final Cache<String, Catalog> catalogsByStamp =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CATALOG_COUNT).build();
+  private final Cache<OverlayKey, Catalog> overlays =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_OVERLAY_LENGTH)
+          .<OverlayKey, Catalog>weigher((key, _) -> key.temporaryObjects().length())
+          .build();
   private volatile @Nullable Versioned newest;
   private volatile Decoded lastDecoded;
 
@@ -65,15 +76,36 @@ public final class CatalogStore {
     return catalog;
   }
 
+  /** Returns that catalog with the temporary objects that {@code settings} carry. */
+  public Catalog getCatalog(Transaction transaction, Settings settings) {
+    return addOverlay(getCatalog(transaction), settings);
+  }
+
   /** Locks the schema and returns an editor of its newest version. */
-  public CatalogEditor startEditing(Transaction transaction) {
+  public CatalogEditor startEditing(Transaction transaction, SessionState session) {
     transaction.lockSchema();
     Catalog catalog = findByStamp(transaction);
-    CatalogEditor editor = new CatalogEditor(this, transaction, catalog);
+    CatalogEditor editor =
+        new CatalogEditor(
+            this, transaction, session, addOverlay(catalog, session.getSettings()), true);
     if (catalog == initialCatalog) {
       catalog.list(CatalogObject.class).forEach(editor::put);
     }
     return editor;
+  }
+
+  /** Returns an editor of the session's temporary objects alone, which takes no lock. */
+  public CatalogEditor startEditingTemporaryObjects(Transaction transaction, SessionState session) {
+    return new CatalogEditor(
+        this, transaction, session, getCatalog(transaction, session.getSettings()), false);
+  }
+
+  private Catalog addOverlay(Catalog permanent, Settings settings) {
+    String text = settings.getTemporaryObjects();
+    return text.isEmpty()
+        ? permanent
+        : overlays.get(
+            new OverlayKey(permanent, text), _ -> TemporaryObjects.decode(text).overlay(permanent));
   }
 
   void cache(String stamp, Catalog catalog) {

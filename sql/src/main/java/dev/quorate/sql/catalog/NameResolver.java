@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class NameResolver {
   private final Catalog catalog;
   private final Role role;
+  private final boolean searchesTemporarySchema;
   private final List<Schema> pathSchemas = new ArrayList<>();
   private final List<View.Reference> viewReferences;
   private final Set<Integer> usedTableOids;
@@ -28,17 +29,19 @@ public final class NameResolver {
 
   /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
   public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
-    this(catalog, role, searchPath, List.of(), new LinkedHashSet<>());
+    this(catalog, role, searchPath, true, List.of(), new LinkedHashSet<>());
   }
 
   private NameResolver(
       Catalog catalog,
       Role role,
       List<String> searchPath,
+      boolean searchesTemporarySchema,
       List<View.Reference> viewReferences,
       Set<Integer> usedTableOids) {
     this.catalog = catalog;
     this.role = role;
+    this.searchesTemporarySchema = searchesTemporarySchema;
     this.viewReferences = viewReferences;
     this.usedTableOids = usedTableOids;
     for (String name : searchPath) {
@@ -54,14 +57,19 @@ public final class NameResolver {
   /** Returns the resolver for stored expressions, which mean the same to every session. */
   public static NameResolver forStoredExpressions(Catalog catalog) {
     return new NameResolver(
-        catalog, catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID), Catalog.STORED_SEARCH_PATH);
+        catalog,
+        catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID),
+        Catalog.STORED_SEARCH_PATH,
+        false,
+        List.of(),
+        new LinkedHashSet<>());
   }
 
   /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
   public NameResolver forView(View view) {
     Role owner = catalog.get(Role.class, view.acl().ownerOid());
     return new NameResolver(
-        catalog, owner, Catalog.STORED_SEARCH_PATH, view.references(), usedTableOids);
+        catalog, owner, Catalog.STORED_SEARCH_PATH, false, view.references(), usedTableOids);
   }
 
   public Catalog getCatalog() {
@@ -78,6 +86,13 @@ public final class NameResolver {
     Schema systemSchema = catalog.get(Schema.class, Catalog.PG_CATALOG_OID);
     if (includeImplicit && !schemas.contains(systemSchema)) {
       schemas.addFirst(systemSchema);
+    }
+    Schema temporarySchema = catalog.find(Schema.class, Catalog.TEMPORARY_SCHEMA_OID);
+    if (includeImplicit
+        && searchesTemporarySchema
+        && temporarySchema != null
+        && !schemas.contains(temporarySchema)) {
+      schemas.addFirst(temporarySchema);
     }
     return schemas;
   }
@@ -108,7 +123,9 @@ public final class NameResolver {
           SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
     }
     Schema schema = name.schema() == null ? pathSchemas.getFirst() : resolveSchema(name.schema());
-
+    if (schema.isTemporary()) {
+      throw SqlException.unsupported("a temporary object other than a new table or sequence");
+    }
     requirePermission(
         !schema.isSystem() && catalog.hasPrivilege(role, schema.acl(), Privilege.CREATE),
         "schema",

@@ -14,6 +14,10 @@ public interface Relation extends CatalogObject {
   /** Returns the columns by position, dropped ones included. */
   List<Column> columns();
 
+  default boolean isTemporary() {
+    return schemaOid() == Catalog.TEMPORARY_SCHEMA_OID;
+  }
+
   /** Returns the position of the column called {@code name}, or -1. */
   default int findColumn(String name) {
     List<Column> columns = columns();

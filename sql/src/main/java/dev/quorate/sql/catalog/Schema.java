@@ -6,4 +6,8 @@ public record Schema(int oid, String name, Acl acl) implements CatalogObject {
   public boolean isSystem() {
     return oid == Catalog.PG_CATALOG_OID || oid == Catalog.INFORMATION_SCHEMA_OID;
   }
+
+  public boolean isTemporary() {
+    return oid == Catalog.TEMPORARY_SCHEMA_OID;
+  }
 }

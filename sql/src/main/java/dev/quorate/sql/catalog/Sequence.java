@@ -63,6 +63,21 @@ public record Sequence(
         oid, schemaOid, name, acl, newStorageId, newFirstValue, type, range, cacheSize, owner);
   }
 
+  /** Returns this unused sequence with the range and cache size of {@code other}. */
+  public Sequence withParametersOf(Sequence other) {
+    return new Sequence(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        other.range.start(),
+        type,
+        other.range,
+        other.cacheSize,
+        owner);
+  }
+
   public Sequence withOwner(@Nullable Owner newOwner) {
     return new Sequence(
         oid, schemaOid, name, acl, storageId, firstValue, type, range, cacheSize, newOwner);

@@ -22,7 +22,7 @@ public final class BulkLoad {
   /** Starts with the rows that {@code table} has, those of the running statement included. */
   public BulkLoad(ExecutionContext context, CatalogStore store, Table table) {
     Transaction transaction = context.getTransaction();
-    ddl = new DdlContext(context, transaction, store);
+    ddl = new DdlContext(context, transaction, store, table.isTemporary());
     transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));

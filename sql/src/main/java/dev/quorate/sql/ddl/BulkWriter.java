@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.RowKeys;
 import dev.quorate.sql.dml.TableExpressions;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The first entries are written by the statement's transaction. The rest go through a {@link
  * StorageLoader}, after a side transaction has recorded the storage as pending. The statement's
  * transaction deletes that record. So if it does not commit, the next schema change finds the
- * record and frees the storage.
+ * record and frees the storage. A temporary table's storage is claimed for its session instead.
  */
 final class BulkWriter {
   /** Makes the error for a {@code row} that is a duplicate in {@code index}. */
@@ -146,7 +147,7 @@ final class BulkWriter {
     }
     sorter.close();
     flush();
-    if (loader != null) {
+    if (loader != null && !expressions.getTable().isTemporary()) {
       storageIds.forEach(id -> transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
     }
   }
@@ -222,7 +223,12 @@ final class BulkWriter {
 
   private int markStorageAsPending(Transaction side) {
     for (int id : storageIds) {
-      side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL);
+      if (expressions.getTable().isTemporary()) {
+        TemporaryStorage.claimKeyRange(
+            side, new TemporaryStorage.Claim(context.getSession().getProcessId(), id));
+      } else {
+        side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL);
+      }
     }
     return storageIds.size();
   }

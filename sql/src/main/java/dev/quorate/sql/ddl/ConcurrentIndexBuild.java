@@ -56,7 +56,6 @@ final class ConcurrentIndexBuild {
 
   static void run(
       ExecutionContext context, CatalogStore store, DdlStatement.CreateIndex statement) {
-    context.requireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
     context.getTransaction().forbidRerun();
     // The statement then logs a commit of its own, which makes the side transactions durable.
     context.getTransaction().revealId();
@@ -78,7 +77,7 @@ final class ConcurrentIndexBuild {
     return SideTransactions.run(
         context,
         side -> {
-          DdlContext ddl = new DdlContext(context, side, store);
+          DdlContext ddl = new DdlContext(context, side, store, false);
           T result = change.apply(ddl);
           ddl.editor.publish();
           return result;

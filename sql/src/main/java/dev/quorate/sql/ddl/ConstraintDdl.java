@@ -106,31 +106,22 @@ final class ConstraintDdl {
     if (definition.deferral() != TableConstraint.Deferral.NOT_DEFERRABLE) {
       throw SqlException.unsupported("a deferrable unique or primary key constraint");
     }
-    if (definition.primary() && table.findPrimaryKey() != null) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+    if (definition.primary()) {
+      requireNoPrimaryKey(table);
     }
     Index index =
         definition.existingIndex() == null
             ? defineIndex(context, table, definition)
             : adoptIndex(context, table, definition, definition.existingIndex());
-    List<Integer> columns = index.keys().stream().map(Index.Key::position).toList();
     if (definition.name() == null
         && context.isKnownEmpty(table)
         && table.indexes().stream().anyMatch(other -> isRedundant(index, other))) {
       return;
     }
-    Table changed =
-        table.withConstraint(
-            new Constraint.Unique(
-                context.editor.allocateId(),
-                index.name(),
-                columns,
-                index.oid(),
-                definition.primary()));
+    Table changed = addUnique(context, table, index);
     if (definition.primary()) {
-      for (int position : columns) {
+      for (Index.Key key : index.keys()) {
+        int position = key.position();
         changed = changed.withColumn(position, changed.columns().get(position).withNotNull(true));
       }
       StorageBuilder.changePrimaryKey(context, table, changed.withIndex(index));
@@ -139,6 +130,22 @@ final class ConstraintDdl {
     } else {
       context.editor.put(changed.withIndex(index));
     }
+  }
+
+  static void requireNoPrimaryKey(Table table) {
+    if (table.findPrimaryKey() != null) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+    }
+  }
+
+  /** Returns {@code table} with the constraint that {@code index} enforces. */
+  static Table addUnique(DdlContext context, Table table, Index index) {
+    List<Integer> columns = index.keys().stream().map(Index.Key::position).toList();
+    return table.withConstraint(
+        new Constraint.Unique(
+            context.editor.allocateId(), index.name(), columns, index.oid(), index.isPrimary()));
   }
 
   private static boolean isRedundant(Index index, Index other) {
@@ -229,6 +236,7 @@ final class ConstraintDdl {
     NameResolver resolver = context.createResolver();
     Table parent = resolver.resolveTable(definition.referencedTable());
     resolver.requirePrivilege(parent, Privilege.REFERENCES);
+    TemporaryDdl.checkForeignKey(context, table, parent);
     context.transaction.lockTable(parent.oid(), TableLockMode.SHARE);
     String role = "referenced in foreign key constraint";
     List<Integer> columns =

@@ -32,12 +32,23 @@ final class DdlContext {
   private final ExecutionContext statementContext;
   private final Set<Integer> emptyTableOids = new HashSet<>();
 
-  /** Takes the schema lock in {@code transaction}: the statement's own, or a side transaction. */
-  DdlContext(ExecutionContext statementContext, Transaction transaction, CatalogStore store) {
+  /**
+   * Starts a change in {@code transaction}: the statement's own, or a side transaction. It takes
+   * the schema lock unless the change {@code isTemporaryOnly}.
+   */
+  DdlContext(
+      ExecutionContext statementContext,
+      Transaction transaction,
+      CatalogStore store,
+      boolean isTemporaryOnly) {
     this.statementContext = statementContext;
     this.transaction = transaction;
-    editor = store.startEditing(transaction);
-    BulkWriter.discardAbandonedStorage(this);
+    if (isTemporaryOnly) {
+      editor = store.startEditingTemporaryObjects(transaction, statementContext.getSession());
+    } else {
+      editor = store.startEditing(transaction, statementContext.getSession());
+      BulkWriter.discardAbandonedStorage(this);
+    }
   }
 
   Catalog getCatalog() {

@@ -22,11 +22,17 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
     // Schema changes compile expressions and rebuild the catalog, which is too slow for an event
     // loop.
     execution.requireBlocking();
+    boolean isTemporaryOnly = TemporaryDdl.isTemporaryOnly(execution, statement);
     if (statement instanceof DdlStatement.CreateIndex create && create.concurrently()) {
-      ConcurrentIndexBuild.run(execution, store, create);
-      return CommandResult.of(command);
+      execution.requireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
+      // A temporary table has no other writer to keep running.
+      if (!isTemporaryOnly) {
+        ConcurrentIndexBuild.run(execution, store, create);
+        return CommandResult.of(command);
+      }
     }
-    DdlContext context = new DdlContext(execution, execution.getTransaction(), store);
+    DdlContext context =
+        new DdlContext(execution, execution.getTransaction(), store, isTemporaryOnly);
     CommandResult result = CommandResult.of(command);
     switch (statement) {
       case DdlStatement.CreateTable create -> TableCreation.create(context, create);

@@ -30,7 +30,10 @@ public final class Maintenance {
   public static CommandResult analyze(
       ExecutionContext context, CatalogStore store, List<QualifiedName> names) {
     context.requireBlocking();
-    CatalogEditor editor = store.startEditing(context.getTransaction());
+    CatalogEditor editor =
+        TemporaryDdl.areTemporary(context, names)
+            ? store.startEditingTemporaryObjects(context.getTransaction(), context.getSession())
+            : store.startEditing(context.getTransaction(), context.getSession());
     for (Table table : resolveTables(context.withCatalog(editor.getCatalog()), names)) {
       if (editor.getCatalog().isMember(context.getCurrentRole(), table.acl().ownerOid())) {
         editor.put(table.withEstimatedRowCount(estimateRowCount(context.getTransaction(), table)));

@@ -16,6 +16,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -132,6 +133,10 @@ final class ObjectAlteration {
   }
 
   private static void move(DdlContext context, CatalogObject object, String schemaName) {
+    if ((object instanceof Relation relation && relation.isTemporary())
+        || TemporaryObjects.isSchemaName(schemaName)) {
+      throw SqlException.unsupported("moving an object into or out of the temporary schema");
+    }
     int schemaOid =
         context
             .createResolver()

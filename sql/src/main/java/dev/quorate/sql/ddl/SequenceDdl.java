@@ -22,7 +22,8 @@ final class SequenceDdl {
   private SequenceDdl() {}
 
   static void create(DdlContext context, DdlStatement.CreateSequence statement) {
-    Schema schema = context.createResolver().resolveCreationSchema(statement.name());
+    Schema schema =
+        TemporaryDdl.resolveCreationSchema(context, statement.name(), statement.persistence());
     if (context.checkRelationNameIsFree(
         schema.oid(), statement.name().name(), statement.ifNotExists())) {
       create(

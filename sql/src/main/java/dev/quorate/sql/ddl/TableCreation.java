@@ -24,37 +24,60 @@ final class TableCreation {
   private TableCreation() {}
 
   static void create(DdlContext context, DdlStatement.CreateTable statement) {
+    List<TableCopy> copies =
+        statement.likes().stream().map(like -> new TableCopy(context, like)).toList();
     Table table =
-        createEmpty(context, statement.name(), statement.ifNotExists(), statement.persistence());
+        createEmpty(
+            context,
+            statement.name(),
+            statement.ifNotExists(),
+            statement.persistence(),
+            statement.options().onCommit());
     if (table == null) {
       return;
     }
     context.markEmpty(table.oid());
+    List<ColumnDefinition> columns = statement.columns();
+    int copyIndex = 0;
+    for (int index = 0; index <= columns.size(); index++) {
+      while (copyIndex < copies.size()
+          && statement.likes().get(copyIndex).precedingColumnCount() == index) {
+        table = copies.get(copyIndex++).appendColumns(table);
+      }
+      if (index < columns.size()) {
+        table = ColumnDefinitions.append(context, table, columns.get(index));
+      }
+    }
+    context.editor.put(table);
     List<TableConstraint> constraints = new ArrayList<>();
-    for (ColumnDefinition column : statement.columns()) {
-      table = ColumnDefinitions.append(context, table, column);
+    for (ColumnDefinition column : columns) {
+      table =
+          ColumnDefinitions.addValueSource(
+              context, table, table.resolveColumn(column.name()), column);
       constraints.addAll(column.constraints());
     }
     constraints.addAll(statement.constraints());
-    context.editor.put(table);
-    for (int position = 0; position < table.columns().size(); position++) {
-      table =
-          ColumnDefinitions.addValueSource(
-              context, table, position, statement.columns().get(position));
-    }
     for (int position = 0; position < table.columns().size(); position++) {
       if (table.columns().get(position).generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, table, position);
       }
     }
     context.editor.put(table);
+    for (TableCopy copy : copies) {
+      copy.copyProperties(table.oid());
+    }
     ConstraintDdl.addAll(context, table.oid(), constraints);
   }
 
   static CommandResult createAs(DdlContext context, DdlStatement.CreateTableAs statement) {
     CommandResult withoutRows = CommandResult.of("CREATE TABLE AS");
     Table table =
-        createEmpty(context, statement.name(), statement.ifNotExists(), statement.persistence());
+        createEmpty(
+            context,
+            statement.name(),
+            statement.ifNotExists(),
+            statement.persistence(),
+            statement.onCommit());
     if (table == null) {
       return withoutRows;
     }
@@ -85,11 +108,13 @@ final class TableCreation {
       DdlContext context,
       QualifiedName name,
       boolean ifNotExists,
-      DdlStatement.Persistence persistence) {
-    if (persistence == DdlStatement.Persistence.TEMPORARY) {
-      throw SqlException.unsupported("CREATE TEMPORARY TABLE");
+      DdlStatement.Persistence persistence,
+      DdlStatement.@Nullable OnCommit onCommit) {
+    Schema schema = TemporaryDdl.resolveCreationSchema(context, name, persistence);
+    if (onCommit != null && !schema.isTemporary()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
     }
-    Schema schema = context.createResolver().resolveCreationSchema(name);
     if (!context.checkRelationNameIsFree(schema.oid(), name.name(), ifNotExists)) {
       return null;
     }
@@ -98,6 +123,9 @@ final class TableCreation {
           SqlState.DUPLICATE_OBJECT, "type \"" + name.name() + "\" already exists");
     }
     int oid = context.editor.allocateId();
+    if (onCommit != null) {
+      context.editor.setOnCommit(oid, onCommit);
+    }
     return new Table(
         oid,
         schema.oid(),

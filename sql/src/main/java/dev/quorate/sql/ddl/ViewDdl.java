@@ -42,6 +42,9 @@ final class ViewDdl {
     List<Column> columns =
         ColumnDefinitions.fromResult(
             binder.planStatement(query).columns(), statement.columnNames());
+    if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
+      throw SqlException.unsupported("a view of a temporary table");
+    }
     List<View.Reference> references = new ArrayList<>();
     resolver
         .getResolvedRelations()

@@ -15,7 +15,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The plan of a SELECT, INSERT, UPDATE or DELETE statement. */
+/** The plan of a SELECT, INSERT, UPDATE, DELETE or MERGE statement. */
 public final class DataPlan implements StatementPlan {
   private final QueryPlan plan;
   private final Scalar[] outputs;
@@ -34,6 +34,7 @@ public final class DataPlan implements StatementPlan {
           case DataStatement.Insert _ -> "INSERT 0";
           case DataStatement.Update _ -> "UPDATE";
           case DataStatement.Delete _ -> "DELETE";
+          case DataStatement.Merge _ -> "MERGE";
         };
   }
 

@@ -131,7 +131,7 @@ public final class DeferredChecks implements SessionState.Resource {
   private static List<Constraint> resolveConstraints(NameResolver resolver, QualifiedName name) {
     for (Schema schema :
         name.schema() == null
-            ? resolver.getPathSchemas(false)
+            ? resolver.getPathSchemas(true)
             : List.of(resolver.resolveSchema(name.schema()))) {
       List<Constraint> found =
           resolver.getCatalog().list(Table.class).stream()

@@ -24,7 +24,7 @@ import dev.quorate.transaction.LockMode;
 import java.util.List;
 import java.util.SortedMap;
 
-/** Plans INSERT, UPDATE and DELETE. A plan yields one row for each row that it writes. */
+/** Plans INSERT, UPDATE, DELETE and MERGE. A plan yields one row for each row that it writes. */
 public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     implements ModificationPlanner {
   /** Returns a binder that can plan any data statement. */
@@ -50,6 +50,12 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
       case DataStatement.Delete delete -> {
         BoundTable table = bindTarget(binder, delete.table(), Privilege.DELETE);
         yield checkReads(binder, table, planDelete(binder, scope, table, delete));
+      }
+      case DataStatement.Merge merge -> {
+        Privilege privilege = MergePlanner.getPrivilege(merge.clauses().getFirst().action());
+        BoundTable table = bindTarget(binder, merge.table(), privilege);
+        yield checkReads(
+            binder, table, new MergePlanner(context, resolver, binder, table).plan(scope, merge));
       }
       case Query _ -> throw new IllegalArgumentException("a query is not a modification");
     };

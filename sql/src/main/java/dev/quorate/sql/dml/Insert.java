@@ -63,11 +63,7 @@ record Insert(
   }
 
   private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
-    Object[] row = new Object[values.length];
-    for (int position = 0; position < row.length; position++) {
-      row[position] = values[position].evaluate(frame, context);
-    }
-    inserter.prepare(context, row);
+    Object[] row = inserter.prepare(context, values, frame);
     if (conflictHandler != null) {
       byte[] conflictingKey = conflictHandler.findConflict(context, row);
       if (conflictingKey != null) {

@@ -129,6 +129,14 @@ final class InsertPlanner {
     return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
   }
 
+  /** Binds the statement of a MERGE action, and returns a value for every column. */
+  Scalar[] bindOnlyRow() {
+    Query query = insert.source();
+    return query == null
+        ? completeRow(new Scalar[defaults.length])
+        : bindRow(((Query.Values) query.body()).rows().getFirst());
+  }
+
   /** Returns whether {@code values} is one row that calls a set-returning function. */
   private boolean expandsSet(Query.Values values) {
     return values.rows().size() == 1

@@ -3,6 +3,7 @@ package dev.quorate.sql.dml;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -30,6 +31,16 @@ public final class RowInserter {
         table.getConstraints(Constraint.ForeignKey.class).stream()
             .map(foreignKey -> new ForeignKeyEnforcer(expressions.getCatalog(), table, foreignKey))
             .toArray(ForeignKeyEnforcer[]::new);
+  }
+
+  /** Evaluates a value for every column, and returns the prepared row. */
+  Object[] prepare(ExecutionContext context, Scalar[] values, Object[] frame) {
+    Object[] row = new Object[values.length];
+    for (int position = 0; position < row.length; position++) {
+      row[position] = values[position].evaluate(frame, context);
+    }
+    prepare(context, row);
+    return row;
   }
 
   /** Sets the generated columns of {@code row}, and checks NOT NULL and CHECK. */

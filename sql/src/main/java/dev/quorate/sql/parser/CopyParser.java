@@ -18,7 +18,7 @@ final class CopyParser {
   static UtilityStatement parseCopy(TokenStream tokens) {
     tokens.expect("copy");
     if (tokens.isAt("(")) {
-      DataStatement query = tokens.parseParenthesized(() -> DmlParser.parseDataStatement(tokens));
+      DataStatement query = DmlParser.parseNestedStatement(tokens, "COPY");
       tokens.expect("to");
       return new UtilityStatement.CopyQueryTo(query, parseStreamAndOptions(tokens, false));
     }

@@ -2,6 +2,8 @@ package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.LikeOption;
+import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.ast.DdlStatement.Persistence;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Option;
@@ -12,6 +14,7 @@ import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,7 +53,9 @@ final class CreateParser {
     boolean isUser = tokens.isAt("user");
     DdlStatement.ObjectKind kind = ObjectParser.parseKind(tokens, "CREATE");
     tokens.require(!orReplace || kind == DdlStatement.ObjectKind.VIEW);
-    if (persistence != Persistence.PERMANENT && kind != DdlStatement.ObjectKind.TABLE) {
+    if (persistence != Persistence.PERMANENT
+        && kind != DdlStatement.ObjectKind.TABLE
+        && kind != DdlStatement.ObjectKind.SEQUENCE) {
       throw tokens.createUnsupportedError("CREATE " + persistence + " " + kind);
     }
     return switch (kind) {
@@ -60,7 +65,10 @@ final class CreateParser {
       case SEQUENCE -> {
         boolean ifNotExists = parseIfNotExists(tokens);
         yield new DdlStatement.CreateSequence(
-            tokens.parseQualifiedName(), ifNotExists, OptionParser.parseSequenceOptions(tokens));
+            tokens.parseQualifiedName(),
+            ifNotExists,
+            persistence,
+            OptionParser.parseSequenceOptions(tokens));
       }
       case SCHEMA -> parseSchema(tokens);
       case TYPE -> parseEnum(tokens);
@@ -68,6 +76,13 @@ final class CreateParser {
       case DATABASE -> parseDatabase(tokens);
       case COLUMN, CONSTRAINT -> throw tokens.createSyntaxError();
     };
+  }
+
+  /** Parses the target that follows the INTO of a SELECT. */
+  static TokenStream.SelectTarget parseSelectTarget(TokenStream tokens) {
+    Persistence persistence = parsePersistence(tokens);
+    tokens.accept("table");
+    return new TokenStream.SelectTarget(tokens.parseQualifiedName(), persistence);
   }
 
   static boolean parseIfNotExists(TokenStream tokens) {
@@ -128,21 +143,23 @@ final class CreateParser {
             && !(tokens.peek(1).isName() && (tokens.peek(2).is(",") || tokens.peek(2).is(")")));
     if (!hasDefinitions) {
       List<String> columnNames = tokens.parseOptionalNameList();
-      parseTableOptions(tokens);
+      OnCommit onCommit = parseTableOptions(tokens).onCommit();
       tokens.expect("as");
       tokens.refuse("execute", "CREATE TABLE AS EXECUTE");
       Query query = QueryParser.parseQuery(tokens);
       boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
       return new DdlStatement.CreateTableAs(
-          name, ifNotExists, persistence, columnNames, query, withData);
+          name, ifNotExists, persistence, columnNames, onCommit, query, withData);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
+    List<DdlStatement.Like> likes = new ArrayList<>();
     List<TableConstraint> constraints = new ArrayList<>();
     tokens.expect("(");
     if (!tokens.isAt(")")) {
       do {
-        tokens.refuse("like", "CREATE TABLE LIKE");
-        if (ConstraintParser.isAtTableConstraint(tokens)) {
+        if (tokens.accept("like")) {
+          likes.add(parseLike(tokens, columns.size()));
+        } else if (ConstraintParser.isAtTableConstraint(tokens)) {
           constraints.add(ConstraintParser.parseTableConstraint(tokens));
         } else {
           columns.add(ColumnParser.parseColumn(tokens));
@@ -155,11 +172,26 @@ final class CreateParser {
         ifNotExists,
         persistence,
         List.copyOf(columns),
+        List.copyOf(likes),
         List.copyOf(constraints),
         parseTableOptions(tokens));
   }
 
-  private static List<Option> parseTableOptions(TokenStream tokens) {
+  private static DdlStatement.Like parseLike(TokenStream tokens, int precedingColumnCount) {
+    QualifiedName source = tokens.parseQualifiedName();
+    Set<LikeOption> options = EnumSet.noneOf(LikeOption.class);
+    while (tokens.isAt("including") || tokens.isAt("excluding")) {
+      boolean includes = tokens.expectEither("including", "excluding");
+      List<LikeOption> named =
+          tokens.accept("all")
+              ? List.of(LikeOption.values())
+              : List.of(tokens.expectKeywords(LikeOption.values()));
+      named.forEach(includes ? options::add : options::remove);
+    }
+    return new DdlStatement.Like(source, List.copyOf(options), precedingColumnCount);
+  }
+
+  private static DdlStatement.TableOptions parseTableOptions(TokenStream tokens) {
     tokens.refuse("inherits", "table inheritance");
     tokens.refuse("partition", "table partitioning");
     if (tokens.accept("using") && !tokens.parseName().equals("heap")) {
@@ -167,12 +199,10 @@ final class CreateParser {
     }
     List<Option> options =
         tokens.accept("without", "oids") ? List.of() : OptionParser.parseWithOptions(tokens);
-    if (!tokens.accept("on", "commit")) {
-      parseTablespace(tokens);
-    } else if (!tokens.accept("preserve", "rows")) {
-      throw tokens.createUnsupportedError("ON COMMIT");
-    }
-    return options;
+    OnCommit onCommit =
+        tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
+    parseTablespace(tokens);
+    return new DdlStatement.TableOptions(options, onCommit);
   }
 
   private static DdlStatement parseIndex(TokenStream tokens, boolean unique) {

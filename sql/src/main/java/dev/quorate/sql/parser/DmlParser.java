@@ -2,6 +2,8 @@ package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.Assignment;
+import dev.quorate.sql.ast.DataStatement.MergeAction;
+import dev.quorate.sql.ast.DataStatement.MergeClause;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
 import dev.quorate.sql.ast.DataStatement.TargetColumn;
@@ -15,10 +17,12 @@ import dev.quorate.sql.ast.With;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Parses {@code INSERT}, {@code UPDATE} and {@code DELETE}. */
+/** Parses {@code INSERT}, {@code UPDATE}, {@code DELETE} and {@code MERGE}. */
 final class DmlParser {
   private DmlParser() {}
 
@@ -28,9 +32,18 @@ final class DmlParser {
       case "insert" -> parseInsert(tokens, with);
       case "update" -> parseUpdate(tokens, with);
       case "delete" -> parseDelete(tokens, with);
-      case "merge" -> throw tokens.createUnsupportedError("MERGE");
+      case "merge" -> parseMerge(tokens, with);
       default -> QueryParser.parseQuery(tokens, with);
     };
+  }
+
+  /** Parses the parenthesized statement of {@code construct}, which cannot be a MERGE. */
+  static DataStatement parseNestedStatement(TokenStream tokens, String construct) {
+    DataStatement statement = tokens.parseParenthesized(() -> parseDataStatement(tokens));
+    if (statement instanceof DataStatement.Merge) {
+      throw SqlException.unsupported("MERGE in " + construct);
+    }
+    return statement;
   }
 
   private static DataStatement parseInsert(TokenStream tokens, @Nullable With with) {
@@ -44,17 +57,21 @@ final class DmlParser {
             && !(tokens.peek(1).is("values") && tokens.peek(2).is("("));
     List<TargetColumn> columns =
         hasColumns ? tokens.parseParenthesizedList(() -> parseTargetColumn(tokens)) : List.of();
-    Overriding overriding = Overriding.NONE;
-    if (tokens.accept("overriding")) {
-      overriding =
-          tokens.expectEither("system", "user") ? Overriding.SYSTEM_VALUE : Overriding.USER_VALUE;
-      tokens.expect("value");
-    }
+    Overriding overriding = parseOverriding(tokens);
     Query source =
         !hasColumns && tokens.accept("default", "values") ? null : QueryParser.parseQuery(tokens);
     OnConflict onConflict = tokens.accept("on") ? parseOnConflict(tokens) : null;
     return new DataStatement.Insert(
         with, table, columns, overriding, source, onConflict, parseReturning(tokens));
+  }
+
+  private static Overriding parseOverriding(TokenStream tokens) {
+    if (!tokens.accept("overriding")) {
+      return Overriding.NONE;
+    }
+    boolean isSystem = tokens.expectEither("system", "user");
+    tokens.expect("value");
+    return isSystem ? Overriding.SYSTEM_VALUE : Overriding.USER_VALUE;
   }
 
   private static OnConflict parseOnConflict(TokenStream tokens) {
@@ -104,6 +121,64 @@ final class DmlParser {
         FromParser.parseFromClause(tokens, "using"),
         parseWhere(tokens),
         parseReturning(tokens));
+  }
+
+  private static DataStatement parseMerge(TokenStream tokens, @Nullable With with) {
+    if (with != null && with.recursive()) {
+      throw tokens.createSyntaxError("WITH RECURSIVE is not supported for MERGE statement");
+    }
+    tokens.expect("merge", "into");
+    FromItem.Relation table = parseTarget(tokens);
+    tokens.expect("using");
+    FromItem source = FromParser.parseItem(tokens);
+    tokens.expect("on");
+    Expr on = ExpressionParser.parseExpression(tokens);
+    List<MergeClause> clauses = new ArrayList<>();
+    Set<Boolean> exhaustedCases = new HashSet<>();
+    do {
+      tokens.expect("when");
+      boolean matched = !tokens.accept("not");
+      tokens.expect("matched");
+      Expr condition = ExpressionParser.parseClause(tokens, "and");
+      if (exhaustedCases.contains(matched)) {
+        throw tokens.createSyntaxError(
+            "unreachable WHEN clause specified after unconditional WHEN clause");
+      }
+      if (condition == null) {
+        exhaustedCases.add(matched);
+      }
+      tokens.expect("then");
+      clauses.add(new MergeClause(matched, condition, parseMergeAction(tokens, table, matched)));
+    } while (tokens.isAt("when"));
+    return new DataStatement.Merge(with, table, source, on, List.copyOf(clauses));
+  }
+
+  private static MergeAction parseMergeAction(
+      TokenStream tokens, FromItem.Relation table, boolean matched) {
+    if (tokens.accept("do", "nothing")) {
+      return new MergeAction.DoNothing();
+    }
+    if (matched) {
+      return tokens.expectEither("update", "delete")
+          ? new MergeAction.UpdateRow(parseAssignments(tokens))
+          : new MergeAction.DeleteRow();
+    }
+    tokens.expect("insert");
+    List<TargetColumn> columns = List.of();
+    Overriding overriding = Overriding.NONE;
+    Query source = null;
+    if (!tokens.accept("default", "values")) {
+      if (tokens.isAt("(")) {
+        columns = tokens.parseParenthesizedList(() -> parseTargetColumn(tokens));
+      }
+      overriding = parseOverriding(tokens);
+      tokens.expect("values");
+      List<Expr> row =
+          tokens.parseParenthesizedList(() -> ExpressionParser.parseExpression(tokens));
+      source = Query.of(new Query.Values(List.of(row)));
+    }
+    return new MergeAction.InsertRow(
+        new DataStatement.Insert(null, table, columns, overriding, source, null, List.of()));
   }
 
   private static FromItem.Relation parseTarget(TokenStream tokens) {

@@ -34,14 +34,15 @@ final class FromParser {
       return List.of();
     }
     int outerHeight = tokens.enterRule();
-    List<FromItem> items =
-        tokens.parseList(() -> {
-          // The planner joins the items of the list, so each one adds a level to its tree.
-          tokens.addParentNode();
-          return parseJoins(tokens, parsePrimary(tokens));
-        });
+    List<FromItem> items = tokens.parseList(() -> parseItem(tokens));
     tokens.leaveRule(outerHeight);
     return items;
+  }
+
+  static FromItem parseItem(TokenStream tokens) {
+    // The planner joins the items of a list, so each one adds a level to its tree.
+    tokens.addParentNode();
+    return parseJoins(tokens, parsePrimary(tokens));
   }
 
   private static FromItem parseJoins(TokenStream tokens, FromItem first) {

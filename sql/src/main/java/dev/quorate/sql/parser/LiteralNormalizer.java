@@ -65,15 +65,19 @@ public final class LiteralNormalizer {
             || isWord("insert")
             || isWord("update")
             || isWord("delete")
+            || isWord("merge")
             || isWord("with"))) {
       return null;
     }
     expectsOperand = true;
+    boolean allowsInto = isWord("insert") || isWord("merge");
     Kind kind = lexer.advance();
     while (kind != Kind.END && !isCharacter(';')) {
-      if (kind == Kind.PARAMETER) {
+      // SELECT INTO creates a table, and so takes no parameters.
+      if (kind == Kind.PARAMETER || (!allowsInto && isWord("into"))) {
         return null;
       }
+      allowsInto = isWord("insert") || isWord("merge");
       if (kind == Kind.INTEGER || kind == Kind.DECIMAL || kind == Kind.STRING) {
         kind = scanLiteral(kind);
       } else {

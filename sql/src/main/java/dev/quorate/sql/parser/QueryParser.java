@@ -146,7 +146,7 @@ final class QueryParser {
     } else if (tokens.accept("materialized")) {
       materialization = With.Materialization.MATERIALIZED;
     }
-    DataStatement statement = tokens.parseParenthesized(() -> DmlParser.parseDataStatement(tokens));
+    DataStatement statement = DmlParser.parseNestedStatement(tokens, "WITH");
     tokens.refuse("search", "the SEARCH clause");
     tokens.refuse("cycle", "the CYCLE clause");
     return new With.Cte(name, columnNames, materialization, statement, position);
@@ -192,7 +192,7 @@ final class QueryParser {
         !distinct
             && (tokens.isAtStatementEnd() || AFTER_SELECT_LIST.contains(tokens.peek().getSyntax()));
     List<SelectItem> items = isEmpty ? List.of() : parseSelectItems(tokens);
-    tokens.refuse("into", "SELECT INTO");
+    tokens.acceptSelectTarget(() -> CreateParser.parseSelectTarget(tokens));
     List<FromItem> from = FromParser.parseFromClause(tokens, "from");
     Expr where = parseClause(tokens, "where");
     List<Expr> groupBy = tokens.accept("group") ? parseGroupBy(tokens) : List.of();

@@ -1,6 +1,10 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
+import java.util.List;
 import java.util.Locale;
 
 /** Chooses the grammar rule for a statement by its first keyword. */
@@ -40,7 +44,21 @@ final class StatementParser {
       case "reassign" -> throw tokens.createUnsupportedError("REASSIGN OWNED");
       case "refresh" -> throw tokens.createUnsupportedError("REFRESH MATERIALIZED VIEW");
       case "security" -> throw tokens.createUnsupportedError("SECURITY LABEL");
-      default -> DmlParser.parseDataStatement(tokens);
+      default -> parseDataStatementOrSelectInto(tokens);
     };
+  }
+
+  private static Statement parseDataStatementOrSelectInto(TokenStream tokens) {
+    tokens.allowSelectTarget();
+    DataStatement statement = DmlParser.parseDataStatement(tokens);
+    TokenStream.SelectTarget target = tokens.takeSelectTarget();
+    if (target == null) {
+      return statement;
+    }
+    if (!(statement instanceof Query query)) {
+      throw tokens.createSyntaxError("SELECT ... INTO is not allowed here");
+    }
+    return new DdlStatement.CreateTableAs(
+        target.name(), false, target.persistence(), List.of(), null, query, true);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.error.SqlException;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that all grammar rules share: the upcoming tokens and the height of the tree. */
 final class TokenStream {
+  /** The table of {@code SELECT INTO}. */
+  record SelectTarget(QualifiedName name, DdlStatement.Persistence persistence) {}
+
   private static final int LOOKAHEAD = 4;
   private static final Set<String> NEGATABLE_OPERATORS =
       Set.of("between", "in", "like", "ilike", "similar");
@@ -27,6 +31,8 @@ final class TokenStream {
   private int parameterCount;
   private int depth;
   private int height;
+  private boolean allowsSelectTarget;
+  private @Nullable SelectTarget selectTarget;
 
   TokenStream(String sql) {
     this.sql = sql;
@@ -301,6 +307,31 @@ final class TokenStream {
                   SqlState.STATEMENT_TOO_COMPLEX,
                   "statement nesting exceeds the limit of " + Parser.MAX_TREE_HEIGHT + " levels"));
     }
+  }
+
+  /** Lets the first outermost SELECT of the statement have an INTO clause. */
+  void allowSelectTarget() {
+    allowsSelectTarget = true;
+  }
+
+  /** Follows the select list of every SELECT; {@code parser} runs if there is an INTO clause. */
+  void acceptSelectTarget(Supplier<SelectTarget> parser) {
+    boolean isOutermost = depth == Parser.NESTING_COST;
+    if (isAt("into")) {
+      if (!allowsSelectTarget || !isOutermost) {
+        throw createSyntaxError("SELECT ... INTO is not allowed here");
+      }
+      next();
+      selectTarget = parser.get();
+    }
+    allowsSelectTarget &= !isOutermost;
+  }
+
+  @Nullable SelectTarget takeSelectTarget() {
+    SelectTarget target = selectTarget;
+    selectTarget = null;
+    allowsSelectTarget = false;
+    return target;
   }
 
   void recordParameter(int number) {

@@ -46,6 +46,10 @@ public final class BoundTable {
     return slots.subList(0, slots.size() - 2);
   }
 
+  public List<Slot> getKeyAndValueSlots() {
+    return slots.subList(slots.size() - 2, slots.size());
+  }
+
   public int getFirstSlot() {
     return slots.getFirst().index();
   }

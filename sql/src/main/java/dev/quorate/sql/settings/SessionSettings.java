@@ -55,9 +55,21 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
         newCurrent);
   }
 
-  /** Does RESET ALL, which keeps the role and the session authorization. */
+  /** Sets the encoded temporary objects: those in force, and those that outlast the transaction. */
+  public SessionSettings withTemporaryObjects(String currentObjects, String sessionObjects) {
+    Settings newCurrent = current.withTemporaryObjects(currentObjects);
+    return new SessionSettings(
+        initial,
+        session == current && currentObjects.equals(sessionObjects)
+            ? newCurrent
+            : session.withTemporaryObjects(sessionObjects),
+        newCurrent);
+  }
+
+  /** Does RESET ALL, which keeps the role, the session authorization and temporary objects. */
   public SessionSettings resetAll() {
-    return new SessionSettings(initial, resetExceptRoles(session), resetExceptRoles(current));
+    return new SessionSettings(initial, resetExceptRoles(session), resetExceptRoles(current))
+        .withTemporaryObjects(current.getTemporaryObjects(), session.getTemporaryObjects());
   }
 
   /** Returns the settings as they were when the session began, for DISCARD ALL. */

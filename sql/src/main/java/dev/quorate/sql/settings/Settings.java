@@ -18,6 +18,9 @@ public final class Settings {
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
 
+  /** Is not in lower case, so no statement can read or set it. */
+  private static final String TEMPORARY_OBJECTS = "Temporary objects";
+
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
   /** The settings that a plan depends on. Equal environments are one instance. */
@@ -37,6 +40,7 @@ public final class Settings {
   private final long idleInTransactionTimeoutMillis;
   private final String defaultIsolationName;
   private final boolean defaultReadOnly;
+  private final String temporaryObjects;
 
   /** {@code values} holds the normalized values that were set, by their canonical names. */
   Settings(String authenticatedUser, Map<String, String> values) {
@@ -58,6 +62,7 @@ public final class Settings {
     idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
     defaultIsolationName = get("default_transaction_isolation");
     defaultReadOnly = get("default_transaction_read_only").equals("on");
+    temporaryObjects = values.getOrDefault(TEMPORARY_OBJECTS, "");
   }
 
   /** Returns the value of {@code name}, in any case, or null if there is no such setting. */
@@ -140,6 +145,17 @@ public final class Settings {
         >= levels.indexOf(get("client_min_messages"));
   }
 
+  /** Returns the encoded definitions of the session's temporary objects, or "" if it has none. */
+  public String getTemporaryObjects() {
+    return temporaryObjects;
+  }
+
+  Settings withTemporaryObjects(String encoded) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.compute(TEMPORARY_OBJECTS, (_, _) -> encoded.isEmpty() ? null : encoded);
+    return withValues(changed);
+  }
+
   Map<String, String> getChangedValues() {
     return values;
   }
@@ -163,6 +179,10 @@ public final class Settings {
         changed.remove("role");
       }
     }
+    return withValues(changed);
+  }
+
+  private Settings withValues(Map<String, String> changed) {
     long totalLength =
         changed.entrySet().stream()
             .mapToLong(entry -> (long) entry.getKey().length() + entry.getValue().length())
@@ -170,7 +190,9 @@ public final class Settings {
     if (totalLength > MAX_TOTAL_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the settings of a session cannot exceed " + MAX_TOTAL_LENGTH + " characters");
+          "the settings and temporary table definitions of a session cannot exceed "
+              + MAX_TOTAL_LENGTH
+              + " characters");
     }
     return changed.equals(values) ? this : new Settings(environment.authenticatedUser(), changed);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
@@ -68,7 +69,10 @@ final class InformationFunctions {
         "pg_relation_is_publishable(regclass) bool",
         call -> call.findObject(Relation.class) == null ? null : false);
     functions.define("pg_tablespace_location(oid) text", _ -> "");
-    functions.define("pg_my_temp_schema() oid", _ -> 0L);
+    functions.define(
+        "pg_my_temp_schema() oid",
+        call ->
+            call.getCatalog().findSchema("pg_temp") == null ? 0L : Catalog.TEMPORARY_SCHEMA_OID);
     functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
     functions.define("pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
     functions.define("pg_size_pretty(int8) text", call -> formatSize((Long) call.arguments()[0]));

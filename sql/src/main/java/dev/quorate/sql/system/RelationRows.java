@@ -26,6 +26,7 @@ final class RelationRows {
           .set("oid", relation.oid())
           .set("relname", relation.name())
           .set("relnamespace", relation.schemaOid())
+          .set("relpersistence", relation.isTemporary() ? "t" : "p")
           .set("relowner", acl.ownerOid())
           .set("relnatts", listColumns(catalog, relation).size())
           .set("reltuples", -1.0);

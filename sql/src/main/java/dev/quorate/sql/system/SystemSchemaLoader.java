@@ -93,9 +93,9 @@ final class SystemSchemaLoader {
     }
     String name = table.name().name();
     int oid =
-        table.storageOptions().isEmpty()
+        table.options().storageOptions().isEmpty()
             ? nextOid++
-            : Integer.parseInt(table.storageOptions().getFirst().getText());
+            : Integer.parseInt(table.options().storageOptions().getFirst().getText());
     // pg_authid holds the password verifiers.
     Acl acl = name.equals("pg_authid") ? Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID) : Acl.PUBLIC_READ;
     return new VirtualTable(

@@ -14,7 +14,9 @@ public enum KeySpace {
   PENDING_STORAGE(4),
   /** Keys that are only ever locked. */
   ADVISORY_LOCK(5),
-  IDEMPOTENCY(6);
+  IDEMPOTENCY(6),
+  /** The storage IDs of temporary objects, by the process ID of their session. */
+  TEMPORARY_STORAGE(7);
 
   public static final int PREFIX_LENGTH = 5;
 

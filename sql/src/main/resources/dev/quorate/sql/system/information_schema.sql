@@ -15,14 +15,15 @@ WHERE has_schema_privilege(oid, 'CREATE, USAGE');
 -- The tables and views on which the current role has any privilege.
 CREATE VIEW information_schema._pg_accessible_tables AS
 SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
-  c.relname AS table_name, c.oid, c.relkind, c.relowner, c.relacl
+  c.relname AS table_name, c.oid, c.relkind, c.relpersistence, c.relowner, c.relacl
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind IN ('r', 'v')
   AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER');
 
 CREATE VIEW information_schema.tables AS
 SELECT table_catalog, table_schema, table_name,
-  CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+  CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE'
+    ELSE 'VIEW' END::varchar AS table_type,
   NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
   NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
   NULL::name AS user_defined_type_name,

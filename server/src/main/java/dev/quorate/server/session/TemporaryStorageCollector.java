@@ -1,0 +1,113 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.server.forward.Router;
+import dev.quorate.sql.builtin.TemporaryStorageFunctions;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.catalog.TemporaryStorage.Claim;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the temporary tables of this node's sessions that have ended, those of an earlier process
+ * included. It is confined to one event loop.
+ */
+final class TemporaryStorageCollector implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TemporaryStorageCollector.class);
+  private static final long INTERVAL_SECONDS = 5;
+  private static final int MAX_CLAIMS_PER_TRANSACTION = 500;
+
+  private final ExecutionServices execution;
+  private final SessionRegistry registry;
+  private final Router router;
+  private final EventLoop eventLoop;
+  private final Future<?> timer;
+  private CompletableFuture<?> collection = Steps.DONE;
+
+  TemporaryStorageCollector(SessionServices services, Router router, EventLoop eventLoop) {
+    execution = services.execution();
+    registry = services.registry();
+    this.router = router;
+    this.eventLoop = eventLoop;
+    timer =
+        eventLoop.scheduleWithFixedDelay(
+            this::startIfIdle, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.cancel(false);
+  }
+
+  private void startIfIdle() {
+    if (collection.isDone() && router.getRoute() != null) {
+      collection =
+          collect()
+              .exceptionally(failure -> {
+                LOGGER.debug("temporary storage was not freed; the next run retries", failure);
+                return null;
+              });
+    }
+  }
+
+  private CompletableFuture<Void> collect() {
+    return execution
+        .readCurrentData(
+            eventLoop,
+            reader ->
+                TemporaryStorage.listClaims(
+                    reader, registry.getFirstProcessId(), registry.getProcessIdLimit()))
+        .thenCompose(claims -> {
+          List<Claim> orphans =
+              claims.stream()
+                  .filter(claim -> registry.find(claim.processId()) == null)
+                  .limit(MAX_CLAIMS_PER_TRANSACTION)
+                  .toList();
+          return orphans.isEmpty() || timer.isCancelled()
+              ? CompletableFuture.completedFuture(null)
+              : free(orphans).thenCompose(_ -> collect());
+        });
+  }
+
+  private CompletableFuture<Reply> free(List<Claim> claims) {
+    String sql =
+        "SELECT pg_catalog.%s(pid, id) FROM (VALUES %s) AS claim (pid, id)"
+            .formatted(
+                TemporaryStorageFunctions.FREE_FUNCTION,
+                claims.stream()
+                    .map(claim -> "(" + claim.processId() + "," + claim.id() + ")")
+                    .collect(Collectors.joining(",")));
+    SessionState state =
+        new SessionState(
+            Identifiers.DATABASE_NAME,
+            registry.getFirstProcessId(),
+            SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+    RoutedTransaction transaction =
+        new RoutedTransaction(
+            state, router, eventLoop, new LocalBackend(execution, eventLoop, state, null));
+    StatementSource source = new StatementSource(sql, new int[0], 0, null);
+    return transaction
+        .submitOrStart(
+            new Request.Execute(source, Request.Parameters.NONE, Formats.TEXT, null, 0, 0), false)
+        .thenApply(Reply::requireSuccess)
+        .thenCompose(_ -> transaction.commit())
+        .thenApply(Reply::requireSuccess)
+        .whenComplete((_, _) -> transaction.close());
+  }
+}

@@ -1,0 +1,170 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement.Like;
+import dev.quorate.sql.ast.DdlStatement.LikeOption;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Column.Generation;
+import dev.quorate.sql.catalog.Comment;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** One LIKE clause of CREATE TABLE. Stored expressions name columns, so they are copied as text. */
+final class TableCopy {
+  private final DdlContext context;
+  private final Like clause;
+  private final Relation source;
+
+  TableCopy(DdlContext context, Like clause) {
+    this.context = context;
+    this.clause = clause;
+    NameResolver resolver = context.createResolver();
+    source = resolver.resolveReadableRelation(clause.source());
+    if (source instanceof Sequence) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "relation \"" + source.name() + "\" is invalid in LIKE clause");
+    }
+  }
+
+  /** Returns {@code table} with the source's columns, which have no identity yet. */
+  Table appendColumns(Table table) {
+    Table changed = table;
+    for (Column column : source.columns()) {
+      if (!column.dropped()) {
+        boolean keepsExpression =
+            !column.isIdentity()
+                && includes(
+                    column.generation() == Generation.STORED
+                        ? LikeOption.GENERATED
+                        : LikeOption.DEFAULTS);
+        Column copy = Column.of(column.name(), column.type()).withNotNull(column.notNull());
+        changed =
+            ColumnDefinitions.append(
+                changed,
+                keepsExpression
+                    ? copy.withGeneration(column.generation(), column.expression())
+                    : copy);
+      }
+    }
+    return changed;
+  }
+
+  /** Adds what the clause includes besides columns to the stored, empty table {@code oid}. */
+  void copyProperties(int oid) {
+    for (int position = 0; position < source.columns().size(); position++) {
+      if (!source.columns().get(position).dropped()) {
+        copyColumnProperties(context.getTable(oid), position);
+      }
+    }
+    if (source instanceof Table table) {
+      if (includes(LikeOption.CONSTRAINTS)) {
+        table
+            .getConstraints(Constraint.Check.class)
+            .forEach(check -> copyCheck(context.getTable(oid), check));
+      }
+      if (includes(LikeOption.INDEXES)) {
+        table.indexes().forEach(index -> copyIndex(context.getTable(oid), table, index));
+      }
+    }
+  }
+
+  private void copyColumnProperties(Table table, int sourcePosition) {
+    Column column = source.columns().get(sourcePosition);
+    int position = mapPosition(table, sourcePosition);
+    if (column.isIdentity() && includes(LikeOption.IDENTITY)) {
+      Sequence original =
+          Objects.requireNonNull(
+              context.getCatalog().findOwnedSequence(source.oid(), sourcePosition));
+      context.editor.put(
+          SequenceDdl.createOwned(context, table, position, true, List.of())
+              .withParametersOf(original));
+      context.editor.put(
+          table.withColumn(
+              position, table.columns().get(position).withGeneration(column.generation(), null)));
+    }
+    copyComment(source.oid(), sourcePosition + 1, table.oid(), position + 1);
+  }
+
+  private void copyCheck(Table table, Constraint.Check check) {
+    ConstraintDdl.checkNewName(table, check.name());
+    int oid = context.editor.allocateId();
+    context.editor.put(
+        table.withConstraint(
+            new Constraint.Check(
+                oid,
+                check.name(),
+                mapPositions(table, check.columns()),
+                check.expression(),
+                true)));
+    copyComment(check.oid(), 0, oid, 0);
+  }
+
+  private void copyIndex(Table table, Table sourceTable, Index original) {
+    if (original.isPrimary()) {
+      ConstraintDdl.requireNoPrimaryKey(table);
+    }
+    List<Index.Key> keys =
+        original.keys().stream()
+            .map(key ->
+                new Index.Key(
+                    key.expression() == null ? mapPosition(table, key.position()) : key.position(),
+                    key.expression(),
+                    key.expression() == null ? getColumnName(key.position()) : key.name(),
+                    key.type(),
+                    key.descending(),
+                    key.nullsFirst()))
+            .toList();
+    List<String> included = original.includedColumns().stream().map(this::getColumnName).toList();
+    List<String> nameParts = new ArrayList<>(keys.stream().map(Index.Key::name).toList());
+    nameParts.addAll(included);
+    Constraint constraint = sourceTable.findConstraintOf(original);
+    String name =
+        GeneratedNames.chooseRelationName(
+            context.getCatalog(),
+            table,
+            original.isPrimary() ? List.of() : nameParts,
+            original.isPrimary() ? "pkey" : constraint == null ? "idx" : "key");
+    Index index =
+        IndexDdl.createRecord(
+            context, table, name, original.kind(), keys, included, original.predicate());
+    Table changed = table.withIndex(index);
+    context.editor.put(
+        constraint == null ? changed : ConstraintDdl.addUnique(context, changed, index));
+    copyComment(original.oid(), 0, index.oid(), 0);
+  }
+
+  private void copyComment(int sourceOid, int sourceNumber, int oid, int number) {
+    if (includes(LikeOption.COMMENTS)) {
+      for (Comment comment : context.getCatalog().getComments(sourceOid)) {
+        if (comment.columnNumber() == sourceNumber) {
+          context.editor.setComment(oid, number, comment.text());
+        }
+      }
+    }
+  }
+
+  private List<Integer> mapPositions(Table table, List<Integer> sourcePositions) {
+    return sourcePositions.stream().map(position -> mapPosition(table, position)).toList();
+  }
+
+  private int mapPosition(Table table, int sourcePosition) {
+    return table.resolveColumn(getColumnName(sourcePosition));
+  }
+
+  private String getColumnName(int sourcePosition) {
+    return source.columns().get(sourcePosition).name();
+  }
+
+  private boolean includes(LikeOption option) {
+    return clause.options().contains(option);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.DdlStatement.OnCommit;
+import dev.quorate.sql.ast.DdlStatement.Persistence;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Transaction;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The rules of temporary tables and sequences, and their ON COMMIT actions. */
+public final class TemporaryDdl {
+  private static final Set<ObjectKind> RELATION_KINDS =
+      EnumSet.of(
+          ObjectKind.TABLE,
+          ObjectKind.INDEX,
+          ObjectKind.SEQUENCE,
+          ObjectKind.COLUMN,
+          ObjectKind.CONSTRAINT);
+
+  private TemporaryDdl() {}
+
+  /** Empties the tables with ON COMMIT DELETE ROWS, and frees those with ON COMMIT DROP. */
+  public static void runCommitActions(ExecutionContext context, CatalogStore store) {
+    SessionState session = context.getSession();
+    Transaction transaction = context.getTransaction();
+    Map<Integer, OnCommit> actions =
+        TemporaryObjects.decode(session.getSettings().getTemporaryObjects()).onCommit();
+    for (Relation relation : context.getCatalog().listTemporaryRelations()) {
+      if (actions.get(relation.oid()) == OnCommit.DELETE_ROWS) {
+        ((Table) relation).getStorageIds().forEach(id -> deleteKeys(transaction, id));
+      }
+    }
+    if (actions.containsValue(OnCommit.DROP)) {
+      Catalog afterCommit =
+          store.getCatalog(transaction, session.getSessionSettings().dropLocalValues().current());
+      TemporaryStorage.updateClaims(transaction, session.getProcessId(), afterCommit);
+    }
+  }
+
+  /** Returns whether {@code statement} changes no permanent object, so needs no schema lock. */
+  static boolean isTemporaryOnly(ExecutionContext context, DdlStatement statement) {
+    return switch (statement) {
+      case DdlStatement.CreateTable create ->
+          createsTemporary(context, create.name(), create.persistence());
+      case DdlStatement.CreateTableAs create ->
+          createsTemporary(context, create.name(), create.persistence());
+      case DdlStatement.CreateSequence create ->
+          createsTemporary(context, create.name(), create.persistence());
+      case DdlStatement.CreateIndex create -> areTemporary(context, List.of(create.table()));
+      case DdlStatement.Truncate truncate -> areTemporary(context, truncate.tables());
+      case DdlStatement.Alter alter when RELATION_KINDS.contains(alter.kind()) ->
+          areTemporary(context, List.of(alter.name()));
+      case DdlStatement.Comment comment when RELATION_KINDS.contains(comment.kind()) ->
+          areTemporary(context, List.of(comment.name()));
+      case DdlStatement.Drop drop when RELATION_KINDS.contains(drop.kind()) -> {
+        // DROP IF EXISTS of a missing table commonly precedes the creation of a temporary one.
+        NameResolver resolver = context.createResolver();
+        yield drop.names().stream()
+            .map(resolver::findRelation)
+            .allMatch(relation -> relation == null ? drop.ifExists() : relation.isTemporary());
+      }
+      default -> false;
+    };
+  }
+
+  static boolean areTemporary(ExecutionContext context, List<QualifiedName> names) {
+    NameResolver resolver = context.createResolver();
+    return !names.isEmpty()
+        && names.stream()
+            .map(resolver::findRelation)
+            .allMatch(relation -> relation != null && relation.isTemporary());
+  }
+
+  /** Returns the schema of a new table or sequence. */
+  static Schema resolveCreationSchema(
+      DdlContext context, QualifiedName name, Persistence persistence) {
+    if (!createsTemporary(context.createExecutionContext(), name, persistence)) {
+      return context.createResolver().resolveCreationSchema(name);
+    }
+    if (name.schema() != null && !TemporaryObjects.isSchemaName(name.schema())) {
+      context.createResolver().resolveSchema(name.schema());
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return context.editor.openTemporarySchema();
+  }
+
+  static void checkForeignKey(DdlContext context, Table table, Table parent) {
+    if (table.isTemporary() != parent.isTemporary()) {
+      String kind = table.isTemporary() ? "temporary" : "permanent";
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "constraints on " + kind + " tables may reference only " + kind + " tables");
+    }
+    OnCommit parentAction = context.editor.getOnCommit(parent.oid());
+    OnCommit action = context.editor.getOnCommit(table.oid());
+    if (parentAction != OnCommit.PRESERVE_ROWS
+        && action != parentAction
+        && action != OnCommit.DROP) {
+      throw SqlException.unsupported("this combination of ON COMMIT and a foreign key");
+    }
+  }
+
+  private static boolean createsTemporary(
+      ExecutionContext context, QualifiedName name, Persistence persistence) {
+    List<String> searchPath = context.getSession().getSettings().getEnvironment().searchPath();
+    String schema =
+        name.schema() != null ? name.schema() : searchPath.isEmpty() ? "" : searchPath.getFirst();
+    return persistence == Persistence.TEMPORARY || TemporaryObjects.isSchemaName(schema);
+  }
+
+  private static void deleteKeys(Transaction transaction, int storageId) {
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(
+            KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1), false)) {
+      while (cursor.next()) {
+        transaction.delete(cursor.getKey());
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.DataStatement.MergeAction;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.LockMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+
+/** Plans one MERGE. */
+final class MergePlanner {
+  private final ExecutionContext context;
+  private final NameResolver resolver;
+  private final Binder binder;
+  private final BoundTable target;
+  private final TableExpressions expressions;
+
+  /** The expressions of the clauses, whose inputs the join must provide. */
+  private final List<Scalar> consumers = new ArrayList<>();
+
+  MergePlanner(ExecutionContext context, NameResolver resolver, Binder binder, BoundTable target) {
+    this.context = context;
+    this.resolver = resolver;
+    this.binder = binder;
+    this.target = target;
+    expressions = new TableExpressions(context, target.getTable());
+  }
+
+  /** Returns the privilege on the target that {@code action} needs. */
+  static Privilege getPrivilege(MergeAction action) {
+    return switch (action) {
+      case MergeAction.DoNothing _ -> Privilege.SELECT;
+      case MergeAction.InsertRow _ -> Privilege.INSERT;
+      case MergeAction.UpdateRow _ -> Privilege.UPDATE;
+      case MergeAction.DeleteRow _ -> Privilege.DELETE;
+    };
+  }
+
+  QueryPlan plan(Scope outer, DataStatement.Merge merge) {
+    boolean keepsUnmatched = merge.clauses().stream().anyMatch(clause -> !clause.matched());
+    Binder.MergeInput input =
+        binder.bindMergeInput(outer, target, merge.source(), merge.on(), keepsUnmatched);
+    List<Merge.When> clauses = new ArrayList<>();
+    for (DataStatement.MergeClause clause : merge.clauses()) {
+      resolver.requirePrivilege(target.getTable(), getPrivilege(clause.action()));
+      Scope scope = clause.matched() ? input.matchedScope() : input.sourceScope();
+      Scalar condition = null;
+      if (clause.condition() != null) {
+        condition = binder.bindCondition(clause.condition(), scope, Clause.WHERE);
+        consumers.add(condition);
+      }
+      clauses.add(new Merge.When(clause.matched(), condition, planAction(clause.action(), scope)));
+    }
+    Operator root =
+        new Merge(
+            target.getTable(),
+            binder.planMergeInput(input, target, consumers),
+            target.getKeySlot(),
+            target.getValueSlot(),
+            List.copyOf(clauses));
+    return new QueryPlan(List.of(), List.of(), root, binder.getFrameSize());
+  }
+
+  private Merge.Action planAction(MergeAction action, Scope scope) {
+    return switch (action) {
+      case MergeAction.DoNothing _ -> new Merge.DoNothing();
+      case MergeAction.InsertRow(DataStatement.Insert insert) -> {
+        Scalar[] values =
+            new InsertPlanner(context, resolver, binder, scope, target, insert).bindOnlyRow();
+        consumers.addAll(List.of(values));
+        yield new Merge.InsertRow(values, new RowInserter(expressions));
+      }
+      case MergeAction.UpdateRow update -> {
+        SortedMap<Integer, Scalar> assignments =
+            Assignments.bind(
+                binder, scope, expressions, target.getFirstSlot(), update.assignments());
+        consumers.addAll(assignments.values());
+        yield new Merge.ModifyRow(
+            LockMode.UPDATE, new RowUpdater(expressions, assignments)::update);
+      }
+      case MergeAction.DeleteRow _ -> {
+        RowDeleter deleter = new RowDeleter(expressions);
+        yield new Merge.ModifyRow(
+            LockMode.EXCLUSIVE,
+            (execution, key, value, _) -> deleter.delete(execution, key, value));
+      }
+    };
+  }
+}

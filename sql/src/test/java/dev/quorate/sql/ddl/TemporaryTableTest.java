@@ -1,0 +1,86 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.table.KeySpace;
+import org.junit.jupiter.api.Test;
+
+/** What one session's script cannot show: privacy, concurrency, failover and freed storage. */
+class TemporaryTableTest extends DatabaseTest {
+  private static final String LARGE_QUERY = "SELECT n FROM generate_series(1, 30000) n";
+
+  @Test
+  void sessionsCreateTheSameNameWithoutWaitingOrChangingTheSharedCatalog() {
+    session.execute("CREATE TABLE shared (id int)");
+    Catalog before = readCatalog();
+    for (TestSession each : new TestSession[] {session, other}) {
+      each.execute("SET lock_timeout = 100; BEGIN; DROP TABLE IF EXISTS scratch");
+      each.execute("CREATE TEMP TABLE scratch AS SELECT pg_backend_pid() AS pid");
+      each.execute("CREATE INDEX ON scratch (pid); ANALYZE scratch");
+    }
+    for (TestSession each : new TestSession[] {session, other}) {
+      assertThat(each.query("COMMIT; SELECT pid = pg_backend_pid() FROM scratch"))
+          .containsExactly("t");
+    }
+
+    assertThat(readCatalog()).isSameAs(before);
+    try (TestSession third = database.connect()) {
+      assertThat(third.getSqlState("SELECT * FROM pg_temp_1.scratch")).isEqualTo("42P01");
+    }
+  }
+
+  @Test
+  void largeBuildSurvivesAnotherSessionsSchemaChangeAndAFailover() {
+    session.execute("BEGIN; CREATE TEMP TABLE scratch AS " + LARGE_QUERY);
+    other.execute("CREATE TABLE shared (id int)");
+    session.execute("COMMIT");
+    database.failOver();
+
+    assertThat(session.query("SELECT count(*) FROM scratch")).containsExactly("30000");
+  }
+
+  @Test
+  void storageOfDroppedAndRolledBackTablesIsFreed() {
+    session.execute("BEGIN; CREATE TEMP TABLE scratch AS " + LARGE_QUERY + "; ROLLBACK");
+    session.execute("CREATE TEMP TABLE staging ON COMMIT DROP AS " + LARGE_QUERY);
+
+    assertThat(countKeys(KeySpace.DATA, 0, -1)).isZero();
+    assertThat(other.query("SELECT * FROM quorate_temporary_storage")).isEmpty();
+  }
+
+  @Test
+  void superuserFreesTheClaimsOfAnEndedSession() {
+    try (TestSession ended = database.connect()) {
+      ended.execute("CREATE TEMP TABLE scratch (id serial UNIQUE); INSERT INTO scratch VALUES (1)");
+    }
+    String free = "SELECT quorate_free_temporary_storage(pid, id) FROM quorate_temporary_storage";
+    other.execute("CREATE ROLE visitor; SET ROLE visitor");
+    assertThat(other.getSqlState("SELECT quorate_free_temporary_storage(1, 1)")).isEqualTo("42501");
+    assertThat(countKeys(KeySpace.DATA, 0, -1)).isEqualTo(2);
+
+    assertThat(session.query(free)).containsOnly("t");
+    assertThat(countKeys(KeySpace.DATA, 0, -1)).isZero();
+    assertThat(session.query(free)).isEmpty();
+  }
+
+  @Test
+  void definitionsCannotBeReadOrForgedAsASetting() {
+    session.execute("CREATE TEMP TABLE scratch (id int)");
+
+    assertThat(session.getSqlState("SHOW \"Temporary objects\"")).isEqualTo("42704");
+    assertThat(session.getSqlState("SELECT set_config('Temporary objects', ';', false)"))
+        .isEqualTo("42704");
+  }
+
+  @Test
+  void tableDisappearsWhenAnotherSessionDropsItsEnumType() {
+    session.execute("CREATE TYPE mood AS ENUM ('sad'); CREATE TEMP TABLE scratch (value mood)");
+    other.execute("DROP TYPE mood");
+
+    assertThat(session.getSqlState("SELECT * FROM scratch")).isEqualTo("42P01");
+    assertThat(session.getSqlState("CREATE TEMP TABLE scratch (id int)")).isEqualTo("00000");
+  }
+}

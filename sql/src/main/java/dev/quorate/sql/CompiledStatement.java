@@ -9,6 +9,7 @@ import dev.quorate.sql.settings.Settings;
  *
  * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param tableOids the tables that it uses
+ * @param hasScans whether it can read many rows, so that a custom plan may be better
  */
 record CompiledStatement(
     Catalog catalog,
@@ -16,4 +17,5 @@ record CompiledStatement(
     StatementDescription description,
     long expiryTimestamp,
     int[] tableOids,
+    boolean hasScans,
     StatementPlan plan) {}

@@ -71,6 +71,9 @@ final class ExplainPlan implements StatementPlan {
     NameResolver resolver = context.createResolver();
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableExplain();
+    if (context.getSession().getSettings().usesCustomPlan(true)) {
+      binder.enableCustomPlans();
+    }
     DataPlan plan = new DataPlan(binder, statement);
     long plannedNanos = System.nanoTime();
     Map<String, Double> millisByLabel = new LinkedHashMap<>();

@@ -22,6 +22,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -191,7 +192,7 @@ public final class SqlEngine {
     SessionSettings settingsBefore = session.getSessionSettings();
     CommandResult result = null;
     try {
-      result = compiled.plan().execute(context, sink);
+      result = choosePlan(statement, compiled, context).execute(context, sink);
       context.flushNotices(sink);
       return result;
     } finally {
@@ -223,6 +224,22 @@ public final class SqlEngine {
 
   private static boolean hasCommitActions(SessionState session) {
     return TemporaryObjects.hasCommitActions(session.getSettings().getTemporaryObjects());
+  }
+
+  /**
+   * A statement that has left the event loop is long enough to be worth planning again, for its
+   * parameter values and the present data. See journal/custom-plans.md.
+   */
+  private StatementPlan choosePlan(
+      SqlStatement statement, CompiledStatement generic, ExecutionContext context) {
+    return generic.hasScans()
+            && context
+                .getSession()
+                .getSettings()
+                .usesCustomPlan(context.getTransaction().isBlocking())
+        ? new StatementCompiler(catalogStore, context, statement)
+            .compileCustom(generic.description().parameterTypes())
+        : generic.plan();
   }
 
   private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {

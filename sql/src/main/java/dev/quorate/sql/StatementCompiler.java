@@ -66,7 +66,18 @@ final class StatementCompiler {
             ? context.getStatementTimestamp() + lifetimeMicros
             : Long.MAX_VALUE,
         resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
+        binder.hasScans() && !(plan instanceof ExplainPlan),
         plan);
+  }
+
+  /**
+   * Returns a plan for the running execution alone, given the types that {@link #compile} found.
+   */
+  StatementPlan compileCustom(List<DataType> parameterTypes) {
+    NameResolver resolver = context.createResolver();
+    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
+    binder.enableCustomPlans();
+    return plan(statement.getSyntaxTree(), resolver, binder, store);
   }
 
   private StatementPlan plan(

@@ -12,6 +12,7 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.WouldBlockException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
@@ -25,7 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
-/** A minimal session: autocommit, BEGIN, COMMIT, ROLLBACK and savepoints, in blocking mode. */
+/** A minimal session: autocommit, BEGIN, COMMIT, ROLLBACK and savepoints, and blocking waits. */
 public final class TestSession implements AutoCloseable {
   /** What one statement produced. Rows hold text, or null. */
   public static final class Result implements ResultSink {
@@ -181,6 +182,22 @@ public final class TestSession implements AutoCloseable {
 
   private Result run(SqlStatement statement, Object[] parameters, byte[] copyInput) {
     transaction.setLockTimeout(state.getSettings().getLockTimeoutMillis());
+    // As in the server, a statement gets its generic plan until it proves to be long.
+    transaction.setBlocking(false);
+    try {
+      return runAttempts(statement, parameters, copyInput);
+    } catch (WouldBlockException wait) {
+      if (wait.getReadiness() != null) {
+        wait.getReadiness().exceptionally(_ -> null).join();
+      }
+      transaction.setBlocking(true);
+      return runAttempts(statement, parameters, copyInput);
+    } finally {
+      transaction.setBlocking(true);
+    }
+  }
+
+  private Result runAttempts(SqlStatement statement, Object[] parameters, byte[] copyInput) {
     return transaction.runStatement(() -> {
       Result result = new Result();
       result.copyInput = copyInput;

@@ -1,18 +1,17 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.RowIterator;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a transaction's own writes, recent commits and stored rows, in that order of priority. */
 final class MergingCursor implements KeyCursor {
-  private final RowIterator storedRows;
+  private final RangeReader storedRows;
   private final Overlay recentCommits;
   private final Overlay ownWrites;
   private final boolean reverse;
   private final @Nullable RangeRead read;
-  private final StatementControl control;
+  private final KeyReader owner;
   private final OpenCursors openCursors;
   private final long number;
 
@@ -23,25 +22,27 @@ final class MergingCursor implements KeyCursor {
   private @Nullable Version recentVersion;
   private @Nullable Version ownVersion;
 
+  /** Whether the current row is that of {@link #storedRows}, and {@link #key} is not set. */
+  private boolean isKeyDeferred;
+
   private byte @Nullable [] key;
   private byte @Nullable [] value;
   private boolean exhausted;
   private boolean closed;
 
   MergingCursor(
-      RowIterator storedRows,
+      RangeReader storedRows,
       Overlay recentCommits,
       Overlay ownWrites,
       boolean reverse,
       @Nullable RangeRead read,
-      StatementControl control,
       OpenCursors openCursors) {
     this.storedRows = storedRows;
     this.recentCommits = recentCommits;
     this.ownWrites = ownWrites;
     this.reverse = reverse;
     this.read = read;
-    this.control = control;
+    this.owner = openCursors.getOwner();
     this.openCursors = openCursors;
     recentVersion = recentCommits.next();
     ownVersion = ownWrites.next();
@@ -58,7 +59,10 @@ final class MergingCursor implements KeyCursor {
       throw new IllegalStateException("the cursor is closed");
     }
     while (!exhausted) {
-      control.countWork(1);
+      owner.countWork(1);
+      if (storedKeyConsumed && recentVersion == null && ownVersion == null) {
+        return nextStored();
+      }
       if (storedKeyConsumed) {
         storedKey = storedRows.next() ? storedRows.getKey() : null;
         storedKeyConsumed = false;
@@ -72,6 +76,19 @@ final class MergingCursor implements KeyCursor {
       }
     }
     return false;
+  }
+
+  /** With no other source left, a key is copied from the row store only if it is asked for. */
+  private boolean nextStored() {
+    value = null;
+    // If the step fails, the whole range stays validated, since the last key is no longer known.
+    exhausted = true;
+    isKeyDeferred = storedRows.next();
+    exhausted = !isKeyDeferred;
+    if (exhausted) {
+      close();
+    }
+    return isKeyDeferred;
   }
 
   /** Moves every source past {@code nextKey}; returns false if the key is deleted. */
@@ -102,7 +119,7 @@ final class MergingCursor implements KeyCursor {
 
   @Override
   public byte[] getKey() {
-    return Objects.requireNonNull(key);
+    return isKeyDeferred ? storedRows.getKey() : Objects.requireNonNull(key);
   }
 
   @Override
@@ -119,10 +136,10 @@ final class MergingCursor implements KeyCursor {
       return;
     }
     closed = true;
-    storedRows.close();
-    openCursors.remove(this);
     if (read != null && !exhausted) {
-      read.shrinkTo(key, reverse);
+      read.shrinkTo(isKeyDeferred ? storedRows.getKey() : key, reverse);
     }
+    openCursors.endRange(storedRows);
+    openCursors.remove(this);
   }
 }

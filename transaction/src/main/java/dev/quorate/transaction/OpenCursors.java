@@ -1,12 +1,72 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.RowSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The open cursors of one transaction, which hold native iterators. */
+/** The open cursors of one reader, and all else that holds native iterators for it. */
 final class OpenCursors {
+  private static final int MAX_IDLE_RANGE_COUNT = 8;
+
   private final List<MergingCursor> cursors = new ArrayList<>(0);
+  private final List<RangeReader> idleRanges = new ArrayList<>(0);
+  private final List<ForkedReader> forks = new ArrayList<>(0);
+  private final KeyReader owner;
   private long openedCount;
+
+  OpenCursors(KeyReader owner) {
+    this.owner = owner;
+  }
+
+  KeyReader getOwner() {
+    return owner;
+  }
+
+  /** Returns a cursor over {@code rows} alone, which is not validated. */
+  KeyCursor openStored(RowSnapshot rows, byte[] from, byte[] to, boolean reverse) {
+    return new MergingCursor(
+        startRange(rows, from, to, reverse), Overlay.EMPTY, Overlay.EMPTY, reverse, null, this);
+  }
+
+  /**
+   * Returns the stored rows of a range, from the reader that last read its table if that is idle.
+   */
+  RangeReader startRange(RowSnapshot rows, byte[] from, byte[] to, boolean reverse) {
+    int index = idleRanges.size() - 1;
+    while (index >= 0 && !idleRanges.get(index).hasSamePrefix(from)) {
+      index--;
+    }
+    RangeReader range = index < 0 ? new RangeReader(from) : idleRanges.remove(index);
+    range.startRange(rows, from, to, reverse);
+    return range;
+  }
+
+  void endRange(RangeReader range) {
+    range.endRange();
+    idleRanges.add(range);
+    if (idleRanges.size() > MAX_IDLE_RANGE_COUNT) {
+      idleRanges.removeFirst().close();
+    }
+  }
+
+  ForkedReader addFork(ForkedReader fork) {
+    forks.add(fork);
+    return fork;
+  }
+
+  void removeFork(ForkedReader fork) {
+    forks.remove(fork);
+  }
+
+  /** Closes the forks and the idle iterators, which would keep old files of the row store alive. */
+  void endAttempt() {
+    while (!forks.isEmpty()) {
+      forks.getLast().close();
+    }
+    while (!idleRanges.isEmpty()) {
+      idleRanges.removeLast().close();
+    }
+  }
 
   /** Registers {@code cursor}, and returns its number. */
   long add(MergingCursor cursor) {
@@ -26,10 +86,11 @@ final class OpenCursors {
     return openedCount;
   }
 
-  /** Closes the cursors numbered {@code firstNumber} or higher. */
+  /** Closes the cursors numbered {@code firstNumber} or higher, and ends the attempt. */
   void closeFrom(long firstNumber) {
     while (!cursors.isEmpty() && cursors.getLast().getNumber() >= firstNumber) {
       cursors.getLast().close();
     }
+    endAttempt();
   }
 }

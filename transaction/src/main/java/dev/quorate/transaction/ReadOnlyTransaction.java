@@ -35,6 +35,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
         takeSnapshot();
       }
       T result = attempt.get();
+      cursors.endAttempt();
       endStatement();
       return result;
     } catch (RuntimeException | StackOverflowError e) {
@@ -100,21 +101,15 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
-  public KeyCursor scan(
-      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
-    return scanWithoutValidation(from, to, reverse);
+  KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
+    return owner.openStored(getSnapshot().rows(), from, to, reverse);
   }
 
   @Override
-  public KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
-    return new MergingCursor(
-        getSnapshot().rows().iterate(from, to, reverse),
-        Overlay.EMPTY,
-        Overlay.EMPTY,
-        reverse,
-        null,
-        control,
-        cursors);
+  public ForkedReader fork() {
+    control.requireBlocking();
+    return cursors.addFork(new ForkedReader(this, getSnapshot().rows()));
   }
 
   @Override

@@ -72,6 +72,7 @@ final class ReadWriteTransaction extends BaseTransaction {
       try {
         startAttempt();
         T result = attempt.get();
+        cursors.endAttempt();
         checkNotStale();
         logStatement();
         endStatement();
@@ -215,17 +216,14 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
-  public KeyCursor scan(
-      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
-    return openCursor(from, to, reverse, new RangeRead(from, to, columnMask, predicate));
+  public ForkedReader fork() {
+    control.requireBlocking();
+    return cursors.addFork(new ForkedReader(this, null));
   }
 
   @Override
-  public KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
-    return openCursor(from, to, reverse, null);
-  }
-
-  private KeyCursor openCursor(byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read) {
+  KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
     Snapshot current = startOperation();
     Overlay recentCommits =
         current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
@@ -236,14 +234,8 @@ final class ReadWriteTransaction extends BaseTransaction {
     if (read != null) {
       current.recordRange(read);
     }
-    return new MergingCursor(
-        current.iterate(from, to, reverse),
-        recentCommits,
-        ownWrites,
-        reverse,
-        read,
-        control,
-        cursors);
+    RangeReader storedRows = owner.startRange(current.getView().rows, from, to, reverse);
+    return new MergingCursor(storedRows, recentCommits, ownWrites, reverse, read, owner);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.RowIterator;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,7 +175,7 @@ final class Snapshot {
     }
   }
 
-  /** Returns the commits' part of a scan. Call it before {@link #iterate}. */
+  /** Returns the commits' part of a scan. It may switch the view, so call it first. */
   Overlay createOverlay(byte[] from, byte[] to, boolean reverse, long columnMask) {
     List<Version> versions = collectVersions(from, to, columnMask);
     if (versions.isEmpty()) {
@@ -188,10 +187,6 @@ final class Snapshot {
     }
     Iterator<Version> iterator = (reverse ? newest.descendingMap() : newest).values().iterator();
     return () -> iterator.hasNext() ? iterator.next() : null;
-  }
-
-  RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
-    return view.rows.iterate(from, to, reverse);
   }
 
   /**

@@ -24,6 +24,10 @@ final class StatementControl {
     this.blocking = blocking;
   }
 
+  boolean isBlocking() {
+    return blocking;
+  }
+
   void setThrottle(Runnable throttle) {
     this.throttle = throttle;
   }

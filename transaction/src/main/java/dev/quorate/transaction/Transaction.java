@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * throw other unchecked exceptions to abandon an attempt, which callers must let pass. Every
  * transaction must end with {@link #commit} or {@link #rollback}.
  */
-public interface Transaction {
+public interface Transaction extends KeyReader {
   // Statements
 
   /**
@@ -31,6 +31,8 @@ public interface Transaction {
   /** Chooses between waiting (the default) and throwing {@link WouldBlockException}. */
   void setBlocking(boolean blocking);
 
+  boolean isBlocking();
+
   /** In blocking mode, runs {@code throttle}, which may pause, after every few thousand rows. */
   void setThrottle(Runnable throttle);
 
@@ -41,12 +43,6 @@ public interface Transaction {
    * Output must still wait for {@link #getReplyBarrier}.
    */
   void forbidRerun();
-
-  /**
-   * Counts about {@code rowCount} rows of work toward the non-blocking budget, and throws a pending
-   * interrupt. Reads and writes count themselves; other loops call this.
-   */
-  void countWork(int rowCount);
 
   /**
    * Makes the running or waiting statement throw {@code reason}. It has no effect between
@@ -64,24 +60,7 @@ public interface Transaction {
    */
   @Nullable CompletableFuture<?> getReplyBarrier();
 
-  // Snapshot reads. They see the writes of earlier statements, but not those of the running one.
-
-  /** Reads {@code key}; a concurrent change to a column in {@code columnMask} is a conflict. */
-  byte @Nullable [] get(byte[] key, long columnMask);
-
-  /**
-   * Scans the keys in [{@code from}, {@code to}). The part of the range that was consumed is
-   * validated: a concurrent change to {@code columnMask} is a conflict if the old or the new row
-   * satisfies {@code predicate}. The cursor does not filter by {@code predicate}.
-   */
-  KeyCursor scan(
-      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate);
-
-  /** Scans the snapshot without recording the read: for the catalog, and for SKIP LOCKED. */
-  KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse);
-
-  /** Returns a rough count of the stored keys in [{@code from}, {@code to}), for planning. */
-  long estimateKeyCount(byte[] from, byte[] to);
+  // The visibility of snapshot reads
 
   /** Lets later snapshot reads of the running statement see its writes so far. */
   void exposeWrites();
@@ -179,9 +158,6 @@ public interface Transaction {
   void dropSequence(long sequenceId);
 
   // Identity and outcome
-
-  /** Returns whether this transaction came from {@link Database#beginReadOnly}. */
-  boolean isReadOnly();
 
   /** Returns the ID for a client, so the transaction logs its end even if it has no writes. */
   long revealId();

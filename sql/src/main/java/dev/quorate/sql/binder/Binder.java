@@ -20,6 +20,7 @@ import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.planner.CustomPlanOptions;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.PlanPrinter;
 import dev.quorate.sql.planner.Planner;
@@ -27,6 +28,7 @@ import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.planner.RowLock;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
@@ -61,7 +63,7 @@ public final class Binder {
       ModificationPlanner modificationPlanner) {
     statement =
         new StatementState(this, context, resolver, declaredParameterTypes, modificationPlanner);
-    planner = new Planner(statement.slots, context, this::bindIndexExpression);
+    planner = new Planner(statement.slots, context, statement.functions, this::bindIndexExpression);
   }
 
   /** Plans a query, or a modification together with its WITH clause. */
@@ -222,6 +224,21 @@ public final class Binder {
   /** Returns the length of a frame for all that has been planned so far. */
   public int getFrameSize() {
     return statement.slots.getSlotCount();
+  }
+
+  /** Plans for the running execution alone: for its parameter values, and in parallel. */
+  public void enableCustomPlans() {
+    Settings settings = statement.context.getSession().getSettings();
+    statement.inlinesParameters = true;
+    planner.enableCustomPlans(
+        new CustomPlanOptions(
+            Integer.parseInt(settings.get("max_parallel_workers_per_gather")),
+            Integer.parseInt(settings.get("parallel_setup_cost"))));
+  }
+
+  /** Returns whether the plans so far can read many rows, so that a custom plan may be better. */
+  public boolean hasScans() {
+    return planner.hasScans();
   }
 
   /** Returns whether the plans so far were chosen by the sizes of tables. */

@@ -111,7 +111,7 @@ final class ExpressionBinder {
   private Scalar bindNode(Expr expr) {
     return switch (expr) {
       case Expr.Literal literal -> bindLiteral(literal);
-      case Expr.Parameter parameter -> scope.statement.referenceParameter(parameter.number() - 1);
+      case Expr.Parameter parameter -> scope.statement.bindParameter(parameter.number() - 1);
       case Expr.ColumnRef reference -> scope.resolveColumn(reference.names()).value();
       case Expr.Star star -> bindWholeRow(star);
       case Expr.FieldSelect select -> bindFieldSelect(select);

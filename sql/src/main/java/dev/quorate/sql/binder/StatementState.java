@@ -4,7 +4,9 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
@@ -43,6 +45,9 @@ final class StatementState {
 
   boolean locksRows;
 
+  /** Whether parameters are bound as constants with the values of the running execution. */
+  boolean inlinesParameters;
+
   /** Null for a parameter that is neither declared nor referenced. */
   private final List<@Nullable DataType> parameterTypes = new ArrayList<>();
 
@@ -58,6 +63,13 @@ final class StatementState {
     this.functions = context.getEnvironment().functions();
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
+  }
+
+  Scalar bindParameter(int index) {
+    Parameter parameter = referenceParameter(index);
+    return inlinesParameters
+        ? new Constant(parameter.type(), context.getParameters()[index])
+        : parameter;
   }
 
   /** Returns the parameter at {@code index} with the type that is known so far. */

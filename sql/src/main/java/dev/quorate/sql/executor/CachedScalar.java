@@ -17,12 +17,9 @@ public record CachedScalar(Scalar operand, FrameCache cache) implements Scalar {
   @Override
   public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
     FrameCache.Entry entry = cache.findEntry(frame);
-    if (entry != null) {
-      return entry.value();
-    }
-    Object value = operand.evaluate(frame, context);
-    cache.putValue(frame, value);
-    return value;
+    return entry != null
+        ? entry.value()
+        : cache.getValue(frame, context, () -> operand.evaluate(frame, context));
   }
 
   @Override

@@ -14,7 +14,7 @@ public record ComputedScan(
       if (!rows.hasNext()) {
         return false;
       }
-      context.getTransaction().countWork(1);
+      context.chargeWork(1);
       layout.restoreRow(rows.next(), frame);
       return true;
     };

@@ -19,7 +19,7 @@ public record CteScan(
         if (rowIndex == shared.rows.getRowCount() && !shared.fetchRow(frame)) {
           return false;
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         outputLayout.restoreRow(reader.getRow(rowIndex++), frame);
         return true;
       }

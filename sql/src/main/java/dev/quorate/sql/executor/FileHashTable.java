@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.transaction.Transaction;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -27,7 +26,7 @@ final class FileHashTable implements AutoCloseable {
   private static final int MAX_ENTRY_COUNT = 1 << 30;
 
   private final RowLayout layout;
-  private final RowOrder keyOrder;
+
   private final TemporaryFile file;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private MemorySegment records = MemorySegment.NULL;
@@ -36,14 +35,9 @@ final class FileHashTable implements AutoCloseable {
   private int bucketMask;
   private int entryCount;
 
-  /** A match is decoded to compare its key, and then read again by the caller. */
-  private int decodedEntry = RowHashTable.NONE;
-
-  private Object[] decodedRow = {};
-
-  FileHashTable(RowLayout layout, RowOrder keyOrder, Workspace workspace) {
+  FileHashTable(RowLayout layout, Workspace workspace) {
     this.layout = layout;
-    this.keyOrder = keyOrder;
+
     this.file = workspace.createFile();
   }
 
@@ -65,7 +59,7 @@ final class FileHashTable implements AutoCloseable {
     }
   }
 
-  void finishBuild(Transaction transaction) {
+  void finishBuild(QueryContext context) {
     flushBuffer();
     long recordBytes = file.getSizeBytes();
     long entryBytes = (long) ENTRY_BYTES * entryCount;
@@ -81,7 +75,7 @@ final class FileHashTable implements AutoCloseable {
     buckets = entries.asSlice(entryBytes);
     long offset = 0;
     for (int entry = 0; entry < entryCount; entry++) {
-      transaction.countWork(1);
+      context.chargeWork(1);
       int hash = records.get(INT, offset);
       long entryOffset = (long) ENTRY_BYTES * entry;
       entries.set(LONG, entryOffset, offset);
@@ -92,24 +86,24 @@ final class FileHashTable implements AutoCloseable {
     }
   }
 
-  int findFirst(Object[] key, int hash) {
-    return searchChain(buckets.getAtIndex(INT, hash & bucketMask) - 1, key, hash);
-  }
-
-  int findNext(int entry, Object[] key) {
-    return searchChain(getLink(entry), key, getHash(entry));
+  /** See {@link RowHashTable#findCandidate}. */
+  int findCandidate(int previous, int hash) {
+    int entry =
+        previous == RowHashTable.NONE
+            ? buckets.getAtIndex(INT, hash & bucketMask) - 1
+            : getLink(previous);
+    while (entry != RowHashTable.NONE && getHash(entry) != hash) {
+      entry = getLink(entry);
+    }
+    return entry;
   }
 
   Object[] getRow(int entry) {
-    if (entry != decodedEntry) {
-      long offset = entries.get(LONG, (long) ENTRY_BYTES * entry);
-      byte[] encoded = new byte[records.get(INT, offset + Integer.BYTES)];
-      MemorySegment.copy(
-          records, JAVA_BYTE, offset + RECORD_HEADER_BYTES, encoded, 0, encoded.length);
-      decodedRow = layout.decodeRow(encoded);
-      decodedEntry = entry;
-    }
-    return decodedRow;
+    long offset = entries.get(LONG, (long) ENTRY_BYTES * entry);
+    byte[] encoded = new byte[records.get(INT, offset + Integer.BYTES)];
+    MemorySegment.copy(
+        records, JAVA_BYTE, offset + RECORD_HEADER_BYTES, encoded, 0, encoded.length);
+    return layout.decodeRow(encoded);
   }
 
   int getEntryCount() {
@@ -119,15 +113,6 @@ final class FileHashTable implements AutoCloseable {
   @Override
   public void close() {
     file.close();
-  }
-
-  private int searchChain(int firstEntry, Object[] key, int hash) {
-    for (int entry = firstEntry; entry != RowHashTable.NONE; entry = getLink(entry)) {
-      if (getHash(entry) == hash && keyOrder.compare(getRow(entry), key) == 0) {
-        return entry;
-      }
-    }
-    return RowHashTable.NONE;
   }
 
   private int getHash(int entry) {

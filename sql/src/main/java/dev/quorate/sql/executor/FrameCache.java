@@ -1,6 +1,9 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.EvaluationContext;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,51 @@ public record FrameCache(int stateSlot, int[] dependencySlots) {
       }
     }
     return entry;
+  }
+
+  /**
+   * Returns the cached value, which {@code source} computes if there is none. The partitions of a
+   * {@link Gather} share a value that has no dependency: one computes it while the others wait.
+   */
+  @Nullable Object getValue(
+      Object[] frame, EvaluationContext context, Supplier<@Nullable Object> source) {
+    Entry entry = findEntry(frame);
+    if (entry != null) {
+      return entry.value();
+    }
+    Object[] leaderFrame =
+        dependencySlots.length == 0 && context instanceof QueryContext query
+            ? query.getLeaderFrame()
+            : null;
+    if (leaderFrame == null) {
+      Object value = source.get();
+      putValue(frame, value);
+      return value;
+    }
+    synchronized (leaderFrame) {
+      if (leaderFrame[stateSlot] == null) {
+        putValue(leaderFrame, source.get());
+      }
+      frame[stateSlot] = leaderFrame[stateSlot];
+    }
+    return ((Entry) frame[stateSlot]).value();
+  }
+
+  /** Returns a copy of {@code frame} with no cached values. */
+  static Object[] copyFrame(Object[] frame) {
+    Object[] copy = frame.clone();
+    Arrays.setAll(copy, slot -> copy[slot] instanceof Entry ? null : copy[slot]);
+    return copy;
+  }
+
+  /** Frees the values of a copied frame that it does not share. */
+  static void releaseFrame(Object[] frame) {
+    for (Object state : frame) {
+      if (state instanceof Entry(Spillable value, Object[] dependencies)
+          && dependencies.length > 0) {
+        value.close();
+      }
+    }
   }
 
   /** Caches {@code value}, and frees the temporary file of the value that it replaces. */

@@ -35,7 +35,7 @@ public record FullJoin(Operator outer, int[] outerSlots, HashLookup inner, Scala
         if (lastUnmatchedRow >= index.getRowCount()) {
           return false;
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         Slot.clearAll(outerSlots, frame);
         inner.getLayout().restoreRow(index.getRow(lastUnmatchedRow), frame);
         return true;

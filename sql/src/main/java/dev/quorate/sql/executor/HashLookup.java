@@ -1,9 +1,9 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Scalar;
-import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +35,14 @@ public final class HashLookup implements Operator {
 
   RowIndex getIndex(Object[] frame, QueryContext context) {
     FrameCache.Entry entry = cache.findEntry(frame);
-    if (entry != null && entry.value() instanceof RowIndex index) {
-      return index;
-    }
+    Object index =
+        entry != null
+            ? entry.value()
+            : cache.getValue(frame, context, () -> buildIndex(frame, context));
+    return (RowIndex) Objects.requireNonNull(index);
+  }
+
+  private RowIndex buildIndex(Object[] frame, QueryContext context) {
     RowIndex index = new RowIndex(layout, keys, context);
     try (Cursor source = input.open(frame, context)) {
       while (source.next()) {
@@ -45,7 +50,7 @@ public final class HashLookup implements Operator {
       }
     }
     index.finishBuild();
-    cache.putValue(frame, index);
+
     return index;
   }
 
@@ -69,7 +74,7 @@ public final class HashLookup implements Operator {
       return null;
     }
     for (int rowNumber = 0; rowNumber < index.getRowCount(); rowNumber++) {
-      context.getTransaction().countWork(1);
+      context.chargeWork(1);
       layout.restoreRow(index.getRow(rowNumber), frame);
       if (equality.evaluate(frame, context) == null) {
         return null;
@@ -96,34 +101,43 @@ public final class HashLookup implements Operator {
   final class Matches implements Cursor {
     private final RowIndex index;
     private final Object[] frame;
-    private final Transaction transaction;
+    private final QueryContext context;
     private final Object[] key = new Object[probeKeys.length];
+    private final int hash;
     private boolean hasNullKey;
     private int rowNumber = -1;
 
     Matches(RowIndex index, Object[] frame, QueryContext context) {
       this.index = index;
       this.frame = frame;
-      this.transaction = context.getTransaction();
+      this.context = context;
       for (int i = 0; i < key.length; i++) {
         key[i] = probeKeys[i].evaluate(frame, context);
         hasNullKey |= key[i] == null;
       }
+      hash = keys.computeHash(key);
     }
 
     @Override
     public boolean next() {
+      while (advance()) {
+        context.chargeWork(1);
+        Object[] row = index.getRow(rowNumber);
+        if (keys.compare(row, key) == 0) {
+          layout.restoreRow(row, frame);
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean advance() {
       if (key.length == 0) {
         rowNumber = rowNumber + 1 < index.getRowCount() ? rowNumber + 1 : -1;
       } else if (!hasNullKey) {
-        rowNumber = rowNumber < 0 ? index.findFirst(key) : index.findNext(rowNumber, key);
+        rowNumber = index.findCandidate(rowNumber, hash);
       }
-      if (rowNumber < 0) {
-        return false;
-      }
-      transaction.countWork(1);
-      layout.restoreRow(index.getRow(rowNumber), frame);
-      return true;
+      return rowNumber >= 0;
     }
 
     int getRowNumber() {

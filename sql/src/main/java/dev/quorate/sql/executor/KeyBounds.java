@@ -31,10 +31,10 @@ public record KeyBounds(
   public record Limit(Scalar value, boolean isInclusive) {}
 
   /** The keys [{@code from}, {@code to}). If {@code isPoint}, only {@code from} can exist. */
-  record Span(byte[] from, byte[] to, boolean isPoint) {}
+  public record Span(byte[] from, byte[] to, boolean isPoint) {}
 
   /** Returns the union of {@code alternatives} as disjoint spans in key order. */
-  static List<Span> computeSpans(
+  public static List<Span> computeSpans(
       List<KeyBounds> alternatives, Object[] frame, QueryContext context) {
     List<Span> spans = new ArrayList<>(1);
     for (KeyBounds bounds : alternatives) {
@@ -81,7 +81,7 @@ public record KeyBounds(
       return;
     }
     Object[] elements = ((ArrayValue) values[listColumn]).elements();
-    context.getTransaction().countWork(elements.length);
+    context.chargeWork(elements.length);
     for (Object element : elements) {
       if (element != null) {
         values[listColumn] = element;

@@ -1,6 +1,8 @@
 package dev.quorate.sql.executor;
 
-/** Adds estimates and measurements to an operator, for EXPLAIN. It is mutable, so not shareable. */
+import java.util.concurrent.atomic.LongAdder;
+
+/** Adds estimates and measurements to an operator, for EXPLAIN. It serves one execution. */
 public final class Measured implements Operator {
   /** The totals over all executions. Times include those of the inputs. */
   public record Totals(long loopCount, long rowCount, long startupNanos, long totalNanos) {}
@@ -10,10 +12,10 @@ public final class Measured implements Operator {
 
   private final Operator operator;
   private final Estimate estimate;
-  private long loopCount;
-  private long rowCount;
-  private long startupNanos;
-  private long totalNanos;
+  private final LongAdder loopCount = new LongAdder();
+  private final LongAdder rowCount = new LongAdder();
+  private final LongAdder startupNanos = new LongAdder();
+  private final LongAdder totalNanos = new LongAdder();
 
   public Measured(Operator operator, Estimate estimate) {
     this.operator = operator;
@@ -30,12 +32,12 @@ public final class Measured implements Operator {
   }
 
   public Totals getTotals() {
-    return new Totals(loopCount, rowCount, startupNanos, totalNanos);
+    return new Totals(loopCount.sum(), rowCount.sum(), startupNanos.sum(), totalNanos.sum());
   }
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
-    loopCount++;
+    loopCount.increment();
     long openTime = System.nanoTime();
     Cursor cursor = operator.open(frame, context);
     addTime(openTime, true);
@@ -48,7 +50,7 @@ public final class Measured implements Operator {
         boolean hasRow = source.next();
         addTime(startTime, isStartup);
         isStartup = false;
-        rowCount += hasRow ? 1 : 0;
+        rowCount.add(hasRow ? 1 : 0);
         return hasRow;
       }
     };
@@ -56,8 +58,8 @@ public final class Measured implements Operator {
 
   private void addTime(long startTime, boolean isStartup) {
     long elapsedNanos = System.nanoTime() - startTime;
-    totalNanos += elapsedNanos;
-    startupNanos += isStartup ? elapsedNanos : 0;
+    totalNanos.add(elapsedNanos);
+    startupNanos.add(isStartup ? elapsedNanos : 0);
   }
 
   @Override

@@ -41,15 +41,16 @@ public record PointLookup(
   }
 
   private boolean readRow(Object[] frame, QueryContext context) {
-    Transaction transaction = context.getTransaction();
+
     byte[] key = bounds.computeKey(frame, context);
     if (key == null) {
       return false;
     }
     byte[] value;
     if (lock == null) {
-      value = transaction.get(key, reader.columnMask());
+      value = context.getReader().get(key, reader.columnMask());
     } else {
+      Transaction transaction = context.getTransaction();
       transaction.lockTable(lock.tableOid(), TableLockMode.WRITE);
       value =
           transaction.isWrittenByStatement(key)

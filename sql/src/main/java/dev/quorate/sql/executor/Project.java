@@ -16,6 +16,10 @@ public final class Project implements Operator {
     this.values = values.toArray(Scalar[]::new);
   }
 
+  public Operator getInput() {
+    return input;
+  }
+
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     return new PipelineCursor(input.open(frame, context)) {

@@ -27,7 +27,7 @@ public record ProjectSet(Operator input, List<SetCall> calls, int[] slots, int o
           Arrays.setAll(iterators, i -> calls.get(i).openValues(frame, context));
           ordinal = 0;
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         if (ordinalitySlot != Slot.NO_INDEX) {
           frame[ordinalitySlot] = ++ordinal;
         }

@@ -18,7 +18,7 @@ public record Repeat(Operator input, Scalar count) implements Operator {
           }
           remainingCount = (Long) Objects.requireNonNull(count.evaluate(frame, context));
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         remainingCount--;
         return true;
       }

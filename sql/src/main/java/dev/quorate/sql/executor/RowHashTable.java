@@ -39,12 +39,20 @@ final class RowHashTable {
 
   /** Returns the newest entry that has {@code key}, or {@link #NONE}. */
   int findFirst(Object[] key, int hash) {
-    return searchChain(buckets[hash & (buckets.length - 1)] - 1, key, hash);
+    int entry = findCandidate(NONE, hash);
+    while (entry != NONE && keyOrder.compare(rows[entry], key) != 0) {
+      entry = findCandidate(entry, hash);
+    }
+    return entry;
   }
 
-  /** Returns the next older entry than {@code entry} that has {@code key}, or {@link #NONE}. */
-  int findNext(int entry, Object[] key) {
-    return searchChain(links[entry] - 1, key, hashes[entry]);
+  /** Returns the next older entry than {@code previous}, or the newest, that has {@code hash}. */
+  int findCandidate(int previous, int hash) {
+    int entry = (previous == NONE ? buckets[hash & (buckets.length - 1)] : links[previous]) - 1;
+    while (entry != NONE && hashes[entry] != hash) {
+      entry = links[entry] - 1;
+    }
+    return entry;
   }
 
   Object[] getRow(int entry) {
@@ -57,15 +65,6 @@ final class RowHashTable {
 
   long getSizeBytes() {
     return sizeBytes;
-  }
-
-  private int searchChain(int firstEntry, Object[] key, int hash) {
-    for (int entry = firstEntry; entry != NONE; entry = links[entry] - 1) {
-      if (hashes[entry] == hash && keyOrder.compare(rows[entry], key) == 0) {
-        return entry;
-      }
-    }
-    return NONE;
   }
 
   private void linkEntry(int entry) {

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transient index on the leading values of rows: the build side of a hash join. The rows that fit
- * the memory limit are on the heap, and the others in a file. They are numbered in that order.
+ * the memory limit are on the heap, and the others in a file. They are numbered in that order. Once
+ * it is built, several threads may read it.
  */
 final class RowIndex implements Spillable {
   private final RowLayout layout;
@@ -32,7 +33,7 @@ final class RowIndex implements Spillable {
       return;
     }
     if (overflow == null) {
-      overflow = new FileHashTable(layout, keyOrder, context.getWorkspace());
+      overflow = new FileHashTable(layout, context.getWorkspace());
     }
     overflow.add(row, keyOrder.computeHash(row));
   }
@@ -40,7 +41,7 @@ final class RowIndex implements Spillable {
   /** Ends the additions. Call it before any lookup. */
   void finishBuild() {
     if (overflow != null) {
-      overflow.finishBuild(context.getTransaction());
+      overflow.finishBuild(context);
     }
   }
 
@@ -59,25 +60,20 @@ final class RowIndex implements Spillable {
         : overflow.getRow(overflowEntry);
   }
 
-  /** Returns the number of a row that has {@code key}, or {@link RowHashTable#NONE}. */
-  int findFirst(Object[] key) {
-    int entry = table.findFirst(key, keyOrder.computeHash(key));
-    return entry != RowHashTable.NONE ? entry : searchOverflow(key);
-  }
-
-  /** Continues a lookup of {@code key} that last returned {@code rowNumber}. */
-  int findNext(int rowNumber, Object[] key) {
-    if (overflow != null && rowNumber >= table.getEntryCount()) {
-      return toRowNumber(overflow.findNext(rowNumber - table.getEntryCount(), key));
+  /**
+   * Returns the number of the next row whose key has {@code hash}, or {@link RowHashTable#NONE}.
+   *
+   * @param previous the last result, or {@link RowHashTable#NONE} to start a lookup
+   */
+  int findCandidate(int previous, int hash) {
+    int heapRowCount = table.getEntryCount();
+    if (overflow != null && previous >= heapRowCount) {
+      return toRowNumber(overflow.findCandidate(previous - heapRowCount, hash));
     }
-    int entry = table.findNext(rowNumber, key);
-    return entry != RowHashTable.NONE ? entry : searchOverflow(key);
-  }
-
-  private int searchOverflow(Object[] key) {
-    return overflow == null
-        ? RowHashTable.NONE
-        : toRowNumber(overflow.findFirst(key, keyOrder.computeHash(key)));
+    int entry = table.findCandidate(previous, hash);
+    return entry != RowHashTable.NONE || overflow == null
+        ? entry
+        : toRowNumber(overflow.findCandidate(RowHashTable.NONE, hash));
   }
 
   private int toRowNumber(int overflowEntry) {

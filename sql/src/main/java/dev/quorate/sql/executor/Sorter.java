@@ -193,7 +193,7 @@ public final class Sorter implements AutoCloseable {
     }
 
     Object @Nullable [] takeRow() {
-      context.getTransaction().countWork(1);
+      context.chargeWork(1);
       RunPosition first = heap.poll();
       if (first == null) {
         return null;

@@ -8,8 +8,8 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.RowPredicate;
-import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param secondaryIndex null if the spans are of the table itself
  * @param validationFilter the part of {@code filter} that can be evaluated after the statement
  * @param isValidated false for SKIP LOCKED, whose result a commit does not validate
+ * @param partitionSlot where a {@link Gather} leaves the spans to read in place of those of {@code
+ *     bounds}, or {@link Slot#NO_INDEX}
  */
 public record TableScan(
     TableReader reader,
@@ -31,6 +33,7 @@ public record TableScan(
     @Nullable Scalar filter,
     @Nullable Scalar validationFilter,
     boolean isValidated,
+    int partitionSlot,
     Supplier<Description> description)
     implements Operator {
   /**
@@ -45,8 +48,18 @@ public record TableScan(
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
+    List<KeyBounds.Span> spans =
+        partitionSlot != Slot.NO_INDEX
+                && frame[partitionSlot] instanceof SpanPartitioner.Spans partition
+            ? partition.spans()
+            : computeSpans(frame, context);
+    return new ScanCursor(this, spans, frame, context);
+  }
+
+  /** Returns the spans of {@code bounds} in scan order. */
+  List<KeyBounds.Span> computeSpans(Object[] frame, QueryContext context) {
     List<KeyBounds.Span> spans = KeyBounds.computeSpans(bounds, frame, context);
-    return new ScanCursor(this, isReverse ? spans.reversed() : spans, frame, context);
+    return isReverse ? spans.reversed() : spans;
   }
 
   @Override
@@ -60,7 +73,7 @@ public record TableScan(
     private final List<KeyBounds.Span> spans;
     private final Object[] frame;
     private final QueryContext context;
-    private final Transaction transaction;
+    private final KeyReader transaction;
     private final long spanMask;
     private int nextSpanIndex;
     private @Nullable KeyCursor keys;
@@ -72,7 +85,7 @@ public record TableScan(
       this.spans = spans;
       this.frame = frame;
       this.context = context;
-      this.transaction = context.getTransaction();
+      this.transaction = context.getReader();
       this.spanMask = scan.secondaryIndex == null ? reader.columnMask() : ColumnMasks.ALL;
     }
 
@@ -80,7 +93,7 @@ public record TableScan(
     public boolean next() {
       while (true) {
         while (keys != null && keys.next()) {
-          if (acceptEntry(keys.getKey(), keys.getValue())) {
+          if (loadCurrentEntry(keys) && passesFilter()) {
             return true;
           }
         }
@@ -91,7 +104,7 @@ public record TableScan(
         KeyBounds.Span span = spans.get(nextSpanIndex++);
         if (span.isPoint()) {
           byte[] value = readValue(span.from(), spanMask);
-          if (value != null && acceptEntry(span.from(), value)) {
+          if (value != null && loadEntry(span.from(), value) && passesFilter()) {
             return true;
           }
         } else if (scan.isValidated) {
@@ -112,7 +125,20 @@ public record TableScan(
       }
     }
 
-    private boolean acceptEntry(byte[] key, byte[] value) {
+    private boolean loadCurrentEntry(KeyCursor entries) {
+      SecondaryIndex index = scan.secondaryIndex;
+      if (index == null) {
+        reader.loadCurrentRow(entries, frame);
+      } else if (index.isCovering && index.primaryKeySlots.length == 0) {
+        loadKeyColumns(index.codec, entries.getKey(), index.keySlots);
+      } else {
+        return loadEntry(entries.getKey(), entries.getValue());
+      }
+      return true;
+    }
+
+    /** Returns false if the entry locates no row. */
+    private boolean loadEntry(byte[] key, byte[] value) {
       SecondaryIndex index = scan.secondaryIndex;
       if (index == null) {
         reader.loadRow(key, value, frame);
@@ -131,6 +157,10 @@ public record TableScan(
         }
         reader.loadRow(rowKey, row, frame);
       }
+      return true;
+    }
+
+    private boolean passesFilter() {
       return scan.filter == null || scan.filter.test(frame, context);
     }
 

@@ -26,7 +26,7 @@ public final class ValuesScan implements Operator {
         if (rowIndex == rows.length) {
           return false;
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         Scalar[] row = rows[rowIndex++];
         for (int i = 0; i < slots.length; i++) {
           frame[slots[i]] = row[i].evaluate(frame, context);

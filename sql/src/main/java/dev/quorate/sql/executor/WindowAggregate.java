@@ -35,7 +35,7 @@ public record WindowAggregate(
           }
           partition = startPartition(nextRow);
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         for (int i = 0; i < resultSlots.length; i++) {
           frame[resultSlots[i]] = evaluators[i].evaluateRow();
         }

@@ -201,7 +201,7 @@ final class WindowEvaluator {
   }
 
   private boolean isIncluded(long index) {
-    context.getTransaction().countWork(1);
+    context.chargeWork(1);
 
     return switch (call.frame().exclusion()) {
       case NO_OTHERS -> true;

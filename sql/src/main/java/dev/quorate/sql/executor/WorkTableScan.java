@@ -14,7 +14,7 @@ public record WorkTableScan(int workTableSlot, RowLayout layout) implements Oper
         if (rowIndex == rows.getRowCount()) {
           return false;
         }
-        context.getTransaction().countWork(1);
+        context.chargeWork(1);
         layout.restoreRow(reader.getRow(rowIndex++), frame);
         return true;
       }

@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The memory and the temporary files of one execution. Closing it frees both. */
+/**
+ * The memory and the temporary files of one execution. Closing it frees both. It is thread-safe,
+ * but one thread at a time uses a reservation.
+ */
 public final class Workspace implements AutoCloseable {
   /** Temporary files share a disk with the log, so they must leave it this much free space. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
@@ -39,13 +42,13 @@ public final class Workspace implements AutoCloseable {
     return new Reservation(false);
   }
 
-  TemporaryFile createFile() {
+  synchronized TemporaryFile createFile() {
     files.removeIf(TemporaryFile::isClosed);
     files.add(new TemporaryFile(temporaryDirectory, this::checkDiskSpace));
     return files.getLast();
   }
 
-  private void checkDiskSpace(int writtenBytes) {
+  private synchronized void checkDiskSpace(int writtenBytes) {
     uncheckedBytes += writtenBytes;
     if (uncheckedBytes < DISK_CHECK_INTERVAL_BYTES) {
       return;
@@ -59,12 +62,23 @@ public final class Workspace implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
+  private synchronized boolean tryAcquireUnit(boolean mayOverdraw) {
+    boolean isAcquired = pool.tryAcquire(MEMORY_UNIT_BYTES, mayOverdraw);
+    pooledBytes += isAcquired ? MEMORY_UNIT_BYTES : 0;
+    return isAcquired;
+  }
+
+  private synchronized void releaseBytes(long bytes) {
+    // Closing the workspace has already released everything.
     if (pooledBytes > 0) {
-      pool.release(pooledBytes);
-      pooledBytes = 0;
+      pool.release(bytes);
+      pooledBytes -= bytes;
     }
+  }
+
+  @Override
+  public synchronized void close() {
+    releaseBytes(pooledBytes);
     files.forEach(TemporaryFile::close);
   }
 
@@ -82,9 +96,8 @@ public final class Workspace implements AutoCloseable {
     /** Returns whether the operator may hold {@code bytes}. After a refusal it gets no more. */
     boolean tryCover(long bytes) {
       while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + acquiredBytes) {
-        if (pool.tryAcquire(MEMORY_UNIT_BYTES, !canSpill)) {
+        if (tryAcquireUnit(!canSpill)) {
           acquiredBytes += MEMORY_UNIT_BYTES;
-          pooledBytes += MEMORY_UNIT_BYTES;
         } else {
           limitBytes = MEMORY_UNIT_BYTES + acquiredBytes;
         }
@@ -102,10 +115,8 @@ public final class Workspace implements AutoCloseable {
     }
 
     void release() {
-      // Closing the workspace has already released everything.
-      if (acquiredBytes > 0 && pooledBytes > 0) {
-        pool.release(acquiredBytes);
-        pooledBytes -= acquiredBytes;
+      if (acquiredBytes > 0) {
+        releaseBytes(acquiredBytes);
         acquiredBytes = 0;
       }
     }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One way to read a table: the union of some ranges of one index, followed by a filter. */
@@ -55,6 +56,7 @@ final class AccessPath {
       List<IndexMatch> ranges,
       Request request,
       double tableRowCount,
+      ToDoubleFunction<List<Scalar>> selectivity,
       boolean isValidated) {
     this.isValidated = isValidated;
     this.table = table;
@@ -83,7 +85,7 @@ final class AccessPath {
     double secondaryCost = isCovering ? Costs.EXPRESSION : Costs.POINT_READ;
     this.totalCost =
         cost + entryCount * (Costs.SCANNED_ROW + (index.isTable() ? 0 : secondaryCost));
-    this.rowCount = entryCount * Costs.estimateSelectivity(residual);
+    this.rowCount = entryCount * selectivity.applyAsDouble(residual);
   }
 
   /**
@@ -99,9 +101,11 @@ final class AccessPath {
     return createPlan(new Append(List.of()));
   }
 
-  Plan plan(ScalarCompiler compiler) {
+  Plan plan(Planner planner) {
+    ScalarCompiler compiler = planner.compiler;
     TableReader reader = table.createReader(readSlots);
-    List<KeyBounds> bounds = ranges.stream().map(range -> range.toBounds(compiler)).toList();
+    List<KeyBounds> bounds =
+        ranges.stream().map(range -> range.toBounds(compiler::compileSimplified)).toList();
     Scalar filter = residual.isEmpty() ? null : compiler.compileConjuncts(residual);
     Supplier<Description> description = createDescription(filter);
     if (index.isTable() && isSingleRow() && isValidated) {
@@ -117,6 +121,9 @@ final class AccessPath {
             filter,
             immutable.isEmpty() || !index.isTable() ? null : Junction.and(immutable),
             isValidated,
+            planner.getCustomOptions() == null || isSingleRow()
+                ? Slot.NO_INDEX
+                : planner.slots.allocate(Types.VOID, "partition").index(),
             description));
   }
 

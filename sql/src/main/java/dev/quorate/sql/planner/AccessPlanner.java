@@ -8,7 +8,6 @@ import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,16 +29,24 @@ final class AccessPlanner {
   /** The number of OR conditions of one scan that are tried as unions of index ranges. */
   private static final int MAX_DISJUNCTIONS = 4;
 
+  private static final int MAX_MEASURED_ALTERNATIVES = 16;
+
+  /** A range within one block of a file measures as empty. */
+  private static final double MIN_SELECTIVITY = 1e-5;
+
   private final Planner planner;
   private final QueryContext context;
   private final Planner.IndexBinder indexBinder;
   private final Map<BoundTable, List<BoundIndex>> indexesByTable = new HashMap<>();
-  private final Map<Integer, Double> rowCountsByTableOid = new HashMap<>();
+  private final SizeEstimator sizes;
+  private final Map<Scalar, Double> measuredSelectivities = new HashMap<>();
   private final Set<BoundTable> unvalidatedTables = new HashSet<>();
+  private boolean hasScans;
 
   AccessPlanner(Planner planner, QueryContext context, Planner.IndexBinder indexBinder) {
     this.planner = planner;
     this.context = context;
+    this.sizes = new SizeEstimator(context);
     this.indexBinder = indexBinder;
   }
 
@@ -49,19 +56,26 @@ final class AccessPlanner {
   }
 
   boolean hasEstimatedSizes() {
-    return !rowCountsByTableOid.isEmpty();
+    return sizes.hasEstimatedSizes();
+  }
+
+  boolean hasScans() {
+    return hasScans;
   }
 
   Plan planScan(BoundTable table, Request request) {
     List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
-    List<AccessPath> paths = new ArrayList<>();
-    for (IndexMatch match : matchIndexes(table, conjuncts)) {
-      paths.add(createPath(table, List.of(match), request));
+    List<IndexMatch> matches = matchIndexes(table, conjuncts);
+    for (IndexMatch match : matches) {
       if (match.isSingleRow()) {
-        return planPath(paths.getLast());
+        return planPath(createPath(table, List.of(match), request));
       }
     }
+    hasScans = true;
+    measureMatches(matches);
+    List<AccessPath> paths =
+        matches.stream().map(match -> createPath(table, List.of(match), request)).toList();
     AccessPath.reconcileRowCounts(paths);
     AccessPath best =
         Collections.min(
@@ -88,13 +102,53 @@ final class AccessPlanner {
     return appendPlans(bestUnion.stream().map(this::planPath).toList());
   }
 
+  /** For a custom plan, measures each range, and from that the conjuncts that bound it. */
+  private void measureMatches(List<IndexMatch> matches) {
+    if (planner.getCustomOptions() == null || planner.isOverBudget()) {
+      return;
+    }
+    for (IndexMatch match : matches) {
+      match.measuredSelectivity = sizes.measureSelectivity(match);
+      int conjunctCount = match.usedConjuncts.size();
+      if (match.measuredSelectivity.isPresent() && match.index.predicate().isEmpty()) {
+        double share =
+            Math.pow(
+                Math.max(match.measuredSelectivity.getAsDouble(), MIN_SELECTIVITY),
+                1.0 / conjunctCount);
+        match.usedConjuncts.forEach(
+            conjunct -> measuredSelectivities.merge(conjunct, share, Math::max));
+      }
+    }
+  }
+
+  /** Returns the share of a table's rows that satisfy {@code conjuncts}. */
+  private double estimateSelectivity(List<Scalar> conjuncts) {
+    double selectivity = 1;
+    List<Scalar> unmeasured = new ArrayList<>();
+    for (Scalar conjunct : conjuncts) {
+      Double measured =
+          measuredSelectivities.isEmpty() ? null : measuredSelectivities.get(conjunct);
+      if (measured == null) {
+        unmeasured.add(conjunct);
+      } else {
+        selectivity *= measured;
+      }
+    }
+    return selectivity * Costs.estimateSelectivity(unmeasured);
+  }
+
   private AccessPath createPath(BoundTable table, List<IndexMatch> ranges, Request request) {
     return new AccessPath(
-        table, ranges, request, estimateRowCount(table), !unvalidatedTables.contains(table));
+        table,
+        ranges,
+        request,
+        estimateRowCount(table),
+        this::estimateSelectivity,
+        !unvalidatedTables.contains(table));
   }
 
   private Plan planPath(AccessPath path) {
-    return planner.measure(path.plan(planner.compiler));
+    return planner.measure(path.plan(planner));
   }
 
   private List<IndexMatch> matchIndexes(BoundTable table, List<Scalar> conjuncts) {
@@ -122,8 +176,12 @@ final class AccessPlanner {
       context.chargeWork(request.conjuncts().size());
       List<Scalar> conjuncts = new ArrayList<>(Junction.getConjuncts(alternative));
       conjuncts.addAll(request.conjuncts());
+      List<IndexMatch> matches = matchIndexes(table, conjuncts);
+      if (alternatives.size() <= MAX_MEASURED_ALTERNATIVES) {
+        measureMatches(matches);
+      }
       Optional<IndexMatch> best =
-          matchIndexes(table, conjuncts).stream()
+          matches.stream()
               .filter(IndexMatch::isBounded)
               .min(Comparator.comparingDouble(match -> match.estimateEntryCount(rowCount)));
       if (best.isEmpty() || !best.get().index.coversRows(request.conjuncts())) {
@@ -153,28 +211,17 @@ final class AccessPlanner {
     if (plans.size() == 1) {
       return plans.getFirst();
     }
-    return new Plan(
+    return AppendPlanner.combinePlans(
         new Append(plans.stream().map(Plan::operator).toList()),
-        plans.stream().mapToDouble(Plan::rowCount).sum(),
+        plans,
         plans.getFirst().startupCost(),
-        plans.stream().mapToDouble(Plan::totalCost).sum(),
-        false,
         false);
   }
 
   private double estimateRowCount(BoundTable table) {
-    if (!planner.slots.hasSeveralTables()) {
-      return SINGLE_TABLE_ROWS;
-    }
-    TableLayout layout = table.getLayout();
-    return rowCountsByTableOid.computeIfAbsent(
-        table.getTable().oid(),
-        _ ->
-            Math.max(
-                (double)
-                    context
-                        .getTransaction()
-                        .estimateKeyCount(layout.getStartKey(), layout.getEndKey()),
-                Costs.MIN_TABLE_ROWS));
+    boolean isCustom = planner.getCustomOptions() != null;
+    return isCustom || planner.slots.hasSeveralTables()
+        ? sizes.estimateRowCount(table, isCustom)
+        : SINGLE_TABLE_ROWS;
   }
 }

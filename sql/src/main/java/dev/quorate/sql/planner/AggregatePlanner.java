@@ -22,6 +22,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ final class AggregatePlanner {
   }
 
   private Plan planGrouping(LogicalNode.Aggregate node, Request request) {
+    boolean canSplit = planner.getCustomOptions() != null && AggregateSplit.canSplit(node.calls());
+    Scalar distinctArgument = AggregateSplit.findDistinctArgument(node.calls());
+    if (canSplit && distinctArgument != null) {
+      return planner.planNode(groupByDistinctArgument(node, distinctArgument), request);
+    }
     List<OrderKey> order = chooseOrder(node.keys(), request);
     Request inputRequest =
         request
@@ -72,18 +78,18 @@ final class AggregatePlanner {
         needsSort
             ? new SortPlanner(planner).planSort(node.input(), order, inputRequest)
             : planner.planNode(node.input(), inputRequest);
+    input = planner.parallel.parallelize(input, node.input(), inputRequest);
     boolean isSorted = input.satisfiesOrder(inputRequest);
-    List<Slot> groupSlots = new ArrayList<>(node.keys());
-    groupSlots.addAll(node.dependents());
-    Aggregate.Grouping grouping =
-        new Aggregate.Grouping(
-            new RowOrder(OrderKey.createAscending(node.keys())),
-            new RowLayout(groupSlots),
-            planner.createLayout(groupSlots, node.input(), inputRequest),
-            isSorted);
-    List<AggregateCall> calls =
-        node.calls().stream().map(call -> call.mapInputs(planner::compile)).toList();
-    Operator operator = new Aggregate(input.operator(), grouping, calls, node.results());
+    RowLayout inputLayout = planner.createLayout(getGroupSlots(node), node.input(), inputRequest);
+    boolean isSplit =
+        canSplit
+            && ParallelPlanner.isGathered(input.operator())
+            && ParallelPlanner.isThreadSafe(node)
+            && node.getFreeSlots().isEmpty();
+    Operator operator =
+        isSplit
+            ? splitAggregate(node, input.operator(), inputLayout, isSorted)
+            : createAggregate(node, input.operator(), inputLayout, isSorted);
     double cost =
         input.totalCost() + input.rowCount() * (isSorted ? Costs.EXPRESSION : Costs.HASHED_ROW);
     boolean isSingleRow =
@@ -91,7 +97,7 @@ final class AggregatePlanner {
     double rowCount =
         isSingleRow
             ? 1
-            : Math.max(input.rowCount() / (calls.isEmpty() ? 2 : Costs.MAX_DUPLICATES), 1);
+            : Math.max(input.rowCount() / (node.calls().isEmpty() ? 2 : Costs.MAX_DUPLICATES), 1);
     return new Plan(
         operator,
         rowCount,
@@ -99,6 +105,64 @@ final class AggregatePlanner {
         cost,
         isSorted && request.isSatisfiedBy(order),
         isSingleRow);
+  }
+
+  private Operator createAggregate(
+      LogicalNode.Aggregate node, Operator input, RowLayout inputLayout, boolean isSorted) {
+    Aggregate.Grouping grouping =
+        new Aggregate.Grouping(
+            new RowOrder(OrderKey.createAscending(node.keys())),
+            new RowLayout(getGroupSlots(node)),
+            inputLayout,
+            isSorted);
+    List<AggregateCall> calls =
+        node.calls().stream().map(call -> call.mapInputs(planner::compile)).toList();
+    return new Aggregate(input, grouping, calls, node.results());
+  }
+
+  private static List<Slot> getGroupSlots(LogicalNode.Aggregate node) {
+    List<Slot> slots = new ArrayList<>(node.keys());
+    slots.addAll(node.dependents());
+    return slots;
+  }
+
+  /** Aggregates each partition by itself, and then the partial results. */
+  private Operator splitAggregate(
+      LogicalNode.Aggregate node, Operator input, RowLayout inputLayout, boolean isSorted) {
+    AggregateSplit split = new AggregateSplit(node.calls(), planner);
+    LogicalNode.Aggregate partial =
+        new LogicalNode.Aggregate(
+            node.input(), node.keys(), node.dependents(), split.partialCalls, split.partialResults);
+    LogicalNode.Aggregate total =
+        new LogicalNode.Aggregate(
+            partial, node.keys(), node.dependents(), split.finalCalls, split.finalResults);
+    RowLayout partialLayout =
+        planner.slots.createLayout(getGroupSlots(node), Scalars.getSlots(split.partialResults));
+    Operator partialResults =
+        ParallelPlanner.pushStep(
+            input,
+            rows -> createAggregate(partial, rows, inputLayout, isSorted),
+            partialLayout,
+            !isSorted || node.keys().isEmpty());
+    Operator combined = createAggregate(total, partialResults, partialLayout, isSorted);
+    return node.calls().isEmpty() ? combined : new Project(combined, node.results(), split.values);
+  }
+
+  /** Returns {@code node} with no DISTINCT: a first step also groups by {@code argument}. */
+  private LogicalNode groupByDistinctArgument(LogicalNode.Aggregate node, Scalar argument) {
+    AggregateSplit split = new AggregateSplit(node.calls(), planner);
+    Slot distinctKey = Objects.requireNonNull(split.distinctKey);
+    List<Slot> keys = new ArrayList<>(node.keys());
+    keys.add(distinctKey);
+    LogicalNode keyed =
+        new LogicalNode.Project(node.input(), List.of(distinctKey), List.of(argument));
+    LogicalNode partial =
+        new LogicalNode.Aggregate(
+            keyed, keys, node.dependents(), split.partialCalls, split.partialResults);
+    LogicalNode total =
+        new LogicalNode.Aggregate(
+            partial, node.keys(), node.dependents(), split.finalCalls, split.finalResults);
+    return new LogicalNode.Project(total, node.results(), split.values);
   }
 
   /** Such aggregates are computed one group at a time, since a hash table cannot spill states. */

@@ -97,11 +97,14 @@ public final class BoundTable {
 
   /** Returns a reader of the columns in {@code slotIndexes}. */
   TableReader createReader(BitSet slotIndexes) {
+    int[] positions = getColumnPositions(slotIndexes);
     return new TableReader(
         getLayout(),
         getFirstSlot(),
         getKeySlot(),
-        getColumnPositions(slotIndexes),
-        getColumnMask(slotIndexes));
+        positions,
+        getColumnMask(slotIndexes),
+        slotIndexes.get(getKeySlot()),
+        positions.length > 0 || slotIndexes.get(getValueSlot()));
   }
 }

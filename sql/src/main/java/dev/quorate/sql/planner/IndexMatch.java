@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The conjuncts that bound the keys of one index, and the number of entries that they leave. */
@@ -24,6 +27,9 @@ final class IndexMatch {
 
   /** The conjuncts that the bounds enforce exactly. */
   final List<Scalar> usedConjuncts = new ArrayList<>();
+
+  /** The share of the index within the bounds, if the row store has been asked for it. */
+  OptionalDouble measuredSelectivity = OptionalDouble.empty();
 
   private final List<Scalar> conjuncts;
   private final BitSet tableSlots;
@@ -130,7 +136,28 @@ final class IndexMatch {
         : Costs.estimateLength(Objects.requireNonNull(prefix.get(listColumn)));
   }
 
+  /** Returns whether the bounds can be evaluated while the statement is planned. */
+  boolean hasConstantBounds() {
+    Stream<Scalar> limits =
+        Stream.of(lower, upper).filter(Objects::nonNull).map(KeyBounds.Limit::value);
+    return Stream.concat(prefix.stream().filter(Objects::nonNull), limits)
+        .allMatch(value -> Scalars.getSlots(value).isEmpty() && !Subquery.isPartOf(value));
+  }
+
   double estimateEntryCount(double tableRowCount) {
+    double guess = guessEntryCount(tableRowCount);
+    if (measuredSelectivity.isEmpty()) {
+      return guess;
+    }
+    // A range within one block of a file measures as empty.
+    return Math.max(
+        measuredSelectivity.getAsDouble()
+            * tableRowCount
+            * Costs.estimateSelectivity(index.predicate()),
+        Math.min(guess, Costs.MAX_DUPLICATES * estimateSpanCount()));
+  }
+
+  private double guessEntryCount(double tableRowCount) {
     if (isUnique()) {
       return estimateSpanCount();
     }
@@ -152,11 +179,11 @@ final class IndexMatch {
     return Math.max(entryCount, 1.1) * estimateSpanCount();
   }
 
-  KeyBounds toBounds(ScalarCompiler compiler) {
+  KeyBounds toBounds(UnaryOperator<Scalar> compiler) {
     Scalar[] values = new Scalar[prefix.size()];
     for (int i = 0; i < values.length; i++) {
       Scalar value = prefix.get(i);
-      values[i] = value == null ? null : compiler.compileSimplified(value);
+      values[i] = value == null ? null : compiler.apply(value);
     }
     KeyBounds.Range range = null;
     if (hasRange) {
@@ -169,9 +196,9 @@ final class IndexMatch {
   }
 
   private static KeyBounds.@Nullable Limit compileLimit(
-      KeyBounds.@Nullable Limit limit, ScalarCompiler compiler) {
+      KeyBounds.@Nullable Limit limit, UnaryOperator<Scalar> compiler) {
     return limit == null
         ? null
-        : new KeyBounds.Limit(compiler.compileSimplified(limit.value()), limit.isInclusive());
+        : new KeyBounds.Limit(compiler.apply(limit.value()), limit.isInclusive());
   }
 }

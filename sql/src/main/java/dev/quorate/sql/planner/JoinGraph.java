@@ -45,6 +45,38 @@ final class JoinGraph {
         conjuncts.remove(conjunct);
       }
     }
+    for (Scalar conjunct : List.copyOf(conjuncts)) {
+      if (members.size() > 1
+          && conjunct instanceof Junction or
+          && !or.isAnd()
+          && !Scalars.isVolatile(or)) {
+        members.forEach(member -> deriveRestriction(or, member));
+      }
+    }
+  }
+
+  /**
+   * From {@code (a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)}, derives {@code a.x = 1 OR a.x =
+   * 3}, which can select the rows of {@code a} before the join.
+   */
+  private void deriveRestriction(Junction or, Member member) {
+    BitSet otherSlots = SlotSets.subtract(slots, member.slots());
+    if (member.outerConjuncts() != null || !Scalars.getSlots(or).intersects(otherSlots)) {
+      return;
+    }
+    List<Scalar> alternatives = new ArrayList<>();
+    for (Scalar alternative : or.operands()) {
+      List<Scalar> own = new ArrayList<>(Junction.getConjuncts(alternative));
+      own.removeIf(part ->
+          Subquery.isPartOf(part)
+              || Scalars.getSlots(part).intersects(otherSlots)
+              || !Scalars.getSlots(part).intersects(member.slots()));
+      if (own.isEmpty()) {
+        return;
+      }
+      alternatives.add(Junction.and(own));
+    }
+    addConjuncts(Junction.or(alternatives));
   }
 
   private void addNode(LogicalNode node) {

@@ -3,8 +3,12 @@ package dev.quorate.sql.planner;
 import dev.quorate.sql.executor.AdaptiveLookup;
 import dev.quorate.sql.executor.FullJoin;
 import dev.quorate.sql.executor.HashLookup;
+import dev.quorate.sql.executor.KeyBounds;
+import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.PointLookup;
 import dev.quorate.sql.executor.RowOrder;
+import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.OrderKey;
@@ -13,7 +17,6 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
-import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -71,37 +74,50 @@ final class LookupPlanner {
     // A row goal assumes that a match comes early. If there is none, each run scans everything.
     Request comparison =
         equalities.isEmpty() ? request : request.withOrder(request.order(), Request.ALL_ROWS);
-    if (direct == null
-        || (hashed.getCost(comparison) < direct.getCost(comparison)
-            && !prefersIndex(direct, lookup.build(), request))) {
+    if (direct == null) {
       return new Choice(hashed, !equalities.isEmpty());
     }
-    boolean mayAdapt = !equalities.isEmpty() && (request.order().isEmpty() || !direct.isOrdered());
-    return new Choice(
-        mayAdapt && node instanceof LogicalNode.TableScan scan
-            ? addHashFallback(direct, hashed, scan.table())
-            : direct,
-        false);
-  }
-
-  /**
-   * Probes stay cheap if the table has grown since it was planned for, and a hash table does not.
-   */
-  private static boolean prefersIndex(Plan direct, Plan build, Request request) {
-    boolean isIndexed = direct.totalCost() < build.totalCost() / INDEX_ADVANTAGE;
-    return isIndexed && request.loopCount() <= MAX_PREFERRED_PROBE_COUNT;
-  }
-
-  private Plan addHashFallback(Plan indexed, Plan hashed, BoundTable table) {
-    double probeCost = indexed.isSingleRow() ? Costs.POINT_READ : Costs.SEEK;
-    Operator operator =
+    boolean isIndexed = direct.totalCost() < lookup.build().totalCost() / INDEX_ADVANTAGE;
+    // Probes stay cheap if the table has grown since it was planned for, and a hash table does not.
+    boolean prefersHash =
+        hashed.getCost(comparison) < direct.getCost(comparison)
+            && !(isIndexed && request.loopCount() <= MAX_PREFERRED_PROBE_COUNT);
+    Slot probeKey = isIndexed ? findProbeKey(direct, equalities) : null;
+    boolean mayAdapt =
+        node instanceof LogicalNode.TableScan
+            && !equalities.isEmpty()
+            && (prefersHash ? probeKey != null : request.order().isEmpty() || !direct.isOrdered());
+    if (!mayAdapt) {
+      return prefersHash ? new Choice(hashed, !equalities.isEmpty()) : new Choice(direct, false);
+    }
+    double buildCost = lookup.build().totalCost() + lookup.build().rowCount() * Costs.HASHED_ROW;
+    Operator adaptive =
         new AdaptiveLookup(
-            indexed.operator(),
+            direct.operator(),
             hashed.operator(),
-            table.getLayout(),
-            (Costs.SCANNED_ROW + Costs.HASHED_ROW) / probeCost,
-            planner.slots.allocate(Types.VOID, "probe count").index());
-    return planner.measure(indexed.extend(operator, 1));
+            new AdaptiveLookup.Policy(direct.totalCost(), buildCost, probeKey, prefersHash),
+            planner.slots.allocateCache(new BitSet()),
+            planner.slots.allocateCache(new BitSet()));
+    return new Choice(planner.measure((prefersHash ? hashed : direct).extend(adaptive, 1)), false);
+  }
+
+  /** Returns the outer slot in whose order {@code indexed} would read its index sequentially. */
+  private static @Nullable Slot findProbeKey(Plan indexed, List<Compare> equalities) {
+    KeyBounds bounds =
+        switch (Measured.unwrap(indexed.operator())) {
+          case PointLookup lookup -> lookup.bounds();
+          case TableScan scan
+              when scan.secondaryIndex() == null || scan.secondaryIndex().isCovering() ->
+              scan.bounds().getFirst();
+          default -> null;
+        };
+    for (int i = 0; bounds != null && i < bounds.prefix().length; i++) {
+      if (bounds.prefix()[i] instanceof Slot slot
+          && equalities.stream().anyMatch(equality -> equality.right().equals(slot))) {
+        return slot;
+      }
+    }
+    return null;
   }
 
   private Plan estimateProbe(
@@ -125,7 +141,20 @@ final class LookupPlanner {
     return planLookup(node, equalities, request).operator();
   }
 
+  /** A custom plan hashes the smaller side. */
   Plan planFullJoin(LogicalNode.Join join, Request request) {
+    Plan written = planFullJoinAsWritten(join, request);
+    if (planner.getCustomOptions() == null || planner.isOverBudget()) {
+      return written;
+    }
+    Plan swapped =
+        planFullJoinAsWritten(
+            new LogicalNode.Join(join.type(), /* left= */ join.right(), /* right= */ join.left(), join.condition()),
+            request);
+    return swapped.startupCost() < written.startupCost() / 2 ? swapped : written;
+  }
+
+  private Plan planFullJoinAsWritten(LogicalNode.Join join, Request request) {
     BitSet rightSlots = join.right().getProducedSlots();
     List<Compare> equalities = new ArrayList<>();
     List<Scalar> residual = new ArrayList<>();
@@ -138,7 +167,7 @@ final class LookupPlanner {
       }
     }
     Request inputRequest = request.withoutOrder().requiring(List.of(join.condition()));
-    Plan outer = planner.planNode(join.left(), inputRequest);
+    Plan outer = planner.planInParallel(join.left(), inputRequest);
     Lookup inner = planLookup(join.right(), equalities, inputRequest);
     int[] outerSlots =
         SlotSets.intersect(request.requiredSlots(), join.left().getProducedSlots()).stream()
@@ -166,7 +195,7 @@ final class LookupPlanner {
     LogicalNode keyed = projectKeys(node, equalities, keys, planner.slots);
     equalities.forEach(
         equality -> probeKeys.add(planner.compiler.compileSimplified(equality.right())));
-    Plan build = planner.planNode(keyed, request.requiring(keys));
+    Plan build = planner.planInParallel(keyed, request.requiring(keys));
     BitSet dependencies =
         SlotSets.subtract(
             SlotSets.unite(keyed.getFreeSlots(), Scalars.getSlots(request.conjuncts())),

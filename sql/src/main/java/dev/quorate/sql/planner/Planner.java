@@ -1,7 +1,6 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.ast.FromItem;
-import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
@@ -26,6 +25,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the logical nodes of one statement. */
 public final class Planner {
@@ -62,12 +63,20 @@ public final class Planner {
   final SlotAllocator slots;
   final ScalarCompiler compiler = new ScalarCompiler(this);
   final AccessPlanner access;
+  final ParallelPlanner parallel = new ParallelPlanner(this);
+  final FunctionRegistry functions;
   private final QueryContext context;
   private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
+  private @Nullable CustomPlanOptions customOptions;
   private boolean isMeasured;
   private int plannedNodeCount;
 
-  public Planner(SlotAllocator slots, QueryContext context, IndexBinder indexBinder) {
+  public Planner(
+      SlotAllocator slots,
+      QueryContext context,
+      FunctionRegistry functions,
+      IndexBinder indexBinder) {
+    this.functions = functions;
     this.slots = slots;
     this.context = context;
     this.access = new AccessPlanner(this, context, indexBinder);
@@ -75,7 +84,7 @@ public final class Planner {
 
   /** Plans {@code node} to produce the slots that {@code consumers} read. */
   public Operator plan(LogicalNode node, List<Scalar> consumers) {
-    return planNode(node, Request.of(Scalars.getSlots(consumers))).operator();
+    return planInParallel(node, Request.of(Scalars.getSlots(consumers))).operator();
   }
 
   public Result planOutputs(LogicalNode node, List<Scalar> outputs) {
@@ -90,6 +99,21 @@ public final class Planner {
   /** Makes later plans consist of {@link Measured} operators. */
   public void enableMeasurement() {
     isMeasured = true;
+  }
+
+  /** Makes later plans serve only the running execution. See {@link CustomPlanOptions}. */
+  public void enableCustomPlans(CustomPlanOptions options) {
+    customOptions = options;
+  }
+
+  /** Returns null if the plan is generic: cached, and shared by all parameter values. */
+  @Nullable CustomPlanOptions getCustomOptions() {
+    return customOptions;
+  }
+
+  /** Returns whether a plan so far can read more than one row of a table. */
+  public boolean hasScans() {
+    return access.hasScans();
   }
 
   public List<Subplan> getSubplans() {
@@ -121,7 +145,7 @@ public final class Planner {
           case LogicalNode.Sort sort ->
               new SortPlanner(this).planSort(sort.input(), sort.order(), request);
           case LogicalNode.Lock lock -> new LockPlanner(this).plan(lock, request);
-          case LogicalNode.Append append -> planAppend(append, request);
+          case LogicalNode.Append append -> new AppendPlanner(this).plan(append, request);
           case LogicalNode.CommonTableScan(CommonTable table, List<Slot> columns)
               when table.isInlined() ->
               planNode(
@@ -132,6 +156,11 @@ public final class Planner {
               planBelowFilter(
                   request, conjunct -> commutesWith(node, conjunct), rest -> planOther(node, rest));
         });
+  }
+
+  /** Is {@link #planNode} for a parent that cannot itself be a part of a parallel pipeline. */
+  Plan planInParallel(LogicalNode node, Request request) {
+    return parallel.parallelize(planNode(node, request), node, request);
   }
 
   Plan measure(Plan plan) {
@@ -207,7 +236,7 @@ public final class Planner {
       case LogicalNode.ProjectSet projectSet -> planProjectSet(projectSet, request);
       case LogicalNode.Limit limit -> new SortPlanner(this).planLimit(limit, request);
       case LogicalNode.Unique unique -> {
-        Plan input = planNode(unique.input(), request.requiring(unique.keys()));
+        Plan input = planInParallel(unique.input(), request.requiring(unique.keys()));
         RowOrder keys = new RowOrder(OrderKey.createAscending(unique.keys()));
         yield input.extend(new Unique(input.operator(), keys), 1 / Costs.MAX_DUPLICATES);
       }
@@ -290,25 +319,6 @@ public final class Planner {
         keys, SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()));
   }
 
-  private Plan planAppend(LogicalNode.Append append, Request request) {
-    return planBelowFilter(
-        request,
-        _ -> true,
-        rest -> {
-          Request inputRequest = rest.order().isEmpty() ? rest : rest.withoutOrder();
-          List<Operator> inputs = new ArrayList<>();
-          double rowCount = 0;
-          double cost = 0;
-          for (LogicalNode node : append.inputs()) {
-            Plan input = planNode(node, inputRequest);
-            inputs.add(input.operator());
-            rowCount += input.rowCount();
-            cost += input.totalCost();
-          }
-          return new Plan(new Append(inputs), rowCount, 0, cost, false, false);
-        });
-  }
-
   private Plan planProjectSet(LogicalNode.ProjectSet node, Request request) {
     Plan input = planNode(node.input(), request.withoutOrder().requiring(node.getExpressions()));
     List<SetCall> calls =
@@ -324,7 +334,11 @@ public final class Planner {
     List<Scalar> keys = OrderKey.getValues(window.order());
     Request inputRequest =
         request.withoutOrder().requiring(keys).requiring(window.getExpressions());
-    Plan input = planNode(window.input(), inputRequest);
+    // Under a LIMIT, a window over an index may read only a few rows.
+    Plan input =
+        request.rowGoal() == Request.ALL_ROWS
+            ? planInParallel(window.input(), inputRequest)
+            : planNode(window.input(), inputRequest);
     Operator operator =
         new WindowAggregate(
             input.operator(),

@@ -18,6 +18,8 @@ final class SortPlanner {
   /** The longest prefix of the keys for which an ordered plan is sought. */
   private static final int MAX_PRESORTED_KEYS = 2;
 
+  private static final int MAX_PARTIAL_ROW_GOAL = 1000;
+
   private final Planner planner;
 
   SortPlanner(Planner planner) {
@@ -38,8 +40,8 @@ final class SortPlanner {
       return input.withOrdered(isOrdered);
     }
     RowLayout layout = planner.createLayout(keys, node, request);
-    Function<Plan, Sort> createSort =
-        plan -> new Sort(plan.operator(), layout, new RowOrder(order), rowLimitSlot);
+    Function<Operator, Sort> createSort =
+        rows -> new Sort(rows, layout, new RowOrder(order), rowLimitSlot);
     double cost = input.getCost(inputRequest);
     boolean triesPrefixes = request.rowGoal() < input.rowCount() && !planner.isOverBudget();
     for (int count = Math.min(order.size() - 1, MAX_PRESORTED_KEYS);
@@ -50,12 +52,20 @@ final class SortPlanner {
       Plan presorted = planner.planNode(node, prefixRequest);
       if (presorted.isOrdered() && presorted.getCost(prefixRequest) < cost) {
         Operator operator =
-            new IncrementalSort(createSort.apply(presorted), new RowOrder(prefixRequest.order()));
+            new IncrementalSort(
+                createSort.apply(presorted.operator()), new RowOrder(prefixRequest.order()));
         return planner.measure(presorted.extend(operator, 1).withOrdered(isOrdered));
       }
     }
+    Operator rows = planner.parallel.parallelize(input, node, inputRequest).operator();
+    if (ParallelPlanner.isGathered(rows)
+        && rowLimitSlot != Slot.NO_INDEX
+        && request.rowGoal() <= MAX_PARTIAL_ROW_GOAL) {
+      // Each partition passes on only its own first rows.
+      rows = ParallelPlanner.pushStep(rows, createSort::apply, layout, true);
+    }
     return planner.measure(
-        new Plan(createSort.apply(input), input.rowCount(), cost, cost, isOrdered, false));
+        new Plan(createSort.apply(rows), input.rowCount(), cost, cost, isOrdered, false));
   }
 
   Plan planLimit(LogicalNode.Limit limit, Request request) {
@@ -77,7 +87,7 @@ final class SortPlanner {
     } else {
       input =
           planner
-              .planNode(limit.input(), inputRequest.withOrder(List.of(), rowGoal))
+              .planInParallel(limit.input(), inputRequest.withOrder(List.of(), rowGoal))
               .withOrdered(false);
     }
     Operator operator =

@@ -38,6 +38,11 @@ public final class Subquery implements Scalar {
     return Scalars.anyMatch(scalar, Subquery.class::isInstance);
   }
 
+  /** Returns whether the partitions of a parallel plan may run this subquery. */
+  boolean isThreadSafe() {
+    return !hasSideEffects && ParallelPlanner.isThreadSafe(new LogicalNode.Filter(node, value));
+  }
+
   Subplan.Kind getKind() {
     return kind;
   }

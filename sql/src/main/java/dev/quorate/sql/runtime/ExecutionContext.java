@@ -11,6 +11,7 @@ import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ public final class ExecutionContext implements QueryContext {
   private final SessionState session;
   private final Transaction transaction;
   private final Object[] parameters;
+  private KeyReader reader;
+  private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
   private @Nullable Role currentRole;
 
@@ -56,6 +59,7 @@ public final class ExecutionContext implements QueryContext {
     this.catalog = catalog;
     this.session = session;
     this.transaction = transaction;
+    this.reader = transaction;
     this.parameters = parameters;
   }
 
@@ -104,6 +108,25 @@ public final class ExecutionContext implements QueryContext {
   @Override
   public Transaction getTransaction() {
     return transaction;
+  }
+
+  @Override
+  public KeyReader getReader() {
+    return reader;
+  }
+
+  @Override
+  public QueryContext fork(KeyReader forkedReader, Object[] frame) {
+    ExecutionContext fork = withCatalog(catalog);
+    fork.reader = forkedReader;
+    fork.leaderFrame = frame;
+
+    return fork;
+  }
+
+  @Override
+  public Object @Nullable [] getLeaderFrame() {
+    return leaderFrame;
   }
 
   @Override
@@ -241,7 +264,7 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public void chargeWork(int units) {
-    transaction.countWork(units);
+    reader.countWork(units);
   }
 
   @Override

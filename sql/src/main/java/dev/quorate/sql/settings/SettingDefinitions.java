@@ -176,7 +176,6 @@ public final class SettingDefinitions {
     define("deadlock_timeout", "1s", "integer", SettingValues::normalizeDuration);
     for (String name :
         List.of(
-            "max_parallel_workers_per_gather",
             "tcp_keepalives_idle",
             "tcp_keepalives_interval",
             "tcp_keepalives_count",
@@ -187,6 +186,16 @@ public final class SettingDefinitions {
           "integer",
           (setting, value) -> SettingValues.normalizeInteger(setting, value, 0, Integer.MAX_VALUE));
     }
+    define(
+        "max_parallel_workers_per_gather",
+        "11",
+        "integer",
+        (name, value) -> SettingValues.normalizeInteger(name, value, 0, 1024));
+    define(
+        "parallel_setup_cost",
+        "3000",
+        "integer",
+        (name, value) -> SettingValues.normalizeInteger(name, value, 0, Integer.MAX_VALUE));
     defineText("random_page_cost", "4");
     defineText("seq_page_cost", "1");
     defineText("effective_cache_size", "4GB");

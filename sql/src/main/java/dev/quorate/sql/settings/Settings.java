@@ -35,6 +35,7 @@ public final class Settings {
   private final Environment environment;
   private final int extraFloatDigits;
   private final long workMemoryBytes;
+  private final String planCacheMode;
   private final long statementTimeoutMillis;
   private final long lockTimeoutMillis;
   private final long idleInTransactionTimeoutMillis;
@@ -57,6 +58,7 @@ public final class Settings {
                 TimeZones.parseSetting(get("TimeZone"))));
     extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
+    planCacheMode = get("plan_cache_mode");
     statementTimeoutMillis = getMillis("statement_timeout");
     lockTimeoutMillis = getMillis("lock_timeout");
     idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
@@ -111,6 +113,15 @@ public final class Settings {
 
   public int getExtraFloatDigits() {
     return extraFloatDigits;
+  }
+
+  /**
+   * Returns whether {@code plan_cache_mode} asks for a custom plan, given the statement's length.
+   */
+  public boolean usesCustomPlan(boolean isLongStatement) {
+    return isLongStatement
+        ? !planCacheMode.equals("force_generic_plan")
+        : planCacheMode.equals("force_custom_plan");
   }
 
   public long getWorkMemoryBytes() {

@@ -53,11 +53,16 @@ final class CatalogFunctions {
   }
 
   void define(String declaration, Body body) {
-    register(builder.define(declaration), body);
+    register(builder.define(declaration).markStable(), body);
+  }
+
+  /** Defines a function that uses the transaction, which parallel plans must not call. */
+  void defineVolatile(String declaration, Body body) {
+    register(builder.define(declaration).markVolatile(), body);
   }
 
   void defineAcceptingNulls(String declaration, Body body) {
-    register(builder.define(declaration).acceptNulls(), body);
+    register(builder.define(declaration).acceptNulls().markStable(), body);
   }
 
   /** Defines a function whose result type lists fields; {@code body} returns their values. */
@@ -77,9 +82,7 @@ final class CatalogFunctions {
   }
 
   private static void register(FunctionDeclaration declaration, Body body) {
-    declaration
-        .markStable()
-        .asNary((context, arguments) ->
-            body.evaluate(new Call(ExecutionContext.from(context), arguments)));
+    declaration.asNary(
+        (context, arguments) -> body.evaluate(new Call(ExecutionContext.from(context), arguments)));
   }
 }

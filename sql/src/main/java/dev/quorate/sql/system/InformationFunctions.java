@@ -74,7 +74,8 @@ final class InformationFunctions {
         call ->
             call.getCatalog().findSchema("pg_temp") == null ? 0L : Catalog.TEMPORARY_SCHEMA_OID);
     functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
-    functions.define("pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
+    functions.defineVolatile(
+        "pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
     functions.define("pg_size_pretty(int8) text", call -> formatSize((Long) call.arguments()[0]));
     for (String name :
         List.of("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size")) {

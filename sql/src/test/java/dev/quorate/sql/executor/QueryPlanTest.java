@@ -33,6 +33,7 @@ class QueryPlanTest {
     database = new TestDatabase(directory);
     session = database.connect();
     session.execute(QueryScriptTest.readResource("schema.sql"));
+    session.execute("SET plan_cache_mode = force_generic_plan");
   }
 
   @AfterAll
@@ -60,6 +61,8 @@ class QueryPlanTest {
           SELECT min(d), max(c) FROM item                                         | Index Only Scan Backward using item_d
           SELECT * FROM emp WHERE lower(name) = 'bob'                             | Index Scan using emp_name
           SELECT * FROM emp WHERE active AND hired = '2001-01-15'                 | Index Scan using emp_hired
+          SELECT * FROM item i, emp e WHERE i.c = e.id AND (e.id = 1 AND b = 1 OR e.id = 2 AND a = 2) | Index Scan using emp_pkey
+          SELECT a FROM item UNION ALL SELECT id FROM dept ORDER BY 1 DESC LIMIT 3 | Merge Append
           SELECT * FROM staff WHERE id = 2                                        | Index Scan using dept_pkey
           SELECT * FROM dept d JOIN totals t ON t.dept_id = d.id WHERE d.id = 3   | Index Only Scan using emp_dept
           SELECT * FROM item WHERE c IN (SELECT id FROM emp ORDER BY id LIMIT 2)  | Index Scan using item_c
@@ -68,7 +71,7 @@ class QueryPlanTest {
           """)
   void selectiveQueryUsesIndex(String sql, String expectedScan) {
     String plan = explainQuery(sql);
-    assertThat(plan).contains(expectedScan).doesNotContain("Seq Scan", "Sort");
+    assertThat(plan).contains(expectedScan).doesNotContain("Seq Scan", "Sort  ");
     assertThat(countRows(plan)).as(plan).isLessThan(200);
   }
 

@@ -31,24 +31,33 @@ class QueryScriptTest {
   @ValueSource(
       strings = {"expressions", "combinations", "access", "joins", "subqueries", "grouping"})
   void resultsMatchPostgresInMemory(String script) throws IOException {
-    runScript(script, "64MB");
+    runScript(script, "SET work_mem = '64MB'; SET plan_cache_mode = force_generic_plan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"expressions", "combinations", "access", "joins", "subqueries", "grouping"})
+  void resultsMatchPostgresInParallel(String script) throws IOException {
+    runScript(
+        script,
+        "SET plan_cache_mode = force_custom_plan; SET parallel_setup_cost = 50; SET work_mem = '1MB'");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"access", "joins", "subqueries", "grouping"})
   void resultsMatchPostgresWhenSpilling(String script) throws IOException {
-    runScript(script, "64kB");
+    runScript(script, "SET work_mem = '64kB'");
     assertThat(directory.resolve("temporary"))
         .as("something spilled, and was deleted")
         .isEmptyDirectory();
   }
 
-  private void runScript(String script, String workMemory) throws IOException {
+  private void runScript(String script, String settings) throws IOException {
     SoftAssertions softly = new SoftAssertions();
     try (TestDatabase database = new TestDatabase(directory);
         TestSession session = database.connect()) {
       session.execute(readResource("schema.sql"));
-      session.execute("SET work_mem = '" + workMemory + "'");
+      session.execute(settings);
       for (String entry : readResource(script + ".test").split("\n\n")) {
         List<String> lines = entry.lines().toList();
         softly

@@ -1,6 +1,5 @@
 package dev.quorate.storage.rows;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of one key range, which merges the write buffer's entries with RocksDB's rows. */
@@ -25,7 +24,7 @@ public final class RowIterator implements AutoCloseable {
 
   private Position position = Position.BEFORE_FIRST;
 
-  /** The key that {@link #stored} is on, or null at its end. */
+  /** The key that {@link #stored} is on, or null at its end or if the key has not been copied. */
   private byte @Nullable [] storedKey;
 
   private boolean storedKeyConsumed = true;
@@ -72,6 +71,12 @@ public final class RowIterator implements AutoCloseable {
     // A failed read leaves the iterator on no row.
     position = Position.AFTER_LAST;
     while (true) {
+      if (storedKeyConsumed && !buffered.hasEntry()) {
+        // With nothing to compare it to, the key is copied only if it is asked for.
+        storedKey = null;
+        position = stored.next() ? Position.STORED : Position.AFTER_LAST;
+        return position == Position.STORED;
+      }
       if (storedKeyConsumed) {
         storedKey = stored.next() ? stored.getKey() : null;
       }
@@ -90,7 +95,10 @@ public final class RowIterator implements AutoCloseable {
   }
 
   public byte[] getKey() {
-    return isOnStoredRow() ? Objects.requireNonNull(storedKey) : buffered.getKey();
+    if (!isOnStoredRow()) {
+      return buffered.getKey();
+    }
+    return storedKey != null ? storedKey : stored.getKey();
   }
 
   public byte[] getValue() {

@@ -5,12 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that changes the catalog. Where a role is expected, {@code PUBLIC} is {@code public},
- * and {@code CURRENT_USER}, {@code CURRENT_ROLE} and {@code SESSION_USER} are {@link
- * #CURRENT_USER}.
+ * and the keywords for a role are {@link #CURRENT_USER} and {@link #SESSION_USER}.
  */
 public sealed interface DdlStatement extends Statement {
-  /** Stands for the session's role. It is not a valid identifier, so no role has this name. */
+  /** Stands for the current role. It is not a valid identifier, so no role has this name. */
   String CURRENT_USER = "";
+
+  /**
+   * Stands for the session's user, whatever SET ROLE has done. No identifier has this character.
+   */
+  String SESSION_USER = "\0";
 
   /** The name of each constant is its keyword. */
   enum ObjectKind {

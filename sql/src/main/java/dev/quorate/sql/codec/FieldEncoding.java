@@ -7,6 +7,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.HeapGuard;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
@@ -52,6 +53,7 @@ final class FieldEncoding {
       input.position += Math.max(length, 0);
       return null;
     }
+    HeapGuard.checkNewValue(length);
     return switch (type.getRepresentation()) {
       case BOOLEAN -> input.readSigned(length) != 0;
       case LONG -> input.readSigned(length);

@@ -82,7 +82,18 @@ final class DdlContext {
 
   Role resolveRole(String name) {
     Role role =
-        name.equals(DdlStatement.CURRENT_USER) ? getCurrentRole() : getCatalog().findRole(name);
+        switch (name) {
+          case DdlStatement.CURRENT_USER -> getCurrentRole();
+          case DdlStatement.SESSION_USER ->
+              getCatalog()
+                  .findRole(
+                      createExecutionContext()
+                          .getSession()
+                          .getSettings()
+                          .getEnvironment()
+                          .sessionUser());
+          default -> getCatalog().findRole(name);
+        };
     if (role == null) {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
     }

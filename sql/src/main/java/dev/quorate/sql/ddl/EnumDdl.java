@@ -13,10 +13,10 @@ import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -169,11 +169,11 @@ final class EnumDdl {
   }
 
   private static String checkLength(String name) {
-    if (!Identifiers.truncate(name).equals(name)) {
+    if (!Texts.truncateName(name).equals(name)) {
       throw new SqlException(SqlState.INVALID_NAME, "invalid enum label \"" + name + "\"")
           .with(
               SqlException.Field.DETAIL,
-              "Labels must be " + Identifiers.MAX_BYTES + " bytes or less.");
+              "Labels must be " + Texts.MAX_NAME_BYTES + " bytes or less.");
     }
     return name;
   }

@@ -19,8 +19,7 @@ final class SchemaDdl {
             ? context.getCurrentRole()
             : context.resolveRole(statement.owner());
     context.requireMember(owner);
-    String name =
-        statement.name().equals(DdlStatement.CURRENT_USER) ? owner.name() : statement.name();
+    String name = statement.name().equals(statement.owner()) ? owner.name() : statement.name();
     if (checkNewName(context, name, statement.ifNotExists())) {
       context.editor.put(new Schema(context.editor.allocateId(), name, Acl.ownedBy(owner.oid())));
     }

@@ -146,13 +146,14 @@ final class ArrayFunctions {
     defineSearch(
         registry,
         "array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray",
-        (array, isMatch, arguments) ->
-            new ArrayValue(
-                array.lengths(),
-                array.lowerBounds(),
-                streamElements(array)
-                    .map(element -> isMatch.test(element) ? arguments[2] : element)
-                    .toArray()));
+        (array, isMatch, arguments) -> {
+          Object[] elements =
+              streamElements(array)
+                  .map(element -> isMatch.test(element) ? arguments[2] : element)
+                  .toArray();
+          Values.checkBytes(Values.estimateRowBytes(elements));
+          return new ArrayValue(array.lengths(), array.lowerBounds(), elements);
+        });
   }
 
   /** Registers a function that looks for its second argument, which may be null, in its first. */
@@ -163,13 +164,16 @@ final class ArrayFunctions {
     registry
         .define(declaration)
         .acceptNulls()
-        .asTyped((_, types, arguments) -> {
+        .asTyped((context, types, arguments) -> {
           DataType type = ComparisonOperators.requireComparable(types.get(1));
           return arguments[0] == null
               ? null
               : body.apply(
                   (ArrayValue) arguments[0],
-                  element -> Values.compareNullsLast(type, element, arguments[1]) == 0,
+                  element -> {
+                    WorkAccounting.chargeSize(context, arguments[1]);
+                    return Values.compareNullsLast(type, element, arguments[1]) == 0;
+                  },
                   arguments);
         });
   }

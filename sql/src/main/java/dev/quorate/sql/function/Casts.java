@@ -160,7 +160,7 @@ public final class Casts {
     return new Cast(
         (context, value) -> {
           String text = source.formatText(value, context);
-          WorkAccounting.chargeSize(context, text);
+          WorkAccounting.chargeResult(context, text);
           return target.parseText(text, context);
         },
         volatility,

@@ -16,14 +16,10 @@ import dev.quorate.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code to_char} for one timestamp or interval. */
 final class DateTimeWriter {
-  private static final DateTimeFormatter ZONE_ABBREVIATION =
-      DateTimeFormatter.ofPattern("zzz", Locale.US);
 
   /** Null for an interval. */
   private final @Nullable ZonedDateTime dateTime;
@@ -126,15 +122,7 @@ final class DateTimeWriter {
           TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false).toString();
       case TZH -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, false).substring(0, 3);
       case TZM -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, true).substring(4, 6);
-      case TZ ->
-          formatName(
-              token,
-              !hasZone
-                  ? ""
-                  : value.getZone().equals(ZoneOffset.UTC)
-                      ? "UTC"
-                      : ZONE_ABBREVIATION.format(value),
-              0);
+      case TZ -> formatName(token, hasZone ? TimeZones.formatAbbreviation(value) : "", 0);
       default -> throw new IllegalArgumentException(code + " is not a calendar field");
     };
   }

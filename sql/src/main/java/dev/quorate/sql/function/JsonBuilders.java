@@ -59,8 +59,8 @@ final class JsonBuilders {
                 (context, types, arguments) -> buildObject(context, dialect, types, arguments));
       }
       JsonFunctions.define(registry, dialect, "J_object(text[]) J")
-          .asUnary((context, array) ->
-              buildTextObject(context, dialect, ((ArrayValue) array).elements()));
+          .asUnary(
+              (context, array) -> buildTextObject(context, dialect, getPairs((ArrayValue) array)));
       JsonFunctions.define(registry, dialect, "J_object(text[], text[]) J")
           .asBinary((context, keys, values) ->
               buildTextObject(
@@ -111,12 +111,19 @@ final class JsonBuilders {
         .toList();
   }
 
+  private static Object[] getPairs(ArrayValue array) {
+    if (array.getDimensionCount() > 2
+        || (array.getDimensionCount() == 2 && array.lengths()[1] != 2)
+        || array.elements().length % 2 != 0) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "array must have even number of elements, or two columns");
+    }
+    return array.elements();
+  }
+
   private static Object buildTextObject(
       FunctionContext context, JsonDialect dialect, Object[] keysAndValues) {
-    if (keysAndValues.length % 2 != 0) {
-      throw new SqlException(
-          SqlState.ARRAY_SUBSCRIPT_ERROR, "array must have even number of elements");
-    }
     return buildObject(
         context, dialect, Collections.nCopies(keysAndValues.length, Types.TEXT), keysAndValues);
   }
@@ -183,7 +190,9 @@ final class JsonBuilders {
   private static String convert(FunctionContext context, DataType type, @Nullable Object value) {
     StringBuilder output = new StringBuilder();
     appendValue(output, context, type, value);
-    return output.toString();
+    String text = output.toString();
+    WorkAccounting.chargeResult(context, text);
+    return text;
   }
 
   private static void appendValue(

@@ -94,12 +94,13 @@ enum JsonDialect {
   }
 
   /** Follows {@code path}, whose steps are strings, and returns null if one leads nowhere. */
-  @Nullable Object findPath(Object json, Object[] path) {
+  @Nullable Object findPath(FunctionContext context, Object json, Object[] path) {
     Object current = json;
     for (Object step : path) {
       if (step == null || current == null) {
         return null;
       }
+      WorkAccounting.chargeSize(context, current);
       Long index = getKind(current) == Jsonb.Kind.ARRAY ? parseIndex((String) step) : null;
       current = index != null ? findElement(current, index) : findMember(current, (String) step);
     }

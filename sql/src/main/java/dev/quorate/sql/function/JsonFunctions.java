@@ -43,18 +43,26 @@ final class JsonFunctions {
     define(registry, dialect, "->>(J, int4) text")
         .as((Object json, Long index) -> dialect.toText(findElement(dialect, json, index)));
     define(registry, dialect, "#>(J, text[]) J")
-        .as((Object json, ArrayValue path) -> findPath(dialect, json, path.elements()));
+        .asBinary((context, json, path) ->
+            findPath(context, dialect, json, ((ArrayValue) path).elements()));
     define(registry, dialect, "#>>(J, text[]) text")
-        .as((Object json, ArrayValue path) ->
-            dialect.toText(findPath(dialect, json, path.elements())));
+        .asBinary((context, json, path) ->
+            dialect.toText(findPath(context, dialect, json, ((ArrayValue) path).elements())));
     define(registry, dialect, "J_extract_path(J, text...) J")
-        .asNary((_, arguments) ->
-            dialect.findPath(arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length)));
+        .asNary((context, arguments) ->
+            findPath(
+                context,
+                dialect,
+                arguments[0],
+                Arrays.copyOfRange(arguments, 1, arguments.length)));
     define(registry, dialect, "J_extract_path_text(J, text...) text")
-        .asNary((_, arguments) ->
+        .asNary((context, arguments) ->
             dialect.toText(
-                dialect.findPath(
-                    arguments[0], Arrays.copyOfRange(arguments, 1, arguments.length))));
+                findPath(
+                    context,
+                    dialect,
+                    arguments[0],
+                    Arrays.copyOfRange(arguments, 1, arguments.length))));
     define(registry, dialect, "J_typeof(J) text")
         .asUnary((_, json) -> dialect.getKind(json).name().toLowerCase(Locale.ROOT));
     define(registry, dialect, "J_array_length(J) int4")
@@ -62,7 +70,8 @@ final class JsonFunctions {
     define(registry, dialect, "J_strip_nulls(J) J")
         .asUnary((_, json) ->
             dialect.fromJsonText(
-                appendWithoutNulls(new StringBuilder(), dialect, json).toString()));
+                JsonText.stripNulls(
+                    json instanceof Jsonb tree ? JsonText.format(tree) : (String) json)));
   }
 
   private static void registerExpansions(FunctionRegistry.Builder registry, JsonDialect dialect) {
@@ -94,8 +103,9 @@ final class JsonFunctions {
     }
   }
 
-  private static @Nullable Object findPath(JsonDialect dialect, Object json, Object[] path) {
-    return dialect.findPath(json instanceof String text ? text.strip() : json, path);
+  private static @Nullable Object findPath(
+      FunctionContext context, JsonDialect dialect, Object json, Object[] path) {
+    return dialect.findPath(context, json instanceof String text ? text.strip() : json, path);
   }
 
   /** A jsonb scalar behaves as an array of one element. */
@@ -114,30 +124,5 @@ final class JsonFunctions {
               .toLowerCase(Locale.ROOT));
     }
     return dialect.listChildren(json).stream();
-  }
-
-  private static StringBuilder appendWithoutNulls(
-      StringBuilder output, JsonDialect dialect, Object json) {
-    Jsonb.Kind kind = dialect.getKind(json);
-    if (kind != Jsonb.Kind.ARRAY && kind != Jsonb.Kind.OBJECT) {
-      return output.append(
-          json instanceof String text && kind == Jsonb.Kind.NUMBER
-              ? text.strip()
-              : JsonText.format(json instanceof String text ? JsonText.parse(text) : (Jsonb) json));
-    }
-    output.append(kind == Jsonb.Kind.ARRAY ? '[' : '{');
-    String separator = "";
-    for (JsonDialect.Child child : dialect.listChildren(json)) {
-      String key = child.key();
-      if (key == null || dialect.getKind(child.value()) != Jsonb.Kind.NULL) {
-        output.append(separator);
-        appendWithoutNulls(
-            key == null ? output : JsonText.appendQuoted(output, key).append(':'),
-            dialect,
-            child.value());
-        separator = ",";
-      }
-    }
-    return output.append(kind == Jsonb.Kind.ARRAY ? ']' : '}');
   }
 }

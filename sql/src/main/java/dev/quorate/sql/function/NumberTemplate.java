@@ -106,7 +106,7 @@ final class NumberTemplate {
                 .append(firstDigit == integerDigits ? getLeadingSign(isNegative) : "")
                 .append('.');
         case "," -> output.append(position > firstDigit ? "," : getBlank());
-        default -> output.append(formatSymbol(token, rounded));
+        default -> output.append(formatSymbol(token, rounded, digits));
       }
     }
     return output.toString();
@@ -185,7 +185,7 @@ final class NumberTemplate {
     return !codes.contains("PR") ? "" : isNegative ? ">" : getBlank();
   }
 
-  private String formatSymbol(Token token, BigDecimal rounded) {
+  private String formatSymbol(Token token, BigDecimal rounded, String digits) {
     boolean isNegative = rounded.signum() < 0;
     return switch (token.code()) {
       case "FM", "S", "PR" -> "";
@@ -194,10 +194,11 @@ final class NumberTemplate {
       case "PL" -> isNegative ? getBlank() : "+";
       case "SG" -> isNegative ? "-" : "+";
       case "TH" ->
-          isNegative || getDigits(rounded).startsWith("#") || codes.contains(".")
+          isNegative || digits.startsWith("#") || codes.contains(".")
               ? ""
               : DateTimeTemplate.getOrdinalSuffix(
-                  rounded.remainder(BigDecimal.valueOf(100)).longValue(), token.text());
+                  Integer.parseInt("0" + digits.substring(Math.max(0, digits.length() - 2))),
+                  token.text());
       case "RN" -> {
         long number = IntegerWidth.INT4.fromNumeric(rounded);
         String numeral = number > 0 && number < 4000 ? formatRoman((int) number) : "#".repeat(15);

@@ -18,6 +18,7 @@ final class RegexCompiler {
   /** The greatest number of atoms after counted repetitions are expanded. */
   private static final int MAX_SIZE = 10_000;
 
+  private static final int NOT_A_LITERAL = -1;
   private static final int MAX_NESTING = 100;
   private static final int MAX_REPETITION = 255;
   private static final Map<String, String> CLASSES =
@@ -32,6 +33,11 @@ final class RegexCompiler {
           "\\p{Lu}",
           "lower",
           "\\p{Ll}");
+
+  /** RE2's own \W includes the letters outside ASCII, and a class cannot nest a negated one. */
+  private static final String NON_WORD_ITEMS =
+      "\\pC\\pM\\pS\\pZ\\p{No}\\p{Pd}\\p{Pe}\\p{Pf}\\p{Pi}\\p{Po}\\p{Ps}";
+
   private static final PatternCache<List<String>, Regex> CACHE =
       new PatternCache<>(key -> new RegexCompiler(key.getFirst()).translate(key.getLast()));
 
@@ -42,6 +48,7 @@ final class RegexCompiler {
   private final StringBuilder output = new StringBuilder();
   private int position;
   private int flags = Pattern.DOTALL;
+  private boolean ignoresCase;
   private boolean isLiteral;
   private boolean isExpanded;
   private boolean hasLazyQuantifier;
@@ -60,20 +67,22 @@ final class RegexCompiler {
 
   private Regex translate(String options) {
     applyOptions(options);
-    if (source.startsWith("(?")
+    if (!isLiteral && accept("***=")) {
+      isLiteral = true;
+    } else if (!isLiteral
+        && source.startsWith("(?")
         && source.length() > 2
         && Character.isLetter(source.charAt(2))
         && source.contains(")")) {
       position = source.indexOf(')') + 1;
       applyOptions(source.substring(2, position - 1));
     }
-    int size = isLiteral ? checkSize(source.length()) : translateAlternatives(0);
-    require(isLiteral || position == source.length(), "parentheses () not balanced");
+    int size = isLiteral ? translateLiterals() : translateAlternatives(0);
+    require(position == source.length(), "parentheses () not balanced");
     try {
       return new Regex(
           Pattern.compile(
-              isLiteral ? Pattern.quote(source.substring(position)) : output.toString(),
-              flags | (hasLazyQuantifier ? 0 : Pattern.LONGEST_MATCH)),
+              output.toString(), flags | (hasLazyQuantifier ? 0 : Pattern.LONGEST_MATCH)),
           size);
     } catch (PatternSyntaxException e) {
       throw createError(e.getDescription());
@@ -83,8 +92,8 @@ final class RegexCompiler {
   private void applyOptions(String options) {
     for (int index = 0; index < options.length(); index++) {
       switch (options.charAt(index)) {
-        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
-        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
+        case 'i' -> ignoresCase = true;
+        case 'c' -> ignoresCase = false;
         case 'm', 'n' -> flags = (flags & ~Pattern.DOTALL) | Pattern.MULTILINE;
         case 'p' -> flags &= ~(Pattern.DOTALL | Pattern.MULTILINE);
         case 's' -> flags = (flags & ~Pattern.MULTILINE) | Pattern.DOTALL;
@@ -99,6 +108,14 @@ final class RegexCompiler {
                 "invalid regular expression option: \"" + options.charAt(index) + "\"");
       }
     }
+  }
+
+  private int translateLiterals() {
+    int size = checkSize(source.length());
+    while (position < source.length()) {
+      appendLiteral(readCodePoint());
+    }
+    return size;
   }
 
   /** Translates up to an unmatched closing parenthesis, and returns the expanded size. */
@@ -126,6 +143,9 @@ final class RegexCompiler {
         if (accept("?=") || accept("?!") || accept("?<=") || accept("?<!")) {
           throw SqlException.unsupported("lookahead or lookbehind in a regular expression");
         }
+        if (accept("?#")) {
+          throw SqlException.unsupported("a (?# comment in a regular expression");
+        }
         output.append(accept("?:") ? "(?:" : "(");
         int size = translateAlternatives(depth + 1);
         require(accept(")"), "parentheses () not balanced");
@@ -133,9 +153,22 @@ final class RegexCompiler {
         return size;
       }
       case '*', '+', '?' -> throw createError("quantifier operand invalid");
-      case '[' -> translateBracket();
+      case '[' -> {
+        if (accept("[:<:]]")) {
+          appendWordEdge(position);
+        } else if (accept("[:>:]]")) {
+          appendWordEdge(position - "[[:>:]]".length() - 1);
+        } else {
+          translateBracket();
+        }
+      }
       case '.' -> output.append('.');
-      case '\\' -> translateEscape(false);
+      case '\\' -> {
+        int literal = translateEscape(false);
+        if (literal != NOT_A_LITERAL) {
+          appendLiteral(literal);
+        }
+      }
       default -> appendLiteral(first);
     }
     return 1;
@@ -170,49 +203,79 @@ final class RegexCompiler {
         int end = source.indexOf(":]", position);
         require(end >= 0, "brackets [] not balanced");
         String name = source.substring(position, end);
-        output.append(CLASSES.getOrDefault(name, "[:" + name + ":]"));
+        boolean isCased = name.equals("upper") || name.equals("lower");
+        output.append(
+            CLASSES.getOrDefault(ignoresCase && isCased ? "alpha" : name, "[:" + name + ":]"));
         position = end + 2;
       } else if (accept("[.") || accept("[=")) {
         throw SqlException.unsupported("a collating element in a regular expression");
-      } else if (accept("\\")) {
-        translateEscape(true);
-      } else if (accept("-")) {
-        output.append('-');
       } else {
-        appendLiteral(readCodePoint());
+        translateRange();
       }
-      checkSize(output.length() / 16);
+      checkSize(output.length() / 32);
     } while (!accept("]"));
     output.append(']');
   }
 
-  private void translateEscape(boolean isInBracket) {
+  /** Translates one character, range or class escape of a bracket expression. */
+  private void translateRange() {
+    int first = readBracketItem();
+    int last = first;
+    if (position + 1 < source.length() && !source.startsWith("-]", position) && accept("-")) {
+      last = readBracketItem();
+      require(first != NOT_A_LITERAL && last >= first, "invalid character range");
+    }
+    if (first != NOT_A_LITERAL) {
+      appendRange(first, last);
+    }
+  }
+
+  private int readBracketItem() {
+    return accept("\\") ? translateEscape(true) : readCodePoint();
+  }
+
+  /** Returns the character that an escape denotes, or translates it and returns NOT_A_LITERAL. */
+  private int translateEscape(boolean isInBracket) {
     require(position < source.length(), "invalid escape \\ sequence");
     int next = readCodePoint();
     switch (next) {
       case 'w' -> output.append(isInBracket ? "\\pL0-9_" : "[\\pL0-9_]");
-      case 'W' -> output.append(isInBracket ? "\\W" : "[^\\pL0-9_]");
-      case 'd', 'D', 's', 'S', 'a', 'f', 'n', 'r', 't', 'v', 'A' ->
-          output.append('\\').appendCodePoint(next);
+      case 'W' -> output.append(isInBracket ? NON_WORD_ITEMS : "[^\\pL0-9_]");
+      case 'd', 'D', 's', 'S', 'A' -> output.append('\\').appendCodePoint(next);
       case 'Z' -> output.append("\\z");
       case 'y' -> output.append("\\b");
       case 'Y' -> output.append("\\B");
       case 'm', 'M' -> appendWordEdge(next == 'm' ? position : position - 3);
-      case 'b' -> appendLiteral('\b');
-      case 'B' -> appendLiteral('\\');
-      case 'e' -> appendLiteral(0x1b);
-      case 'u' -> appendLiteral(readHexadecimal(4, 4));
-      case 'U' -> appendLiteral(readHexadecimal(8, 8));
-      case 'x' -> appendLiteral(readHexadecimal(1, 6));
       default -> {
-        if (Texts.isDigit(next)) {
+        return readEscapedLiteral(next);
+      }
+    }
+    return NOT_A_LITERAL;
+  }
+
+  private int readEscapedLiteral(int escape) {
+    return switch (escape) {
+      case 'a' -> 0x07;
+      case 'b' -> '\b';
+      case 'B' -> '\\';
+      case 'e' -> 0x1b;
+      case 'f' -> '\f';
+      case 'n' -> '\n';
+      case 'r' -> '\r';
+      case 't' -> '\t';
+      case 'v' -> 0x0b;
+      case 'u' -> readHexadecimal(4, 4);
+      case 'U' -> readHexadecimal(8, 8);
+      case 'x' -> readHexadecimal(1, 6);
+      default -> {
+        if (Texts.isDigit(escape)) {
           throw SqlException.unsupported(
               "a back reference or octal escape in a regular expression");
         }
-        require(!Character.isLetter(next), "invalid escape \\ sequence");
-        appendLiteral(next);
+        require(!Character.isLetter(escape), "invalid escape \\ sequence");
+        yield escape;
       }
-    }
+    };
   }
 
   /** RE2 has one word boundary. It is a start or an end only beside a literal word character. */
@@ -225,7 +288,25 @@ final class RegexCompiler {
     output.append("\\b");
   }
 
+  /** RE2 turns a class of one character back into a literal. */
   private void appendLiteral(int codePoint) {
+    output.append('[');
+    appendRange(codePoint, codePoint);
+    output.append(']');
+  }
+
+  private void appendRange(int first, int last) {
+    appendCodePoint(first);
+    if (last > first) {
+      output.append('-');
+      appendCodePoint(last);
+    }
+    if (ignoresCase) {
+      CaseVariants.findOutside(first, last).forEach(this::appendCodePoint);
+    }
+  }
+
+  private void appendCodePoint(int codePoint) {
     output.append("\\x{").append(Integer.toHexString(codePoint)).append('}');
   }
 
@@ -236,7 +317,9 @@ final class RegexCompiler {
       position++;
     }
     require(position - start >= minDigits, "invalid escape \\ sequence");
-    return HexFormat.fromHexDigits(source, start, position);
+    int codePoint = HexFormat.fromHexDigits(source, start, position);
+    require(Character.isValidCodePoint(codePoint), "invalid escape \\ sequence");
+    return codePoint;
   }
 
   private int readCodePoint() {

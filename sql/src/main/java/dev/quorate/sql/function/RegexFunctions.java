@@ -263,23 +263,25 @@ final class RegexFunctions {
     int escape = LikeFunctions.parseEscape(escapeText);
     StringBuilder output = new StringBuilder("^(?:");
     boolean isEscaped = false;
-    boolean isInBracket = false;
+    int bracketDepth = 0;
+    int bracketStart = 0;
     boolean hasQuote = pattern.contains(escapeText + '"');
     int quoteCount = 0;
     for (int next : pattern.codePoints().toArray()) {
       if (isEscaped) {
         output.append(
-            next != '"' || isInBracket
+            next != '"' || bracketDepth > 0
                 ? "\\" + Character.toString(next)
                 : quoteCount++ == 0 ? "){1,1}?(" : "){1,1}(?:");
         isEscaped = false;
       } else if (next == escape) {
         isEscaped = true;
-      } else if (isInBracket) {
+      } else if (bracketDepth > 0) {
+        bracketDepth += getDepthChange(output, bracketStart, bracketDepth, next);
         output.repeat(next, next == '\\' ? 2 : 1);
-        isInBracket = next != ']';
       } else {
-        isInBracket = next == '[';
+        bracketDepth = next == '[' ? 1 : 0;
+        bracketStart = output.length() + 1;
         output.append(
             switch (next) {
               case '%' -> quoteCount == 0 && hasQuote ? ".*?" : ".*";
@@ -291,6 +293,19 @@ final class RegexFunctions {
       }
     }
     return output.append(")$").toString();
+  }
+
+  /**
+   * Returns how {@code next} changes the nesting of the bracket expression whose items start at
+   * {@code start}. A class such as [:alpha:] is a second level, and a leading ] is an item.
+   */
+  private static int getDepthChange(StringBuilder output, int start, int depth, int next) {
+    int length = output.length() - start;
+    char previous = output.charAt(output.length() - 1);
+    if (next == ']') {
+      return length == 0 || (length == 1 && previous == '^') ? 0 : -1;
+    }
+    return depth == 1 && length > 0 && previous == '[' && next == ':' ? 1 : 0;
   }
 
   /** Charges work as a match reads {@code text}, so that a long match can be canceled. */

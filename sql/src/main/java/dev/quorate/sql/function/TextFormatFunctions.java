@@ -115,6 +115,7 @@ final class TextFormatFunctions {
     for (int index = 0; index < arguments.length; index++) {
       texts.add(
           arguments[index] == null ? null : types.get(index).formatText(arguments[index], context));
+      WorkAccounting.chargeResult(context, texts.getLast());
     }
     return texts;
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that measure, search, cut and transform text. */
@@ -151,17 +152,7 @@ final class TextFunctions {
           .as((String text, String prefix) -> text.startsWith(prefix));
     }
     registry.define("replace(text, text, text) text").as(TextFunctions::replace);
-    registry
-        .define("split_part(text, text, int4) text")
-        .as((String text, String delimiter, Long position) -> {
-          if (position == 0) {
-            throw FunctionErrors.createInvalidParameter("field position must not be zero");
-          }
-          List<String> parts = split(text, delimiter);
-          return Math.abs(position) > parts.size()
-              ? ""
-              : parts.get((int) (position > 0 ? position - 1 : parts.size() + position));
-        });
+    registry.define("split_part(text, text, int4) text").as(TextFunctions::getField);
   }
 
   private static void registerPadding(FunctionRegistry.Builder registry) {
@@ -188,6 +179,35 @@ final class TextFunctions {
             return trim(text, set::get, isLeading, isTrailing);
           });
     }
+  }
+
+  /** Returns the field at the one-based {@code position}, which counts from the end if negative. */
+  private static String getField(String text, String delimiter, long position) {
+    if (position == 0) {
+      throw FunctionErrors.createInvalidParameter("field position must not be zero");
+    }
+    if (delimiter.isEmpty()) {
+      return Math.abs(position) == 1 ? text : "";
+    }
+    long index =
+        position > 0 ? position - 1 : streamFieldStarts(text, delimiter).count() + position;
+    int start =
+        index < 0 ? -1 : streamFieldStarts(text, delimiter).skip(index).findFirst().orElse(-1);
+    if (start < 0) {
+      return "";
+    }
+    int end = Texts.findIndex(text, delimiter, start);
+    return text.substring(start, end < 0 ? text.length() : end);
+  }
+
+  private static IntStream streamFieldStarts(String text, String delimiter) {
+    return IntStream.iterate(
+        0,
+        start -> start >= 0,
+        start -> {
+          int end = Texts.findIndex(text, delimiter, start);
+          return end < 0 ? -1 : end + delimiter.length();
+        });
   }
 
   private static String replace(String text, String target, String replacement) {

@@ -2,6 +2,7 @@ package dev.quorate.sql.function;
 
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.HeapGuard;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.Texts;
 import java.math.BigDecimal;
@@ -32,14 +33,14 @@ final class WorkAccounting {
           (Implementation.Unary)
               (context, argument) -> {
                 chargeSize(context, argument);
-                return chargeSize(context, unary.call(context, argument));
+                return chargeResult(context, unary.call(context, argument));
               };
       case Implementation.Binary binary ->
           (Implementation.Binary)
               (context, left, right) -> {
                 chargeSize(context, left);
                 chargeSize(context, right);
-                return chargeSize(context, binary.call(context, left, right));
+                return chargeResult(context, binary.call(context, left, right));
               };
       case Implementation.Nary nary ->
           (Implementation.Nary)
@@ -51,15 +52,22 @@ final class WorkAccounting {
                 // One large value may be passed many times, and each copy is then converted.
                 Texts.checkLength(totalUnits * CHARACTERS_PER_UNIT / 2);
                 chargeUnits(context, (int) totalUnits);
-                return chargeSize(context, nary.call(context, arguments));
+                return chargeResult(context, nary.call(context, arguments));
               };
       default -> implementation;
     };
   }
 
-  /** Returns {@code value} after charging for it, or throws 54000 if it is too long. */
-  static @Nullable Object chargeSize(FunctionContext context, @Nullable Object value) {
+  /** Charges for {@code value}, or throws 54000 if it is too long. */
+  static void chargeSize(FunctionContext context, @Nullable Object value) {
     chargeUnits(context, countUnits(value));
+  }
+
+  /** As {@link #chargeSize}, for a {@code value} that has just been created; returns it. */
+  static @Nullable Object chargeResult(FunctionContext context, @Nullable Object value) {
+    int units = countUnits(value);
+    chargeUnits(context, units);
+    HeapGuard.checkNewValue((long) units * CHARACTERS_PER_UNIT);
     return value;
   }
 

@@ -247,10 +247,7 @@ final class CreateParser {
     if (tokens.isAt("create") || tokens.isAt("grant")) {
       throw tokens.createUnsupportedError("CREATE SCHEMA with schema elements");
     }
-    if (name == null && DdlStatement.CURRENT_USER.equals(owner)) {
-      throw tokens.createUnsupportedError(
-          "CREATE SCHEMA AUTHORIZATION CURRENT_USER without a schema name");
-    }
+
     return new DdlStatement.CreateSchema(
         name != null ? name : Objects.requireNonNull(owner), ifNotExists, owner);
   }

@@ -4,17 +4,18 @@ import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Quoting, case folding and truncation of identifiers, and quoting of string literals. */
+/** Quoting and case folding of identifiers, and quoting of string literals. */
 public final class Identifiers {
-  /** The longest identifier, in UTF-8 bytes. A longer one is truncated, as in PostgreSQL. */
-  public static final int MAX_BYTES = 63;
 
   /** The name of a cluster's only database, which a qualified name may start with. */
   public static final String DATABASE_NAME = "quorate";
+
+  private static final int MAX_LIST_SIZE = 10_000;
 
   private Identifiers() {}
 
@@ -51,7 +52,8 @@ public final class Identifiers {
 
   /**
    * Splits a list such as the value of {@code search_path}. An unquoted element is case-folded and
-   * may contain any character but white space and {@code separator}. Returns null if malformed.
+   * may contain any character but white space and {@code separator}. Returns null if the list is
+   * malformed or too long.
    */
   public static @Nullable List<String> splitIdentifiers(String text, char separator) {
     List<String> parts = new ArrayList<>();
@@ -63,7 +65,7 @@ public final class Identifiers {
         if (index == 0) {
           return null;
         }
-        parts.add(truncate(text.substring(start + 1, index - 1).replace("\"\"", "\"")));
+        parts.add(Texts.truncateName(text.substring(start + 1, index - 1).replace("\"\"", "\"")));
       } else {
         while (index < text.length()
             && text.charAt(index) != separator
@@ -76,28 +78,12 @@ public final class Identifiers {
       if (next == text.length()) {
         return parts;
       }
-      if (index == start || text.charAt(next) != separator) {
+      if (index == start || parts.size() == MAX_LIST_SIZE || text.charAt(next) != separator) {
         return null;
       }
       index = skipSpaces(text, next + 1);
     }
     return parts.isEmpty() ? parts : null;
-  }
-
-  /** Returns the longest prefix of {@code name} that has at most {@link #MAX_BYTES} bytes. */
-  public static String truncate(String name) {
-    if (name.length() <= MAX_BYTES / 3) {
-      return name;
-    }
-    int byteCount = 0;
-    for (int i = 0; i < name.length(); i = name.offsetByCodePoints(i, 1)) {
-      int codePoint = name.codePointAt(i);
-      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
-      if (byteCount > MAX_BYTES) {
-        return name.substring(0, i);
-      }
-    }
-    return name;
   }
 
   /**
@@ -114,7 +100,7 @@ public final class Identifiers {
         folded[i] = (char) (c + ('a' - 'A'));
       }
     }
-    return truncate(folded == null ? word : new String(folded));
+    return Texts.truncateName(folded == null ? word : new String(folded));
   }
 
   static QualifiedName toQualifiedName(List<String> parts, Position position) {

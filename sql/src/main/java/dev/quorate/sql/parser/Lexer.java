@@ -1,9 +1,12 @@
 package dev.quorate.sql.parser;
 
+import static dev.quorate.sql.type.Texts.isDigit;
+
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Token.Kind;
+import dev.quorate.sql.type.Texts;
 
 /**
  * Splits SQL text into tokens, with {@code standard_conforming_strings} on. {@link #advance}
@@ -82,7 +85,7 @@ final class Lexer {
         yield Kind.STRING;
       }
       case '"' -> {
-        quotedValue = Identifiers.truncate(scanQuotedIdentifier());
+        quotedValue = Texts.truncateName(scanQuotedIdentifier());
         yield Kind.QUOTED_IDENTIFIER;
       }
       case '$' -> scanParameterOrDollarString();
@@ -141,7 +144,7 @@ final class Lexer {
       index = end;
     }
     String decoded = StringEscapes.decodeUnicode(body, escape);
-    quotedValue = isString ? decoded : Identifiers.truncate(decoded);
+    quotedValue = isString ? decoded : Texts.truncateName(decoded);
     return isString ? Kind.STRING : Kind.QUOTED_IDENTIFIER;
   }
 
@@ -269,7 +272,7 @@ final class Lexer {
     int code;
     while ((code = OPERATOR_CHARACTERS.indexOf(charAt(index))) >= 0 && !isCommentStart(index)) {
       isStandard &= code < STANDARD_OPERATOR_CHARACTER_COUNT;
-      if (++index - start > Identifiers.MAX_BYTES) {
+      if (++index - start > Texts.MAX_NAME_BYTES) {
         throw createError("operator too long", index);
       }
     }
@@ -343,10 +346,6 @@ final class Lexer {
 
   private char charAt(int offset) {
     return offset < sql.length() ? sql.charAt(offset) : 0;
-  }
-
-  private static boolean isDigit(char c) {
-    return c >= '0' && c <= '9';
   }
 
   private static boolean isWordStart(char c) {

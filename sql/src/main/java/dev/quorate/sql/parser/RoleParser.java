@@ -21,10 +21,11 @@ final class RoleParser {
   private RoleParser() {}
 
   static String parseRole(TokenStream tokens) {
-    if (tokens.accept("current_user")
-        || tokens.accept("current_role")
-        || tokens.accept("session_user")) {
+    if (tokens.accept("current_user") || tokens.accept("current_role")) {
       return DdlStatement.CURRENT_USER;
+    }
+    if (tokens.accept("session_user")) {
+      return DdlStatement.SESSION_USER;
     }
     tokens.require(tokens.peek().isLabel());
     return tokens.parseWordOrString();

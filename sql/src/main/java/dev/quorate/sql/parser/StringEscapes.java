@@ -2,9 +2,10 @@ package dev.quorate.sql.parser;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Texts;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Decodes the escapes of {@code E'...'} and {@code U&'...'} strings. */
 final class StringEscapes {
@@ -39,7 +40,7 @@ final class StringEscapes {
       }
     }
     flushCharacters(pending, bytes);
-    return decodeUtf8(bytes.toByteArray());
+    return Texts.decodeUtf8(ByteBuffer.wrap(bytes.toByteArray()));
   }
 
   /**
@@ -100,14 +101,5 @@ final class StringEscapes {
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "invalid Unicode surrogate pair");
     }
-  }
-
-  private static String decodeUtf8(byte[] bytes) {
-    String text = new String(bytes, StandardCharsets.UTF_8);
-    if (text.indexOf(0) >= 0 || !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
-    }
-    return text;
   }
 }

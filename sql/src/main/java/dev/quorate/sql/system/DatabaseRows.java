@@ -9,11 +9,10 @@ import dev.quorate.sql.settings.SettingDefinition;
 import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Interval;
+import dev.quorate.sql.type.TimeZones;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import java.util.TreeSet;
 
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
@@ -111,12 +110,12 @@ final class DatabaseRows {
 
   static void writeTimeZones(ExecutionContext context, RowWriter rows) {
     Instant now = DateTimes.toInstant(context.getTransactionTimestamp());
-    DateTimeFormatter abbreviation = DateTimeFormatter.ofPattern("z", Locale.US);
+
     for (String name : new TreeSet<>(ZoneId.getAvailableZoneIds())) {
       ZonedDateTime local = now.atZone(ZoneId.of(name));
       rows.addRow()
           .set("name", name)
-          .set("abbrev", abbreviation.format(local))
+          .set("abbrev", TimeZones.formatAbbreviation(local))
           .set("utc_offset", new Interval(0, 0, local.getOffset().getTotalSeconds() * 1_000_000L))
           .set("is_dst", local.getZone().getRules().isDaylightSavings(now));
     }

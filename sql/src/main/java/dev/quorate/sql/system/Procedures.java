@@ -50,7 +50,7 @@ final class Procedures {
             .set("prosrc", signature.name())
             .set("proisstrict", definition.isStrict())
             .set("proretset", definition.kind() == FunctionDefinition.Kind.SET_RETURNING)
-            .setCode("provolatile", Character.toLowerCase(definition.volatility().name().charAt(0)))
+            .setCode("provolatile", definition.volatility().getCode())
             .set("pronargs", signature.parameters().size())
             .set("prorettype", signature.resultType().getOid())
             .setIntegers(

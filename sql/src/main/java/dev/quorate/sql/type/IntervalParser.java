@@ -71,6 +71,7 @@ final class IntervalParser {
 
   private void parseTokens(String text) {
     Matcher token = TOKEN.matcher(text);
+    boolean isHourDue = false;
     for (int position = 0; position < text.length(); position = token.end()) {
       require(token.region(position, text.length()).lookingAt());
       boolean isLast = token.end() == text.length();
@@ -91,6 +92,9 @@ final class IntervalParser {
       } else {
         addField(isLast ? qualifier.getLast() : TimeField.DAY, sign + token.group("number"));
       }
+      // A number without a unit counts days only if hours follow it.
+      require(!isHourDue || seenFields.contains(TimeField.HOUR));
+      isHourDue = !isLast && token.group("number") != null && token.group("unit") == null;
     }
   }
 

@@ -74,11 +74,7 @@ public final class JsonText {
         parser -> {
           List<Child> children = new ArrayList<>();
           while (!parser.nextToken().isStructEnd()) {
-            String key = null;
-            if (parser.hasToken(JsonToken.FIELD_NAME)) {
-              key = checkString(parser.currentName());
-              parser.nextToken();
-            }
+            String key = readKey(parser);
             int start = (int) parser.currentTokenLocation().getCharOffset();
             parser.skipChildren().finishToken();
             int end =
@@ -90,6 +86,11 @@ public final class JsonText {
           }
           return children;
         });
+  }
+
+  /** Returns {@code text} without white space and without the members whose value is null. */
+  public static String stripNulls(String text) {
+    return readDocument(text, parser -> appendWithoutNulls(new StringBuilder(), parser).toString());
   }
 
   public static String format(Jsonb json) {
@@ -124,6 +125,36 @@ public final class JsonText {
   public static SqlException createDepthError() {
     return new SqlException(
         SqlState.STATEMENT_TOO_COMPLEX, "JSON nesting exceeds the maximum depth " + MAX_DEPTH);
+  }
+
+  private static StringBuilder appendWithoutNulls(StringBuilder output, JsonParser parser)
+      throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return appendQuoted(output, checkString(parser.getText()));
+    }
+    output.append(parser.getText());
+    if (parser.currentToken().isStructStart()) {
+      int firstChildIndex = output.length();
+      while (!parser.nextToken().isStructEnd()) {
+        String key = readKey(parser);
+        if (key == null || !parser.hasToken(JsonToken.VALUE_NULL)) {
+          output.append(output.length() == firstChildIndex ? "" : ",");
+          appendWithoutNulls(key == null ? output : appendQuoted(output, key).append(':'), parser);
+        }
+      }
+      output.append(parser.getText());
+    }
+    return output;
+  }
+
+  /** If {@code parser} is at the key of a member, moves it to the value and returns the key. */
+  private static @Nullable String readKey(JsonParser parser) throws IOException {
+    if (!parser.hasToken(JsonToken.FIELD_NAME)) {
+      return null;
+    }
+    String key = checkString(parser.currentName());
+    parser.nextToken();
+    return key;
   }
 
   private static StringBuilder appendNode(

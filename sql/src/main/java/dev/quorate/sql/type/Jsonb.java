@@ -112,7 +112,12 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
   }
 
   private static int compareKeys(String left, String right) {
-    int order = Texts.countUtf8Bytes(left) - Texts.countUtf8Bytes(right);
+    // A character has at most three bytes, so a far longer key need not be measured each time.
+    boolean isFarApart = left.length() / 3 > right.length() || right.length() / 3 > left.length();
+    int order =
+        isFarApart
+            ? left.length() - right.length()
+            : Texts.countUtf8Bytes(left) - Texts.countUtf8Bytes(right);
     return order != 0 ? order : Values.compareText(left, right);
   }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,13 +18,12 @@ enum TextFormat implements TypeFormat {
 
   private static final int TYPMOD_OFFSET = 4;
   private static final int MAX_DECLARED_LENGTH = 10_485_760;
-  private static final int MAX_NAME_BYTES = 63;
 
   @Override
   public Object parseText(String text, TypeContext context) {
     return switch (this) {
       case TEXT, VARCHAR, BPCHAR -> text;
-      case NAME -> truncateName(text);
+      case NAME -> Texts.truncateName(text);
       case CHAR ->
           text.isEmpty()
               ? text
@@ -89,6 +87,7 @@ enum TextFormat implements TypeFormat {
     int maxLength = typmod - TYPMOD_OFFSET;
     int length = Texts.countCharacters(text);
     if (length <= maxLength) {
+      HeapGuard.checkNewValue(this == BPCHAR ? maxLength : 0);
       return this == BPCHAR && length < maxLength ? text + " ".repeat(maxLength - length) : text;
     }
     int end = Texts.findOffset(text, maxLength);
@@ -106,11 +105,5 @@ enum TextFormat implements TypeFormat {
     return code < 0
         ? ByteStrings.formatEscaped(new byte[] {code})
         : code == 0 ? "" : Character.toString(code);
-  }
-
-  private static String truncateName(String text) {
-    CharBuffer input = CharBuffer.wrap(text);
-    UTF_8.newEncoder().encode(input, ByteBuffer.allocate(MAX_NAME_BYTES), true);
-    return text.substring(0, input.position());
   }
 }

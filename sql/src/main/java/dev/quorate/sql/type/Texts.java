@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -12,6 +13,9 @@ import java.util.HexFormat;
 public final class Texts {
   /** The greatest size that a function may give a text or bytea result. */
   public static final int MAX_LENGTH = Values.MAX_BYTES / 4;
+
+  /** The longest identifier or value of the type name, in UTF-8 bytes. */
+  public static final int MAX_NAME_BYTES = 63;
 
   private static final int MAX_NAIVE_TARGET_LENGTH = 64;
 
@@ -58,6 +62,16 @@ public final class Texts {
       count += next < 0x80 ? 0 : next < 0x800 || Character.isSurrogate(next) ? 1 : 2;
     }
     return count;
+  }
+
+  /** Returns the longest prefix of {@code name} that has at most {@link #MAX_NAME_BYTES} bytes. */
+  public static String truncateName(String name) {
+    if (name.length() <= MAX_NAME_BYTES / 3) {
+      return name;
+    }
+    CharBuffer input = CharBuffer.wrap(name);
+    UTF_8.newEncoder().encode(input, ByteBuffer.allocate(MAX_NAME_BYTES), true);
+    return name.substring(0, input.position());
   }
 
   /** Returns the string index after {@code characterCount} characters, clamped to the string. */

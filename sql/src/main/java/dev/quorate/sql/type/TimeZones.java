@@ -5,6 +5,8 @@ import dev.quorate.sql.error.SqlState;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 import java.util.Locale;
@@ -40,6 +42,9 @@ public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d?))?(?::(\\d\\d?))?");
   private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d+)?");
+
+  private static final DateTimeFormatter ABBREVIATION =
+      DateTimeFormatter.ofPattern("zzz", Locale.US);
 
   private TimeZones() {}
 
@@ -102,6 +107,14 @@ public final class TimeZones {
       Texts.appendPadded(output.append(':'), seconds / 60 % 60, 2);
     }
     return seconds % 60 == 0 ? output : Texts.appendPadded(output.append(':'), seconds % 60, 2);
+  }
+
+  /** Returns a name such as CEST. Where the JDK writes GMT+05:45, the IANA database has +0545. */
+  public static String formatAbbreviation(ZonedDateTime value) {
+    String name = value.getZone().equals(ZoneOffset.UTC) ? "UTC" : ABBREVIATION.format(value);
+    return name.startsWith("GMT") && name.length() > 3
+        ? name.substring(3).replace(":00", "").replace(":", "")
+        : name;
   }
 
   static @Nullable ZoneId find(String name) {

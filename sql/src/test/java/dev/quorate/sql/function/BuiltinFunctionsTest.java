@@ -84,6 +84,13 @@ final class BuiltinFunctionsTest {
           repeat('a', 10000) ~ '^(a+)+b' => f
           repeat('a', 10000) LIKE repeat('%a', 100) || 'b' => f
           'aa' ~ '(a)\\1' => error 0A000
+          'a' ~* chr(7296) => f
+          'é' ~* '[\\u0080-\\uffff]' => t
+          length(json_strip_nulls((repeat('[', 490) || to_json(repeat('x', 20000000)) || repeat(']', 490))::json)::text) => 20000982
+          ('{"' || repeat('k', 5000000) || '":1,' || repeat('"a":1,', 500000) || '"b":2}')::jsonb -> 'b' => 2
+          split_part(repeat('a,', 10000000), ',', -2) => a
+          array_replace(array_fill(''::text, ARRAY[1000000]), '', repeat('a', 1000000)) => error 54000
+          repeat('a.', 10000000)::regclass => error 42602
           """)
   void costlyInputIsBounded(String selectList, String expected) {
     assertThat(evaluate(selectList)).isEqualTo(expected);

@@ -84,3 +84,12 @@ REVOKE ALL ON SCHEMA public FROM script_writer
 DROP ROLE script_writer, script_writers, script_reader
 SET ROLE script_reader
   ERROR 22023
+CREATE ROLE script_administrator SUPERUSER
+SET ROLE script_administrator
+CREATE SCHEMA AUTHORIZATION CURRENT_USER
+ALTER SCHEMA script_administrator OWNER TO SESSION_USER
+SELECT pg_get_userbyid(nspowner) = session_user FROM pg_namespace WHERE nspname = current_user
+  t
+RESET ROLE
+DROP SCHEMA script_administrator
+DROP ROLE script_administrator

@@ -60,6 +60,12 @@ public final class BenchCommand {
     @Nullable Path timelineFile;
 
     @Option(
+        names = "--start-file",
+        paramLabel = "FILE",
+        description = "Connect, then wait until FILE exists, so that several processes start together.")
+    @Nullable Path startFile;
+
+    @Option(
         names = "--shared",
         description = "Other processes write too, so do not compare the total of stored rows.")
     boolean shared;
@@ -74,6 +80,7 @@ public final class BenchCommand {
       LedgerRun run =
           new LedgerRun(
               target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
+      run.setStartFile(startFile);
       LedgerVerifier verifier = new LedgerVerifier(target);
       long initialCount = shared ? 0 : verifier.countStoredRows();
       RunResult result = run.run(System.err, () -> {});

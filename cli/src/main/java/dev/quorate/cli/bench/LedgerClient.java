@@ -1,5 +1,6 @@
 package dev.quorate.cli.bench;
 
+import java.util.List;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
@@ -16,14 +17,21 @@ final class LedgerClient implements AutoCloseable {
   private final Workload workload;
   private final Measurements measurements;
   private final CommitHistory history = new CommitHistory();
-  private int hostIndex;
+  private final HostFailures hostFailures;
+  private final List<String> hosts;
+  private int hostIndex = -1;
+
+  /** When the connection was last known to work, apart from its transactions. */
+  private long verifiedNanos;
+
   private @Nullable StatementPipeline pipeline;
 
-  LedgerClient(Target target, Workload workload, Measurements measurements, int hostIndex) {
+  LedgerClient(Target target, Workload workload, Measurements measurements, HostFailures hostFailures, int clientIndex) {
     this.target = target;
     this.workload = workload;
     this.measurements = measurements;
-    this.hostIndex = hostIndex;
+    this.hostFailures = hostFailures;
+    hosts = target.orderHosts(clientIndex);
   }
 
   CommitHistory getHistory() {
@@ -41,6 +49,29 @@ final class LedgerClient implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Replaces the idle connection if it has failed with another connection to its host. */
+  void reconnectIfHostFailed() throws InterruptedException {
+    Long failureNanos = hostFailures.findFailureAfter(hosts.get(hostIndex), verifiedNanos);
+    if (pipeline == null || failureNanos == null) {
+      return;
+    }
+    verifiedNanos = System.nanoTime();
+    if (pipeline.isValid()) {
+      return;
+    }
+    close();
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    for (int attempt = 0; pipeline == null && System.nanoTime() - deadlineNanos < 0; attempt++) {
+      backOff(attempt);
+      try {
+        connect();
+      } catch (SQLException e) {
+        measurements.recordError(e, false);
+      }
+    }
+    measurements.recordWait(System.nanoTime() - failureNanos);
   }
 
   /** Runs a transaction until it commits, and returns false if it fails for good. */
@@ -113,10 +144,12 @@ final class LedgerClient implements AutoCloseable {
 
   private StatementPipeline connect() throws SQLException {
     if (pipeline == null) {
+      hostIndex = (hostIndex + 1) % hosts.size();
       pipeline =
           new StatementPipeline(
-              target.connectClient(hostIndex++, workload),
+              target.connectClient(hosts.get(hostIndex), workload),
               workload.protocol == Workload.Protocol.PIPELINED);
+      verifiedNanos = System.nanoTime();
     }
     return pipeline;
   }
@@ -133,6 +166,9 @@ final class LedgerClient implements AutoCloseable {
       }
     } catch (SQLException e) {
       failure.addSuppressed(e);
+    }
+    if (workload.reconnectsIdleClients) {
+      hostFailures.reportFailure(hosts.get(hostIndex), verifiedNanos);
     }
     close();
   }

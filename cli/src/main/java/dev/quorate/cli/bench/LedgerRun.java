@@ -1,5 +1,10 @@
 package dev.quorate.cli.bench;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static dev.quorate.cli.bench.Timeline.INTERVAL_NANOS;
 import static dev.quorate.cli.bench.Timeline.getPercentileMillis;
 
@@ -21,6 +26,7 @@ final class LedgerRun {
   private static final int MAX_PLATFORM_THREADS = 1_024;
 
   private static final int CONNECT_PARALLELISM = 32;
+  private static final long START_FILE_POLL_MILLIS = 10;
 
   /** Arrivals that are still queued this long after the end count as failures. */
   private static final long DRAIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -36,8 +42,12 @@ final class LedgerRun {
   private final long endNanos;
   private final Measurements measurements = new Measurements();
   private final List<Worker> workers = new ArrayList<>();
+  private final Queue<Thread> workerThreads = new ConcurrentLinkedQueue<>();
+  private final HostFailures hostFailures =
+      new HostFailures(() -> workerThreads.forEach(LockSupport::unpark));
   private volatile long originNanos;
   private volatile Runnable batchListener = () -> {};
+  private @Nullable Path startFile;
 
   LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
     workload.validate();
@@ -53,6 +63,11 @@ final class LedgerRun {
   /** Sets what the batch client runs between each 5,000-row update and its commit. */
   void setBatchListener(Runnable batchListener) {
     this.batchListener = batchListener;
+  }
+
+  /** Makes the connected clients wait until {@code startFile} exists. */
+  void setStartFile(@Nullable Path startFile) {
+    this.startFile = startFile;
   }
 
   long getElapsedNanos() {
@@ -88,6 +103,9 @@ final class LedgerRun {
     try {
       ParallelTasks.runAll(
           workers, CONNECT_PARALLELISM, worker -> worker.client().connectInitially());
+      while (startFile != null && !Files.exists(startFile)) {
+        Thread.sleep(START_FILE_POLL_MILLIS);
+      }
       return sampleUntilDone(startWorkers(), progress, onWarmedUp);
     } finally {
       workers.forEach(worker -> worker.client().close());
@@ -99,7 +117,7 @@ final class LedgerRun {
     for (int index = 0; index < count; index++) {
       workers.add(
           new Worker(
-              new LedgerClient(target, workload, measurements, workers.size()), schedule, source));
+              new LedgerClient(target, workload, measurements, hostFailures, workers.size()), schedule, source));
     }
   }
 
@@ -123,10 +141,11 @@ final class LedgerRun {
   }
 
   private void runWorker(Worker worker) {
+    workerThreads.add(Thread.currentThread());
     try {
       long arrivalNanos;
       while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
-        long startNanos = sleepUntil(arrivalNanos);
+        long startNanos = idleUntil(worker.client(), arrivalNanos);
         if (startNanos > endNanos + DRAIN_NANOS) {
           measurements.recordDropped();
           continue;
@@ -138,6 +157,17 @@ final class LedgerRun {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private long idleUntil(LedgerClient client, long arrivalNanos) throws InterruptedException {
+    while (true) {
+      client.reconnectIfHostFailed();
+      long nowNanos = getElapsedNanos();
+      if (nowNanos >= arrivalNanos) {
+        return nowNanos;
+      }
+      LockSupport.parkNanos(arrivalNanos - nowNanos);
     }
   }
 

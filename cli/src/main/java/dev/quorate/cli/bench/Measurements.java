@@ -26,7 +26,7 @@ final class Measurements {
    * @param interruptedCount attempts that met an error on an open connection, retried or not
    * @param failedCount transactions that never committed
    * @param longestGapNanos the longest time between two write acknowledgments
-   * @param longestWaitNanos the longest time that one client spent on one write or read
+   * @param longestWaitNanos the longest time that one client spent on one write, read or reconnect
    */
   record Sample(
       Histogram writes,
@@ -76,7 +76,7 @@ final class Measurements {
       long endNanos) {
     boolean batch = transaction instanceof LedgerTransaction.Batch;
     if (!batch) {
-      longestWaitNanos.accumulate(endNanos - startNanos);
+      recordWait(endNanos - startNanos);
     }
     long latencyMicros = Math.min((endNanos - arrivalNanos) / 1_000, MAX_LATENCY_MICROS);
     if (!committed) {
@@ -89,6 +89,10 @@ final class Measurements {
       writes.recordValue(latencyMicros);
       recordWriteGap(endNanos);
     }
+  }
+
+  void recordWait(long waitNanos) {
+    longestWaitNanos.accumulate(waitNanos);
   }
 
   /** Ends the current gap between write acknowledgments. */

@@ -20,6 +20,7 @@ final class StatementPipeline implements AutoCloseable {
 
   private static final String SELECT_TRANSACTION_ID = "SELECT pg_current_xact_id()::text::bigint";
   private static final int ANY_ROW_COUNT = -1;
+  private static final int VALIDATION_TIMEOUT_SECONDS = 1;
 
   private final Connection connection;
   private final boolean pipelined;
@@ -37,6 +38,14 @@ final class StatementPipeline implements AutoCloseable {
   /** Returns the ID of the latest transaction, or 0 if the server has not revealed it. */
   long getTransactionId() {
     return transactionId;
+  }
+
+  boolean isValid() {
+    try {
+      return connection.isValid(VALIDATION_TIMEOUT_SECONDS);
+    } catch (SQLException _) {
+      return false;
+    }
   }
 
   void begin() throws SQLException {

@@ -1,5 +1,7 @@
 package dev.quorate.cli.bench;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.quorate.cli.local.ConnectionOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,8 +21,16 @@ public final class Target extends ConnectionOptions {
     return target;
   }
 
-  /** Connects one of the workload's clients to the host at {@code hostIndex}, which wraps. */
-  Connection connectClient(int hostIndex, Workload workload) throws SQLException {
+  /** Returns the hosts in the order in which a client tries them: evenly at first, then at random. */
+  List<String> orderHosts(int clientIndex) {
+    List<String> ordered = new ArrayList<>(hosts);
+    Collections.rotate(ordered, -clientIndex);
+    Collections.shuffle(ordered.subList(1, ordered.size()));
+    return ordered;
+  }
+
+  /** Connects one of the workload's clients to {@code host}. The wrapper chooses its own. */
+  Connection connectClient(String host, Workload workload) throws SQLException {
     Map<String, String> properties = new HashMap<>();
     if (workload.protocol == Workload.Protocol.SIMPLE) {
       properties.put("preferQueryMode", "simple");
@@ -32,7 +42,7 @@ public final class Target extends ConnectionOptions {
     properties.putAll(workload.driverProperties);
     return workload.useWrapper
         ? connect("quorate", String.join(",", hosts), properties)
-        : connect("postgresql", hosts.get(hostIndex % hosts.size()), properties);
+        : connect("postgresql", host, properties);
   }
 
   /** Connects to the first host that answers, with no socket timeout, for loading and checking. */

@@ -76,6 +76,11 @@ final class Workload {
   boolean useWrapper;
 
   @Option(
+      names = "--reconnect-idle",
+      description = "When a connection fails, idle clients of its host check theirs and reconnect at once.")
+  boolean reconnectsIdleClients;
+
+  @Option(
       names = {"-p", "--property"},
       paramLabel = "NAME=VALUE",
       showDefaultValue = Visibility.NEVER,

@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import java.util.ListIterator;
+import java.util.LinkedList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,15 +16,20 @@ import org.jspecify.annotations.Nullable;
  * The holders and the FIFO queue of one key's lock. A holder that asks for a stronger mode goes to
  * the front of the queue. The caller holds this object's monitor for every method.
  */
+// A queue can hold thousands of requests, and changes in its middle through an iterator.
+@SuppressWarnings("JdkObsolete")
 abstract class Lock {
   /** A queued request. Completing {@code wakeUp} only prompts the owner to look again. */
   record Request(LockOwner owner, RowEntry entry, int mode, CompletableFuture<Void> wakeUp) {}
+
+  /** A queue up to this length is served in arrival order, as in PostgreSQL. */
+  private static final int MAX_FIFO_LENGTH = 4;
 
   // Most locks have one holder and no waiter, and allocate nothing.
   private @Nullable LockOwner firstHolder;
   private int firstHolderModes;
   private @Nullable Map<LockOwner, Integer> otherHolders;
-  private @Nullable ArrayDeque<Request> queue;
+  private @Nullable LinkedList<Request> queue;
 
   final int getHeldModes(LockOwner owner) {
     if (owner.equals(firstHolder)) {
@@ -64,18 +71,50 @@ abstract class Lock {
 
   final void enqueue(Request request) {
     if (queue == null) {
-      queue = new ArrayDeque<>(4);
+      queue = new LinkedList<>();
     }
     if (getHeldModes(request.owner()) == 0) {
       queue.addLast(request);
+      promote(request);
     } else {
       queue.addFirst(request);
     }
+    LoadExperiment.LOCK_WAITER_COUNT.incrementAndGet();
+  }
+
+  /**
+   * Moves {@code request} ahead of those that have waited less, if the queue is long. It passes only
+   * requests of its own mode, so no request gets another blocker and no deadlock forms unnoticed.
+   */
+  final void promote(Request request) {
+    if (!LoadExperiment.grantsOldestFirst || queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
+      return;
+    }
+    ListIterator<Request> requests = queue.listIterator(queue.size());
+    do {
+      if (!requests.hasPrevious()) {
+        return;
+      }
+    } while (!requests.previous().owner().equals(request.owner()));
+    requests.remove();
+    long waitNumber = request.owner().getWaitNumber();
+    while (requests.hasPrevious()) {
+      Request ahead = requests.previous();
+      if (ahead.owner().getWaitNumber() <= waitNumber || ahead.mode() != request.mode() || isUpgrade(ahead)) {
+        requests.next();
+        break;
+      }
+    }
+    requests.add(request);
   }
 
   /** Returns false if {@code request} has been granted. */
   final boolean dequeue(Request request) {
-    return queue != null && queue.remove(request);
+    boolean isQueued = queue != null && !LockModes.cover(getHeldModes(request.owner()), request.mode()) && queue.remove(request);
+    if (isQueued) {
+      LoadExperiment.LOCK_WAITER_COUNT.decrementAndGet();
+    }
+    return isQueued;
   }
 
   final void removeHolder(LockOwner owner) {
@@ -107,6 +146,7 @@ abstract class Lock {
         hasBlockedRequest = true;
       } else {
         requests.remove();
+        LoadExperiment.LOCK_WAITER_COUNT.decrementAndGet();
         grant(request.owner(), request.mode());
         granted.add(request);
       }

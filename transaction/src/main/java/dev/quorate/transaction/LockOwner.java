@@ -33,6 +33,12 @@ final class LockOwner {
   /** The request being waited for. Deadlock detection reads it from other threads. */
   private volatile Lock.@Nullable Request request;
 
+  /**
+   * The priority in lock queues: the number of the earliest wait of this transaction, or of one that
+   * it has blocked. A lost update affects only the order of grants.
+   */
+  private volatile long waitNumber = Long.MAX_VALUE;
+
   // Written by the owner under this monitor, which other threads hold to read them.
   private long[] writtenTableIds = new long[8];
   private int writtenTableCount;
@@ -55,6 +61,19 @@ final class LockOwner {
 
   Lock.@Nullable Request getRequest() {
     return request;
+  }
+
+  long getWaitNumber() {
+    return waitNumber;
+  }
+
+  /** Returns whether {@code number} is lower than this owner's, which it then replaces. */
+  boolean inheritWaitNumber(long number) {
+    boolean isLower = number < waitNumber;
+    if (isLower) {
+      waitNumber = number;
+    }
+    return isLower;
   }
 
   RowEntry acquire(Key key, int mode) {
@@ -83,6 +102,9 @@ final class LockOwner {
         boolean isNew = entry.getHeldModes(this) == 0;
         boolean granted = entry.tryGrant(this, mode);
         if (!granted && enqueue) {
+          if (waitNumber == Long.MAX_VALUE) {
+            inheritWaitNumber(rows.allocateWaitNumber());
+          }
           Lock.Request queued = new Lock.Request(this, entry, mode, new CompletableFuture<>());
           entry.enqueue(queued);
           request = queued;

@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,12 @@ final class RowTable {
 
   /** Serializes detection, so that a cycle has one victim. Taken before any entry's monitor. */
   private final Object detectionMutex = new Object();
+
+  private final AtomicLong lastWaitNumber = new AtomicLong();
+
+  long allocateWaitNumber() {
+    return lastWaitNumber.incrementAndGet();
+  }
 
   @Nullable RowEntry find(Key key) {
     return entries.get(key);
@@ -88,8 +95,14 @@ final class RowTable {
         if (blocker.equals(request.owner())) {
           return blocker.cancelRequest();
         }
+        boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
         Lock.Request blockerRequest = blocker.getRequest();
         if (blockerRequest != null && visited.add(blocker)) {
+          if (hasInherited) {
+            synchronized (blockerRequest.entry()) {
+              blockerRequest.entry().promote(blockerRequest);
+            }
+          }
           collectBlockers(blockerRequest, unvisited);
         }
       }

@@ -1,5 +1,8 @@
 package dev.quorate.server.execution;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
+import dev.quorate.transaction.LoadExperiment;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.time.Duration;
@@ -20,13 +23,40 @@ public final class AdmissionGate {
 
   private final int limit;
   private final Duration queueTimeout;
-  private final Semaphore permits;
+  private final AtomicInteger openCount = new AtomicInteger();
+  private volatile double adaptiveLimit = 256;
   private final Queue<CompletableFuture<Boolean>> waiters = new ConcurrentLinkedQueue<>();
 
   public AdmissionGate(int limit, Duration queueTimeout) {
     this.limit = limit;
     this.queueTimeout = queueTimeout;
-    permits = new Semaphore(limit);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+            .scheduleWithFixedDelay(this::adjustLimit, 5, 5, TimeUnit.MILLISECONDS);
+  }
+
+  /** Under "share", LIMIT is the percentage of open transactions that may wait for locks. */
+  private void adjustLimit() {
+    boolean isContended = 100 * LoadExperiment.LOCK_WAITER_COUNT.get() > LoadExperiment.limit * openCount.get();
+    if (!waiters.isEmpty()) {
+      adaptiveLimit = Math.clamp(adaptiveLimit * (isContended ? 0.98 : 1.02), 64, 4_096);
+      admitWaiters();
+    }
+  }
+
+  private boolean tryAcquire() {
+    int count = openCount.incrementAndGet();
+    boolean isAdmitted =
+        count <= limit
+            && switch (LoadExperiment.policy) {
+              case "active" -> count - LoadExperiment.LOCK_WAITER_COUNT.get() <= LoadExperiment.limit;
+              case "share" -> count <= adaptiveLimit;
+              default -> count <= LoadExperiment.limit;
+            };
+    if (!isAdmitted) {
+      openCount.decrementAndGet();
+    }
+    return isAdmitted;
   }
 
   /**
@@ -34,7 +64,7 @@ public final class AdmissionGate {
    * result with false. A permit must be returned by {@link #release}.
    */
   CompletableFuture<Boolean> acquire() {
-    if (waiters.isEmpty() && permits.tryAcquire()) {
+    if (waiters.isEmpty() && tryAcquire()) {
       return ADMITTED;
     }
     CompletableFuture<Boolean> waiter = new CompletableFuture<>();
@@ -44,7 +74,7 @@ public final class AdmissionGate {
   }
 
   void release() {
-    permits.release();
+    openCount.decrementAndGet();
     if (!waiters.isEmpty()) {
       admitWaiters();
     }
@@ -62,10 +92,10 @@ public final class AdmissionGate {
     for (var head = waiters.peek(); head != null; head = waiters.peek()) {
       if (head.isDone()) {
         waiters.poll();
-      } else if (!permits.tryAcquire()) {
+      } else if (!tryAcquire()) {
         return;
       } else if (!head.complete(true)) {
-        permits.release();
+        openCount.decrementAndGet();
       }
     }
   }

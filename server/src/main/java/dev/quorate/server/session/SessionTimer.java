@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.transaction.LoadExperiment;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,6 @@ final class SessionTimer {
   }
 
   private static final long NEVER = Long.MAX_VALUE;
-  private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final EventLoop eventLoop;
@@ -46,7 +46,7 @@ final class SessionTimer {
     statementDeadline =
         timeoutMillis == 0 ? NEVER : now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (keepAliveDeadline == NEVER) {
-      keepAliveDeadline = now + KEEP_ALIVE_NANOS;
+      keepAliveDeadline = now + TimeUnit.MILLISECONDS.toNanos(LoadExperiment.keepAliveMillis);
     }
     scheduleTask();
   }
@@ -98,7 +98,7 @@ final class SessionTimer {
     taskDeadline = NEVER;
     long now = readClock();
     if (keepAliveDeadline <= now) {
-      keepAliveDeadline = now + KEEP_ALIVE_NANOS;
+      keepAliveDeadline = now + TimeUnit.MILLISECONDS.toNanos(LoadExperiment.keepAliveMillis);
       if (!isWaitingForClient) {
         listener.sendKeepAlive();
       }

@@ -190,14 +190,15 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
 
   private void startAuthentication(
       ChannelHandlerContext context, String user, Authentication authentication) {
-    if (!authentication.isPasswordRequired()) {
+    ScramVerifier verifier = authentication.verifier();
+    if (verifier == null) {
       startSession(context);
       return;
     }
     boolean usesTls = context.pipeline().get(SslHandler.class) != null;
     exchange =
         new ScramExchange(
-            user, authentication.verifier(), tls != null && usesTls ? tls.getBindingData() : null);
+            user, verifier, tls != null && usesTls ? tls.getBindingData() : null);
     state = State.CLIENT_FIRST;
     writeAuthentication(
         context, AUTHENTICATION_SASL, String.join("\0", exchange.getMechanisms()) + "\0\0");

@@ -10,9 +10,9 @@ public interface HandshakeListener {
   /**
    * How a user is to be authenticated.
    *
-   * @param verifier null if no password can match
+   * @param verifier null if no password is required
    */
-  record Authentication(boolean isPasswordRequired, @Nullable ScramVerifier verifier) {}
+  record Authentication(@Nullable ScramVerifier verifier) {}
 
   /** Fails with a {@link ProtocolException} to refuse the connection. */
   CompletableFuture<Authentication> getAuthentication(String user);

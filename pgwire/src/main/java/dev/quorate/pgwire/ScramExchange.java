@@ -19,9 +19,7 @@ final class ScramExchange {
   private static final String BINDING_MECHANISM = "SCRAM-SHA-256-PLUS";
   private static final String BINDING_HEADER = "p=tls-server-end-point,,";
   private static final int NONCE_BYTES = 18;
-  private static final int KEY_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final byte[] DECOY_SECRET = createRandomBytes(KEY_BYTES);
 
   // The library's parser rejects the empty user name that libpq sends.
   private static final Pattern CLIENT_FIRST =
@@ -37,13 +35,11 @@ final class ScramExchange {
   private String transcript = "";
 
   /**
-   * @param verifier null if {@code user} cannot log in; the exchange then runs to its end and fails
-   *     as it does for a wrong password
    * @param bindingData the hash of the server's certificate, or null without TLS
    */
-  ScramExchange(String user, @Nullable ScramVerifier verifier, byte @Nullable [] bindingData) {
+  ScramExchange(String user, ScramVerifier verifier, byte @Nullable [] bindingData) {
     this.user = user;
-    this.verifier = verifier != null ? verifier : createDecoy(user);
+    this.verifier = verifier;
     this.bindingData = bindingData;
   }
 
@@ -103,16 +99,6 @@ final class ScramExchange {
         + encode(ScramFunctions.serverSignature(MECHANISM, verifier.serverKey(), authMessage));
   }
 
-  /** The salt is stable for each name, so it does not reveal whether the user exists. */
-  private static ScramVerifier createDecoy(String user) {
-    byte[] salt = ScramFunctions.hmac(MECHANISM, DECOY_SECRET, user.getBytes(UTF_8));
-    return new ScramVerifier(
-        ScramVerifier.ITERATION_COUNT,
-        Arrays.copyOf(salt, ScramVerifier.SALT_BYTES),
-        createRandomBytes(KEY_BYTES),
-        createRandomBytes(KEY_BYTES));
-  }
-
   private static Matcher match(Pattern pattern, String message) {
     Matcher matcher = pattern.matcher(message);
     if (!matcher.matches()) {
@@ -121,7 +107,7 @@ final class ScramExchange {
     return matcher;
   }
 
-  private static byte[] createRandomBytes(int length) {
+  static byte[] createRandomBytes(int length) {
     byte[] bytes = new byte[length];
     RANDOM.nextBytes(bytes);
     return bytes;

@@ -74,13 +74,13 @@ public final class Coordinator implements AutoCloseable {
   }
 
   public Transaction begin(Isolation isolation) {
-    return begin(reserveTransactionIds(1), isolation);
+    return begin(reserveTransactionIds(1), isolation, new LockGroup());
   }
 
   /** Begins a transaction with a reserved ID, which no other transaction may have used. */
-  public Transaction begin(long transactionId, Isolation isolation) {
+  public Transaction begin(long transactionId, Isolation isolation, LockGroup lockGroup) {
     checkTerm(transactionId);
-    return new ReadWriteTransaction(this, transactionId, isolation);
+    return new ReadWriteTransaction(this, transactionId, isolation, lockGroup);
   }
 
   /**

@@ -30,8 +30,10 @@ final class LockOwner {
   private long timeoutMillis;
   private boolean wantsStrongTableLock;
 
-  /** The request being waited for. Deadlock detection reads it from other threads. */
-  private volatile Lock.@Nullable Request request;
+  /** The request being waited for, which is also that of {@link #group}. */
+  private Lock.@Nullable Request request;
+
+  private final LockGroup group;
 
   /**
    * The priority in lock queues: the number of the earliest wait of this transaction, or of one that
@@ -47,8 +49,9 @@ final class LockOwner {
   private @Nullable List<RowEntry> movedEntries;
 
   LockOwner(
-      long transactionId, Coordinator coordinator, StatementControl control, MemoryAccount memory) {
+      long transactionId, LockGroup group, Coordinator coordinator, StatementControl control, MemoryAccount memory) {
     this.transactionId = transactionId;
+    this.group = group;
     this.coordinator = coordinator;
     this.rows = coordinator.rows;
     this.control = control;
@@ -59,8 +62,8 @@ final class LockOwner {
     this.timeoutMillis = timeoutMillis;
   }
 
-  Lock.@Nullable Request getRequest() {
-    return request;
+  LockGroup getGroup() {
+    return group;
   }
 
   long getWaitNumber() {
@@ -108,6 +111,7 @@ final class LockOwner {
           Lock.Request queued = new Lock.Request(this, entry, mode, new CompletableFuture<>());
           entry.enqueue(queued);
           request = queued;
+          group.request = queued;
         }
         if (isNew && (granted || enqueue)) {
           entries.add(entry);
@@ -149,8 +153,12 @@ final class LockOwner {
   /** Withdraws the request; returns false if there is none, or it has been granted. */
   boolean cancelRequest() {
     Lock.Request queued = request;
+    if (queued == null) {
+      return false;
+    }
     request = null;
-    return queued != null && rows.cancel(queued);
+    group.request = null;
+    return rows.cancel(queued);
   }
 
   /** Takes the intent lock of a table; returns false if it was already held. */

@@ -202,6 +202,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public Transaction beginInSameLockGroup() {
+    throw refuseWrite();
+  }
+
+  @Override
   public void refreshSnapshot() {
     throw refuseWrite();
   }

@@ -53,12 +53,12 @@ final class ReadWriteTransaction extends BaseTransaction {
   private boolean idRevealed;
   private boolean ended;
 
-  ReadWriteTransaction(Coordinator coordinator, long id, Isolation isolation) {
+  ReadWriteTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
     this.coordinator = coordinator;
     this.id = id;
     this.isolation = isolation;
     memory = coordinator.createMemoryAccount();
-    locks = new LockOwner(id, coordinator, control, memory);
+    locks = new LockOwner(id, lockGroup, coordinator, control, memory);
     writes = new WriteSet(id, coordinator.log, memory);
     schema = new SchemaAccess(coordinator.rows, locks, writes);
   }
@@ -181,6 +181,12 @@ final class ReadWriteTransaction extends BaseTransaction {
     control.requireBlocking();
     checkNotStale();
     rerunForbidden = true;
+  }
+
+  @Override
+  public Transaction beginInSameLockGroup() {
+    return coordinator.begin(
+        coordinator.reserveTransactionIds(1), Isolation.READ_COMMITTED, locks.getGroup());
   }
 
   @Override

@@ -92,11 +92,11 @@ final class RowTable {
       collectBlockers(request, unvisited);
       while (!unvisited.isEmpty()) {
         LockOwner blocker = unvisited.removeLast();
-        if (blocker.equals(request.owner())) {
-          return blocker.cancelRequest();
+        if (blocker.getGroup().equals(request.owner().getGroup())) {
+          return request.owner().cancelRequest();
         }
         boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
-        Lock.Request blockerRequest = blocker.getRequest();
+        Lock.Request blockerRequest = blocker.getGroup().request;
         if (blockerRequest != null && visited.add(blocker)) {
           if (hasInherited) {
             synchronized (blockerRequest.entry()) {

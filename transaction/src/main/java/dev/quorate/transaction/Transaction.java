@@ -53,6 +53,9 @@ public interface Transaction extends KeyReader {
   /** Limits each lock wait to {@code timeoutMillis}; 0 means no limit. */
   void setLockTimeout(long timeoutMillis);
 
+  /** Begins a READ COMMITTED transaction of the same term and {@link LockGroup}. */
+  Transaction beginInSameLockGroup();
+
   /**
    * Returns what must complete before any result or error of the statements so far leaves the
    * server, or null if nothing must. It fails with {@link TransactionException} if the results must

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.transaction.LockGroup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.replication.TransactionIds;
@@ -33,6 +34,7 @@ public final class LocalBackend implements Backend {
   private final Executor eventLoop;
   private final SessionState session;
   private final @Nullable Coordinator coordinator;
+  private final LockGroup lockGroup = new LockGroup();
 
   private boolean isBeginPending;
   private @Nullable CompletableFuture<Boolean> pendingAdmission;
@@ -133,7 +135,7 @@ public final class LocalBackend implements Backend {
           pendingAdmission = null;
           if (isAdmitted && admissionInterrupt == null) {
             transactionId = takeTransactionId(coordinator);
-            transaction = coordinator.begin(transactionId, isolation);
+            transaction = coordinator.begin(transactionId, isolation, lockGroup);
             return dispatch(request);
           }
           if (isAdmitted) {

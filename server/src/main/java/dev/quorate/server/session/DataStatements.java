@@ -118,7 +118,7 @@ final class DataStatements {
     return new BufferedResult(
         session.transaction,
         session.output,
-        new RowSpool(session.services.temporaryDirectory()),
+        new RowSpool(session.services),
         getStatement(portal).getKind() == StatementKind.WRITE,
         isScrollable);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.HandshakeListener;
 import dev.quorate.pgwire.ProtocolException;
 import dev.quorate.pgwire.ScramVerifier;
@@ -30,7 +31,7 @@ final class Login implements HandshakeListener {
    * @param superuserVerifier from the node's configured password. If there is one, every role needs
    *     a password; otherwise, which is allowed only on loopback, only the roles that have one.
    */
-  record Policy(@Nullable ScramVerifier superuserVerifier, ConnectionLimit connectionLimit) {}
+  record Policy(@Nullable ScramVerifier superuserVerifier, ScramDecoys decoys, ConnectionLimit connectionLimit) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 
@@ -71,8 +72,8 @@ final class Login implements HandshakeListener {
           }
           role = found.orElse(null);
           ScramVerifier verifier = role == null ? null : findVerifier(role);
-          return new Authentication(
-              verifier != null || policy.superuserVerifier() != null, verifier);
+          boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
+          return new Authentication(needsDecoy ? policy.decoys().createVerifier(user) : verifier);
         });
   }
 

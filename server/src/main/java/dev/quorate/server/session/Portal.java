@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to its parameters, by Bind or DECLARE, and how far it has run. */
 final class Portal {
+  private static final int VALUE_OVERHEAD_BYTES = 24;
+
   final PreparedStatement prepared;
   final Parameters parameters;
   final Formats resultFormats;
@@ -26,10 +28,21 @@ final class Portal {
   /** Null until the statement starts. Without a {@link #result}, it decides a repeated Execute. */
   @Nullable String completedTag;
 
+  /** Null if the portal is too small to count, or belongs to no name. */
+  SessionMemory.@Nullable Reservation reservation;
+
   Portal(PreparedStatement prepared, Parameters parameters, Formats resultFormats) {
     this.prepared = prepared;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  long countParameterBytes() {
+    long sizeBytes = 0;
+    for (byte[] value : parameters.values()) {
+      sizeBytes += value == null ? 0 : VALUE_OVERHEAD_BYTES + value.length;
+    }
+    return sizeBytes;
   }
 
   Request.Execute createRequest(int flags, int rowLimit) {

@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class Portals {
   private static final int MAX_COUNT = 1_000;
 
+  /** An unnamed portal up to this size is not counted: a session has one, and replaces it often. */
+  private static final int MAX_UNRESERVED_BYTES = 8 << 10;
+
+  private final SessionMemory memory;
   private final Map<String, Portal> namedPortals = new HashMap<>();
   private @Nullable Portal unnamedPortal;
   private @Nullable Portal lastStarted;
   private long nextNumber;
   private long firstNumberOfTransaction;
+
+  private boolean isClosed;
+
+  Portals(SessionMemory memory) {
+    this.memory = memory;
+  }
 
   Portal get(String name, String kind) {
     Portal portal = find(name);
@@ -36,20 +46,35 @@ final class Portals {
 
   /** Adds {@code portal}. The unnamed portal must have been closed first. */
   void add(String name, Portal portal) {
-    portal.number = nextNumber++;
-    if (name.isEmpty()) {
-      unnamedPortal = portal;
-    } else if (namedPortals.size() >= MAX_COUNT) {
+    if (!name.isEmpty() && namedPortals.size() >= MAX_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session cannot have more than " + MAX_COUNT + " open cursors");
-    } else if (namedPortals.putIfAbsent(name, portal) != null) {
+    }
+    if (!name.isEmpty() && namedPortals.containsKey(name)) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+    if (isClosed) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the session ended");
+    }
+    long parameterBytes = portal.countParameterBytes();
+    if (!name.isEmpty() || parameterBytes > MAX_UNRESERVED_BYTES || portal.prepared.isLong()) {
+      portal.reservation =
+          memory.reserve(portal.prepared.getStatement(), name.length() + parameterBytes);
+    }
+    portal.number = nextNumber++;
+    if (name.isEmpty()) {
+      unnamedPortal = portal;
+    } else {
+      namedPortals.put(name, portal);
     }
   }
 
   /** Gives {@code portal} the result of the statement that the transaction is running. */
   void attachResult(Portal portal, BufferedResult result) {
+    if (isClosed) {
+      result.close();
+    }
     portal.result = result;
     lastStarted = portal;
   }
@@ -80,15 +105,24 @@ final class Portals {
     if (name.isEmpty()) {
       unnamedPortal = null;
     }
-    if (portal == null || portal.result == null) {
+    if (portal == null) {
       return Steps.DONE;
     }
-    return (portal == lastStarted ? abandonRunning() : Steps.DONE)
-        .whenComplete((_, _) -> release(portal));
+    if (portal != lastStarted) {
+      release(portal);
+      return Steps.DONE;
+    }
+    return abandonRunning().whenComplete((_, _) -> release(portal));
   }
 
   CompletableFuture<?> closeCursors() {
     return abandonRunning().thenRun(() -> closeIf(_ -> true));
+  }
+
+  /** Closes every portal, and refuses those of a step that is still under way. */
+  void closeAll() {
+    isClosed = true;
+    closeSince(0);
   }
 
   /** Closes the portals created since {@code mark}. No statement may be running. */
@@ -129,6 +163,10 @@ final class Portals {
   }
 
   private void release(Portal portal) {
+    if (portal.reservation != null) {
+      memory.release(portal.reservation);
+      portal.reservation = null;
+    }
     if (portal.result != null) {
       portal.result.close();
     }

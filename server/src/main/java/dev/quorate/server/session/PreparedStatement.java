@@ -59,6 +59,10 @@ final class PreparedStatement {
     };
   }
 
+  boolean isLong() {
+    return statement != null && statement.getText().length() > StatementSource.MAX_INLINE_LENGTH;
+  }
+
   boolean isCopy() {
     return switch (statement == null ? null : statement.getSyntaxTree()) {
       case UtilityStatement.CopyFrom _,

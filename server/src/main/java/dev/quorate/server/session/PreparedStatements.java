@@ -1,10 +1,12 @@
 package dev.quorate.server.session;
 
 import dev.quorate.server.execution.StatementMemory;
+import dev.quorate.server.session.SessionMemory.Reservation;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +15,23 @@ final class PreparedStatements {
   private static final int MAX_COUNT = 10_000;
   private static final long MAX_NAMED_BYTES = 256L << 20;
 
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  /** A short unnamed statement has no reservation: a session has one, and replaces it often. */
+  private record Entry(PreparedStatement statement, @Nullable Reservation reservation) {}
+
+  private final SessionMemory memory;
+  private final Map<String, Entry> entries = new HashMap<>();
 
   /** The estimated memory of the named statements. */
   private long namedBytes;
 
+  private boolean isClosed;
+
+  PreparedStatements(SessionMemory memory) {
+    this.memory = memory;
+  }
+
   PreparedStatement get(String name) {
-    PreparedStatement statement = statements.get(name);
+    PreparedStatement statement = find(name);
     if (statement == null) {
       throw new SqlException(
           SqlState.INVALID_SQL_STATEMENT_NAME,
@@ -31,11 +43,12 @@ final class PreparedStatements {
   }
 
   @Nullable PreparedStatement find(String name) {
-    return statements.get(name);
+    Entry entry = entries.get(name);
+    return entry == null ? null : entry.statement();
   }
 
   void add(String name, PreparedStatement statement) {
-    if (statements.size() >= MAX_COUNT && !name.isEmpty()) {
+    if (entries.size() >= MAX_COUNT && !name.isEmpty()) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session cannot have more than " + MAX_COUNT + " prepared statements");
@@ -47,29 +60,55 @@ final class PreparedStatements {
           "the prepared statements of a session cannot use more than %d MB"
               .formatted(MAX_NAMED_BYTES >> 20));
     }
-    if (statements.putIfAbsent(name, statement) != null) {
+    if (entries.containsKey(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    namedBytes += addedBytes;
+    // An analysis can finish after its session has ended.
+    if (!isClosed) {
+      Reservation reservation =
+          name.isEmpty() && !statement.isLong()
+              ? null
+              : memory.reserve(statement.getStatement(), name.length());
+      entries.put(name, new Entry(statement, reservation));
+      namedBytes += addedBytes;
+    }
   }
 
   /** Stores {@code analyzed} under {@code name}, if that still names {@code parsed}. */
   void replace(String name, PreparedStatement parsed, PreparedStatement analyzed) {
-    statements.replace(name, parsed, analyzed);
+    Entry entry = entries.get(name);
+    if (entry != null && entry.statement() == parsed && analyzed != parsed) {
+      Reservation reservation = entry.reservation();
+      entries.put(
+          name,
+          new Entry(
+              analyzed,
+              reservation == null ? null : memory.transfer(reservation, analyzed.getStatement())));
+    }
   }
 
   void remove(String name) {
-    PreparedStatement removed = statements.remove(name);
-    if (removed != null) {
-      namedBytes -= estimateNamedBytes(name, removed);
+    Entry removed = entries.remove(name);
+    if (removed != null && removed.reservation() != null) {
+      memory.release(removed.reservation());
+      namedBytes -= estimateNamedBytes(name, removed.statement());
     }
   }
 
   void removeNamed() {
-    statements.keySet().removeIf(name -> !name.isEmpty());
-    namedBytes = 0;
+    for (String name : List.copyOf(entries.keySet())) {
+      if (!name.isEmpty()) {
+        remove(name);
+      }
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    removeNamed();
+    remove("");
   }
 
   /** The unnamed statement does not count: there is only one, and the message limit bounds it. */

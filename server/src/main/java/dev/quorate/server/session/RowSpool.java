@@ -21,18 +21,22 @@ import org.jspecify.annotations.Nullable;
  * process.
  */
 final class RowSpool implements AutoCloseable {
+  /** For all cursors of a node, which must leave file descriptors for its log. */
+  static final int MAX_FILE_COUNT = 1_024;
+
   private static final int MAX_MEMORY_BYTES = 1 << 20;
   private static final long MAX_FILE_BYTES = 4L << 30;
 
   /** Consecutive rows, in {@code bytes} or, if that is null, at {@code fileOffset}. */
   private record Chunk(int rowCount, int length, byte @Nullable [] bytes, long fileOffset) {}
 
-  private final Path directory;
+  private final SessionServices services;
   private final NavigableMap<Long, Chunk> chunksByFirstRow = new TreeMap<>();
   private long rowCount;
   private long memoryBytes;
   private long fileBytes;
   private @Nullable FileChannel file;
+  private boolean isClosed;
 
   private long loadedFirstRow;
   private byte[] loadedBytes = {};
@@ -40,8 +44,8 @@ final class RowSpool implements AutoCloseable {
   /** The offset of each row of the loaded chunk, followed by the chunk's length. */
   private int[] loadedOffsets = {0};
 
-  RowSpool(Path directory) {
-    this.directory = directory;
+  RowSpool(SessionServices services) {
+    this.services = services;
   }
 
   /** Returns the size of the backend message that starts at {@code offset}. */
@@ -55,7 +59,10 @@ final class RowSpool implements AutoCloseable {
 
   /** Appends {@code rows}, which holds exactly {@code count} DataRow messages. */
   void append(byte[] rows, int count) {
-    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES) {
+    if (isClosed) {
+      return;
+    }
+    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES && services.memory().tryReserveRows(rows.length)) {
       chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, rows, 0));
       memoryBytes += rows.length;
     } else {
@@ -82,7 +89,10 @@ final class RowSpool implements AutoCloseable {
         first != null && first.getKey() + first.getValue().rowCount() <= rowIndex;
         first = chunksByFirstRow.firstEntry()) {
       chunksByFirstRow.pollFirstEntry();
-      memoryBytes -= first.getValue().bytes() == null ? 0 : first.getValue().length();
+      if (first.getValue().bytes() != null) {
+        memoryBytes -= first.getValue().length();
+        services.memory().releaseBytes(first.getValue().length());
+      }
     }
     if (chunksByFirstRow.isEmpty()) {
       fileBytes = 0;
@@ -91,8 +101,14 @@ final class RowSpool implements AutoCloseable {
 
   @Override
   public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    discardBefore(rowCount);
     try {
       if (file != null) {
+        services.cursorFileBudget().release();
         file.close();
       }
     } catch (IOException error) {
@@ -108,18 +124,31 @@ final class RowSpool implements AutoCloseable {
     }
     try {
       if (file == null) {
-        file =
-            FileChannel.open(
-                Files.createTempFile(directory, "cursor", null),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        file = openFile();
       }
       for (ByteBuffer buffer = ByteBuffer.wrap(rows); buffer.hasRemaining(); ) {
         file.write(buffer, fileBytes + buffer.position());
       }
     } catch (IOException error) {
       throw new SqlException(SqlState.IO_ERROR, "cannot write a cursor's rows to disk: " + error);
+    }
+  }
+
+  private FileChannel openFile() throws IOException {
+    if (!services.cursorFileBudget().tryAcquire()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "this node has its limit of " + MAX_FILE_COUNT + " cursors with unread rows on disk");
+    }
+    try {
+      return FileChannel.open(
+          Files.createTempFile(services.temporaryDirectory(), "cursor", null),
+          StandardOpenOption.READ,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException error) {
+      services.cursorFileBudget().release();
+      throw error;
     }
   }
 

@@ -40,8 +40,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final ClientOutput output;
   final RoutedTransaction transaction;
   final TransactionBlock block;
-  final Portals portals = new Portals();
-  final PreparedStatements statements = new PreparedStatements();
+  final Portals portals;
+  final PreparedStatements statements;
 
   private final Router router;
   private final Channel channel;
@@ -76,6 +76,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     this.secretKey = secretKey;
 
     eventLoop = channel.eventLoop();
+    portals = new Portals(services.memory());
+    statements = new PreparedStatements(services.memory());
     timer = new SessionTimer(eventLoop, this);
     input =
         new ClientInput(
@@ -339,7 +341,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       services.registry().remove(this);
       timer.close();
       transaction.close();
-      portals.closeSince(0);
+      portals.closeAll();
+      statements.close();
       input.close();
     }
   }

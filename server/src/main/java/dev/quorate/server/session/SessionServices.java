@@ -10,10 +10,13 @@ import java.util.concurrent.Semaphore;
  *
  * @param temporaryDirectory where cursors buffer their rows
  * @param largeMessageBudget one permit for each byte that large messages may occupy together
+ * @param cursorFileBudget one permit for each file that cursors may have open together
  */
 record SessionServices(
     ExecutionServices execution,
     SessionRegistry registry,
     Path temporaryDirectory,
     Semaphore largeMessageBudget,
+    Semaphore cursorFileBudget,
+    SessionMemory memory,
     MeterRegistry meters) {}

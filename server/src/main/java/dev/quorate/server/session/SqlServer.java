@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.HandshakeHandler;
 import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.pgwire.ServerTls;
@@ -74,6 +75,10 @@ public final class SqlServer implements AutoCloseable {
     listener = bindListener(node);
     temporaryStorageCollector =
         new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
+    Gauge.builder("quorate.sessions.memory", services.memory()::getUsedBytes)
+        .description("Estimated heap of the prepared statements, portals and cursors on this node")
+        .baseUnit("bytes")
+        .register(node.getMeterRegistry());
     Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
         .description("Client sessions on this node")
         .register(node.getMeterRegistry());
@@ -125,6 +130,8 @@ public final class SqlServer implements AutoCloseable {
         registry,
         temporaryDirectory,
         new Semaphore(largeMessageBytes),
+        new Semaphore(RowSpool.MAX_FILE_COUNT),
+        new SessionMemory(heapBytes / 8),
         node.getMeterRegistry());
   }
 
@@ -157,6 +164,7 @@ public final class SqlServer implements AutoCloseable {
             secrets.password() == null
                 ? null
                 : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
+            new ScramDecoys(secrets.clusterSecret()),
             new ConnectionLimit(config.maxConnections()));
     ChannelFuture bound =
         new ServerBootstrap()

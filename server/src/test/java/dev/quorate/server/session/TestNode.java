@@ -45,6 +45,7 @@ final class TestNode implements NodeContext, AutoCloseable {
       new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
   private final ChannelGroup outgoingChannels =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final MeterRegistry meters = new SimpleMeterRegistry();
   private final SqlServer server;
   private volatile CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
@@ -105,7 +106,7 @@ final class TestNode implements NodeContext, AutoCloseable {
 
   @Override
   public MeterRegistry getMeterRegistry() {
-    return new SimpleMeterRegistry();
+    return meters;
   }
 
   @Override

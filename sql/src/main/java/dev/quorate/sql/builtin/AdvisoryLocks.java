@@ -72,7 +72,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
           "a session cannot hold more than " + MAX_SESSION_LOCK_COUNT + " advisory locks");
     }
     Transaction holder =
-        holders.computeIfAbsent(key, _ -> context.getEnvironment().transactionFactory().get());
+        holders.computeIfAbsent(key, _ -> context.getTransaction().beginInSameLockGroup());
     try {
       boolean isHeld =
           SideTransactions.runStatement(context, holder, () -> acquire(holder, request, isWaiting));

@@ -1,0 +1,83 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SessionMemoryTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private WireClient connect() throws IOException {
+    return new WireClient(cluster.getPort(FOLLOWER));
+  }
+
+  private double getUsedBytes() {
+    return cluster.getNode(FOLLOWER).getMeterRegistry().get("quorate.sessions.memory").gauge().value();
+  }
+
+  @Test
+  void statementThatSessionsShareCountsOnce() throws IOException {
+    String query = "SELECT '" + "x".repeat(10_000) + "'";
+    try (WireClient first = connect();
+        WireClient second = connect()) {
+      first.parse("s", query).sync();
+      double firstBytes = getUsedBytes();
+      second.parse("s", query).sync();
+
+      assertThat(firstBytes).isGreaterThan(query.length());
+      assertThat(getUsedBytes()).isBetween(firstBytes + 1, firstBytes + 1_000);
+    }
+  }
+
+  @Test
+  void portalsBeyondTheNodeLimitAreRefused() throws IOException {
+    byte[] value = new byte[16 << 20];
+    long maxPortalCount = Runtime.getRuntime().maxMemory() / 8 / value.length;
+    try (WireClient client = connect()) {
+      client.query("BEGIN");
+      client.parse("s", "SELECT length($1::bytea)").sync();
+      String transcript = "2 Z(T)";
+      for (int count = 0; transcript.equals("2 Z(T)"); count++) {
+        assertThat(count).isLessThanOrEqualTo((int) maxPortalCount);
+        client.add('B', "p" + count, "s", (short) 0, (short) 1, value.length, value, (short) 0);
+        transcript = client.sync();
+      }
+
+      assertThat(transcript).isEqualTo("E(53200) Z(E)");
+      client.query("ROLLBACK; DEALLOCATE s");
+      assertThat(getUsedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void disconnectReleasesEverything() throws Exception {
+    try (WireClient client = connect()) {
+      client.query("DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT generate_series(1, 200000)");
+      client.query("BEGIN; PREPARE p AS SELECT $1::int");
+      client.parse("s", "SELECT generate_series(1, 10)").bind("named", "s").execute("named", 1);
+      client.parse("", "SELECT '" + "x".repeat(20_000) + "'").bind("", "").sync();
+      assertThat(getUsedBytes()).isGreaterThan(500_000);
+    }
+
+    waitUntil(() -> getUsedBytes() == 0);
+  }
+}

@@ -13,8 +13,9 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The holders and the FIFO queue of one key's lock. A holder that asks for a stronger mode goes to
- * the front of the queue. The caller holds this object's monitor for every method.
+ * The holders and the queue of one key's lock. A short queue is in arrival order, and a long one is
+ * ordered by {@link LockOwner#getWaitNumber}, so that a transaction which blocks others does not
+ * wait through it. A holder that asks for a stronger mode goes to the front. The caller holds this object's monitor for every method.
  */
 // A queue can hold thousands of requests, and changes in its middle through an iterator.
 @SuppressWarnings("JdkObsolete")
@@ -79,7 +80,6 @@ abstract class Lock {
     } else {
       queue.addFirst(request);
     }
-    LoadExperiment.LOCK_WAITER_COUNT.incrementAndGet();
   }
 
   /**
@@ -87,7 +87,7 @@ abstract class Lock {
    * requests of its own mode, so no request gets another blocker and no deadlock forms unnoticed.
    */
   final void promote(Request request) {
-    if (!LoadExperiment.grantsOldestFirst || queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
+    if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
       return;
     }
     ListIterator<Request> requests = queue.listIterator(queue.size());
@@ -110,11 +110,7 @@ abstract class Lock {
 
   /** Returns false if {@code request} has been granted. */
   final boolean dequeue(Request request) {
-    boolean isQueued = queue != null && !LockModes.cover(getHeldModes(request.owner()), request.mode()) && queue.remove(request);
-    if (isQueued) {
-      LoadExperiment.LOCK_WAITER_COUNT.decrementAndGet();
-    }
-    return isQueued;
+    return queue != null && !isGranted(request) && queue.remove(request);
   }
 
   final void removeHolder(LockOwner owner) {
@@ -146,7 +142,6 @@ abstract class Lock {
         hasBlockedRequest = true;
       } else {
         requests.remove();
-        LoadExperiment.LOCK_WAITER_COUNT.decrementAndGet();
         grant(request.owner(), request.mode());
         granted.add(request);
       }
@@ -163,7 +158,7 @@ abstract class Lock {
    * wait for nothing else, so they need not be listed.
    */
   final void collectBlockers(Request request, List<LockOwner> blockers) {
-    if (queue == null || LockModes.cover(getHeldModes(request.owner()), request.mode())) {
+    if (queue == null || isGranted(request)) {
       return;
     }
     forEachHolder((holder, modes) -> {
@@ -184,6 +179,10 @@ abstract class Lock {
 
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);
+  }
+
+  private boolean isGranted(Request request) {
+    return LockModes.cover(getHeldModes(request.owner()), request.mode());
   }
 
   private boolean isUpgrade(Request request) {

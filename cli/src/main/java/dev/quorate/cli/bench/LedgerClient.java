@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LedgerClient implements AutoCloseable {
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_BACKOFF_MILLIS = 20;
+  private static final int MAX_OVERLOAD_DELAY_MILLIS = 1_000;
 
   private final Target target;
   private final Workload workload;
@@ -110,6 +111,9 @@ final class LedgerClient implements AutoCloseable {
         if (!isTransient(e)) {
           return false;
         }
+        if (isOverload(e)) {
+          Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_OVERLOAD_DELAY_MILLIS));
+        }
       }
     }
     return false;
@@ -185,11 +189,15 @@ final class LedgerClient implements AutoCloseable {
     return getState(failure).startsWith("08") || getState(failure).startsWith("57P");
   }
 
+  private static boolean isOverload(SQLException failure) {
+    return getState(failure).startsWith("53");
+  }
+
   /** Whether a failover, contention or overload explains the error, so that a retry may succeed. */
   static boolean isTransient(SQLException failure) {
     return isRollback(failure)
         || isConnectionFailure(failure)
-        || getState(failure).startsWith("53")
+        || isOverload(failure)
         || getState(failure).equals("55P03");
   }
 

@@ -1,102 +1,160 @@
 package dev.quorate.server.execution;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import dev.quorate.transaction.LoadExperiment;
+import java.util.List;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the open read-write transactions of a coordinator. Beyond the limit, more concurrency only
- * lengthens lock queues, so new transactions wait in arrival order and are then refused. It is
- * thread-safe.
+ * Limits the active read-write transactions of a coordinator. Beyond the limit, new ones wait in
+ * arrival order and are then refused. While any wait, a transaction that makes no progress loses
+ * its permit and goes on without one, so that idle transactions, and those that they block, do not
+ * keep out the rest. It is thread-safe. See journal/admission-control.md.
  */
 public final class AdmissionGate {
-  private static final CompletableFuture<Boolean> ADMITTED =
-      CompletableFuture.completedFuture(true);
+  private static final int TICK_MILLIS = 100;
+
+  /** A refusal costs two round trips, so a shorter timeout lets retries sustain an overload. */
+  static final int QUEUE_TIMEOUT_TICKS = 50;
+
+  /** How long a permit outlasts the last reply to its transaction's client. */
+  static final int IDLE_LEASE_TICKS = 5;
+
+  /** How long it outlasts the start of a statement, which may wait in a lock queue that moves. */
+  static final int STATEMENT_LEASE_TICKS = 40;
+
+  /** One transaction's share of the limit. */
+  final class Permit {
+    /** A renewal that races with a tick may be lost, which only admits one more transaction. */
+    private volatile int remainingTicks = STATEMENT_LEASE_TICKS;
+
+    void renewForStatement() {
+      remainingTicks = STATEMENT_LEASE_TICKS;
+    }
+
+    void renewForIdleTime() {
+      remainingTicks = IDLE_LEASE_TICKS;
+    }
+
+    /** Returns the permit, unless it has been returned or has expired. */
+    void release() {
+      if (heldPermits.remove(this)) {
+        freePermits.release();
+        if (queueLength > 0) {
+          admitWaiters();
+        }
+      }
+    }
+  }
+
+  private record Waiter(CompletableFuture<Permit> admission, long deadlineTick) {}
 
   private final int limit;
-  private final Duration queueTimeout;
-  private final AtomicInteger openCount = new AtomicInteger();
-  private volatile double adaptiveLimit = 256;
-  private final Queue<CompletableFuture<Boolean>> waiters = new ConcurrentLinkedQueue<>();
+  private final Executor tickScheduler;
+  private final Semaphore freePermits;
+  private final Set<Permit> heldPermits;
 
-  public AdmissionGate(int limit, Duration queueTimeout) {
+  /** The size of {@link #waiters}, for the paths that take no monitor. */
+  private volatile int queueLength;
+
+  // Guarded by this monitor.
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private long currentTick;
+  private boolean isTickScheduled;
+
+  public AdmissionGate(int limit) {
+    this(limit, CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  /** {@code tickScheduler} runs a task one tick later. */
+  AdmissionGate(int limit, Executor tickScheduler) {
     this.limit = limit;
-    this.queueTimeout = queueTimeout;
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
-            .scheduleWithFixedDelay(this::adjustLimit, 5, 5, TimeUnit.MILLISECONDS);
+    this.tickScheduler = tickScheduler;
+    freePermits = new Semaphore(limit);
+    heldPermits = ConcurrentHashMap.newKeySet(limit);
   }
 
-  /** Under "share", LIMIT is the percentage of open transactions that may wait for locks. */
-  private void adjustLimit() {
-    boolean isContended = 100 * LoadExperiment.LOCK_WAITER_COUNT.get() > LoadExperiment.limit * openCount.get();
-    if (!waiters.isEmpty()) {
-      adaptiveLimit = Math.clamp(adaptiveLimit * (isContended ? 0.98 : 1.02), 64, 4_096);
-      admitWaiters();
-    }
-  }
-
-  private boolean tryAcquire() {
-    int count = openCount.incrementAndGet();
-    boolean isAdmitted =
-        count <= limit
-            && switch (LoadExperiment.policy) {
-              case "active" -> count - LoadExperiment.LOCK_WAITER_COUNT.get() <= LoadExperiment.limit;
-              case "share" -> count <= adaptiveLimit;
-              default -> count <= LoadExperiment.limit;
-            };
-    if (!isAdmitted) {
-      openCount.decrementAndGet();
-    }
-    return isAdmitted;
+  public int getQueueLength() {
+    return queueLength;
   }
 
   /**
-   * Returns whether a permit was granted within the queue timeout. To leave the queue, complete the
-   * result with false. A permit must be returned by {@link #release}.
+   * Returns a permit, or fails with 53000 after the queue timeout. To leave the queue, fail the
+   * result. Its callbacks may run under this monitor, so they must only hand off to another thread.
    */
-  CompletableFuture<Boolean> acquire() {
-    if (waiters.isEmpty() && tryAcquire()) {
-      return ADMITTED;
-    }
-    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
-    waiters.add(waiter);
+  CompletableFuture<Permit> acquire() {
+    return queueLength == 0 && freePermits.tryAcquire() ? completedFuture(createPermit()) : enqueue();
+  }
+
+  private Permit createPermit() {
+    Permit permit = new Permit();
+    heldPermits.add(permit);
+    return permit;
+  }
+
+  private synchronized CompletableFuture<Permit> enqueue() {
+    CompletableFuture<Permit> admission = new CompletableFuture<>();
+    waiters.add(new Waiter(admission, currentTick + QUEUE_TIMEOUT_TICKS));
+    // Published first: either a concurrent release sees the waiter, or this sees its permit.
+    queueLength = waiters.size();
     admitWaiters();
-    return waiter.completeOnTimeout(false, queueTimeout.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  void release() {
-    openCount.decrementAndGet();
-    if (!waiters.isEmpty()) {
-      admitWaiters();
-    }
-  }
-
-  SqlException createRefusal() {
-    return new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "the coordinator is overloaded: it has had %d open transactions for %d ms"
-                .formatted(limit, queueTimeout.toMillis()))
-        .with(SqlException.Field.HINT, "Nothing was executed. Retry after a delay.");
+    scheduleTickIfWaiting();
+    return admission;
   }
 
   private synchronized void admitWaiters() {
-    for (var head = waiters.peek(); head != null; head = waiters.peek()) {
-      if (head.isDone()) {
-        waiters.poll();
-      } else if (!tryAcquire()) {
-        return;
-      } else if (!head.complete(true)) {
-        openCount.decrementAndGet();
+    while (!waiters.isEmpty() && freePermits.tryAcquire()) {
+      Permit permit = createPermit();
+      if (!waiters.remove().admission().complete(permit)) {
+        heldPermits.remove(permit);
+        freePermits.release();
       }
     }
+    queueLength = waiters.size();
+  }
+
+  private void scheduleTickIfWaiting() {
+    if (!isTickScheduled && !waiters.isEmpty()) {
+      isTickScheduled = true;
+      tickScheduler.execute(this::handleTick);
+    }
+  }
+
+  private void handleTick() {
+    for (Permit permit : List.copyOf(heldPermits)) {
+      int remainingTicks = permit.remainingTicks - 1;
+      permit.remainingTicks = remainingTicks;
+      if (remainingTicks <= 0) {
+        permit.release();
+      }
+    }
+    refuseOverdueWaiters();
+  }
+
+  private synchronized void refuseOverdueWaiters() {
+    currentTick++;
+    while (!waiters.isEmpty() && waiters.element().deadlineTick() <= currentTick) {
+      waiters.remove().admission().completeExceptionally(createRefusal());
+    }
+    queueLength = waiters.size();
+    isTickScheduled = false;
+    scheduleTickIfWaiting();
+  }
+
+  private SqlException createRefusal() {
+    return new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the coordinator is overloaded: the transaction waited %d ms behind %d active ones"
+                .formatted(QUEUE_TIMEOUT_TICKS * TICK_MILLIS, limit))
+        .with(SqlException.Field.HINT, "Nothing was executed. Retry after a delay.");
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.server.execution.AdmissionGate.Permit;
 import dev.quorate.transaction.LockGroup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -37,7 +38,8 @@ public final class LocalBackend implements Backend {
   private final LockGroup lockGroup = new LockGroup();
 
   private boolean isBeginPending;
-  private @Nullable CompletableFuture<Boolean> pendingAdmission;
+  private @Nullable CompletableFuture<Permit> pendingAdmission;
+  private @Nullable Permit permit;
   private @Nullable SqlException admissionInterrupt;
   private @Nullable Transaction transaction;
   private long transactionId;
@@ -76,7 +78,7 @@ public final class LocalBackend implements Backend {
       running.interrupt(reason);
     } else if (pendingAdmission != null) {
       admissionInterrupt = reason;
-      pendingAdmission.complete(false);
+      pendingAdmission.completeExceptionally(reason);
     }
   }
 
@@ -126,28 +128,26 @@ public final class LocalBackend implements Backend {
       transaction = services.database().beginReadOnly(isolation);
       return dispatch(request);
     }
-    AdmissionGate gate = services.admissionGate();
-    CompletableFuture<Boolean> admission = gate.acquire();
+    CompletableFuture<Permit> admission = services.admissionGate().acquire();
     pendingAdmission = admission;
     admissionInterrupt = null;
-    Function<Boolean, CompletableFuture<Reply>> begin =
-        isAdmitted -> {
-          pendingAdmission = null;
-          if (isAdmitted && admissionInterrupt == null) {
-            transactionId = takeTransactionId(coordinator);
-            transaction = coordinator.begin(transactionId, isolation, lockGroup);
-            return dispatch(request);
-          }
-          if (isAdmitted) {
-            gate.release();
-          }
-          return completedFuture(
-              Errors.toReply(
-                  Objects.requireNonNullElseGet(admissionInterrupt, gate::createRefusal)));
-        };
-    return admission.isDone()
-        ? begin.apply(admission.join())
-        : admission.thenComposeAsync(begin, eventLoop);
+    return handleOnEventLoop(
+            admission,
+            (granted, refusal) -> {
+              pendingAdmission = null;
+              if (granted == null) {
+                return completedFuture(Errors.toReply(refusal));
+              }
+              if (admissionInterrupt != null) {
+                granted.release();
+                return completedFuture(Errors.toReply(admissionInterrupt));
+              }
+              permit = granted;
+              transactionId = takeTransactionId(coordinator);
+              transaction = coordinator.begin(transactionId, isolation, lockGroup);
+              return dispatch(request);
+            })
+        .thenCompose(Function.identity());
   }
 
   private CompletableFuture<Reply> dispatch(Request request) {
@@ -220,7 +220,13 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> trackStatement(
       Transaction open, int positionOffset, CompletableFuture<Reply> pendingReply) {
+    if (permit != null) {
+      permit.renewForStatement();
+    }
     return pendingReply.thenApply(reply -> {
+      if (permit != null) {
+        permit.renewForIdleTime();
+      }
       if (reply.isIntermediate()) {
         return reply;
       }
@@ -259,8 +265,9 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> endTransaction(CompletableFuture<?> end) {
     transaction = null;
-    if (coordinator != null) {
-      services.admissionGate().release();
+    if (permit != null) {
+      permit.release();
+      permit = null;
     }
     return handleOnEventLoop(
         end, (_, failure) -> failure == null ? Reply.COMPLETE : Errors.toReply(failure));
@@ -280,8 +287,8 @@ public final class LocalBackend implements Backend {
                 : result == Outcome.ABORTED ? Reply.createLost() : Reply.createInDoubt());
   }
 
-  private <T> CompletableFuture<Reply> handleOnEventLoop(
-      CompletableFuture<T> future, BiFunction<T, Throwable, Reply> handler) {
+  private <T, R> CompletableFuture<R> handleOnEventLoop(
+      CompletableFuture<T> future, BiFunction<T, Throwable, R> handler) {
     return future.isDone() ? future.handle(handler) : future.handleAsync(handler, eventLoop);
   }
 }

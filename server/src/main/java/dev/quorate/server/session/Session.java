@@ -78,7 +78,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     eventLoop = channel.eventLoop();
     portals = new Portals(services.memory());
     statements = new PreparedStatements(services.memory());
-    timer = new SessionTimer(eventLoop, this);
+    timer = new SessionTimer(eventLoop, services.keepAlives(), this);
     input =
         new ClientInput(
             channel,
@@ -225,10 +225,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** A node that is cut off falls silent, so that socket timeouts move its clients elsewhere. */
   @Override
-  public void sendKeepAlive() {
-    if (router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS) {
+  public boolean trySendKeepAlive() {
+    boolean isAvailable = router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS;
+    if (isAvailable) {
       output.sendKeepAlive();
     }
+    return isAvailable;
   }
 
   private void runStepsIfIdle() {

@@ -19,4 +19,5 @@ record SessionServices(
     Semaphore largeMessageBudget,
     Semaphore cursorFileBudget,
     SessionMemory memory,
+    KeepAlivePacer keepAlives,
     MeterRegistry meters) {}

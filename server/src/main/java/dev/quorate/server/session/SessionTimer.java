@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.transaction.LoadExperiment;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -20,22 +19,25 @@ final class SessionTimer {
 
     void handleStatementTimeout();
 
-    void sendKeepAlive();
+    boolean trySendKeepAlive();
   }
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final EventLoop eventLoop;
+  private final KeepAlivePacer keepAlives;
   private final Listener listener;
   private long statementDeadline = NEVER;
   private long keepAliveDeadline = NEVER;
   private long clientDeadline = NEVER;
   private boolean isWaitingForClient;
+  private boolean isCountedAsWaiting;
   private long taskDeadline = NEVER;
   private @Nullable Future<?> task;
 
-  SessionTimer(EventLoop eventLoop, Listener listener) {
+  SessionTimer(EventLoop eventLoop, KeepAlivePacer keepAlives, Listener listener) {
+    this.keepAlives = keepAlives;
     this.eventLoop = eventLoop;
     this.listener = listener;
   }
@@ -46,7 +48,7 @@ final class SessionTimer {
     statementDeadline =
         timeoutMillis == 0 ? NEVER : now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (keepAliveDeadline == NEVER) {
-      keepAliveDeadline = now + TimeUnit.MILLISECONDS.toNanos(LoadExperiment.keepAliveMillis);
+      keepAliveDeadline = now + keepAlives.getIntervalNanos();
     }
     scheduleTask();
   }
@@ -70,15 +72,24 @@ final class SessionTimer {
 
   /** Ends the keep-alive messages, since the session has answered everything. */
   void startIdle() {
-    keepAliveDeadline = NEVER;
+    stopKeepAlives();
     startClientWait();
   }
 
   void close() {
+    stopKeepAlives();
     if (task != null) {
       task.cancel(false);
     }
     taskDeadline = 0;
+  }
+
+  private void stopKeepAlives() {
+    keepAliveDeadline = NEVER;
+    if (isCountedAsWaiting) {
+      isCountedAsWaiting = false;
+      keepAlives.removeWaitingSession();
+    }
   }
 
   private void scheduleTask() {
@@ -98,10 +109,13 @@ final class SessionTimer {
     taskDeadline = NEVER;
     long now = readClock();
     if (keepAliveDeadline <= now) {
-      keepAliveDeadline = now + TimeUnit.MILLISECONDS.toNanos(LoadExperiment.keepAliveMillis);
-      if (!isWaitingForClient) {
-        listener.sendKeepAlive();
+      if (!isCountedAsWaiting) {
+        isCountedAsWaiting = true;
+        keepAlives.addWaitingSession();
       }
+      boolean isSent = !isWaitingForClient && listener.trySendKeepAlive();
+      keepAliveDeadline =
+          now + (isSent ? keepAlives.getIntervalNanos() : KeepAlivePacer.MIN_INTERVAL_NANOS);
     }
     if (statementDeadline <= now) {
       statementDeadline = NEVER;

@@ -42,8 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
-  private static final int MAX_OPEN_TRANSACTIONS = 4_096;
-  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_ACTIVE_TRANSACTIONS = 4_096;
 
   /** The kernel lowers this to net.core.somaxconn. */
   private static final int ACCEPT_BACKLOG = 65_535;
@@ -75,6 +74,9 @@ public final class SqlServer implements AutoCloseable {
     listener = bindListener(node);
     temporaryStorageCollector =
         new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
+    Gauge.builder("quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
+        .description("Read-write transactions that wait for admission on this node")
+        .register(node.getMeterRegistry());
     Gauge.builder("quorate.sessions.memory", services.memory()::getUsedBytes)
         .description("Estimated heap of the prepared statements, portals and cursors on this node")
         .baseUnit("bytes")
@@ -122,7 +124,7 @@ public final class SqlServer implements AutoCloseable {
             engine,
             node.getDatabase(),
             new WorkerPool(),
-            new AdmissionGate(MAX_OPEN_TRANSACTIONS, ADMISSION_TIMEOUT),
+            new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
             new StatementMemory(heapBytes / 4));
     int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 8);
     return new SessionServices(
@@ -132,6 +134,7 @@ public final class SqlServer implements AutoCloseable {
         new Semaphore(largeMessageBytes),
         new Semaphore(RowSpool.MAX_FILE_COUNT),
         new SessionMemory(heapBytes / 8),
+        new KeepAlivePacer(),
         node.getMeterRegistry());
   }
 

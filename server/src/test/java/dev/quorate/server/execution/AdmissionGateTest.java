@@ -2,34 +2,71 @@ package dev.quorate.server.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
+import dev.quorate.server.execution.AdmissionGate.Permit;
+import dev.quorate.sql.error.SqlState;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionGateTest {
-  @Test
-  void admitsWaitersInOrderAndSkipsThoseThatLeft() {
-    AdmissionGate gate = new AdmissionGate(1, Duration.ofHours(1));
-    assertThat(gate.acquire()).isCompletedWithValue(true);
-    CompletableFuture<Boolean> canceled = gate.acquire();
-    CompletableFuture<Boolean> second = gate.acquire();
-    CompletableFuture<Boolean> third = gate.acquire();
+  private final Queue<Runnable> scheduledTicks = new ArrayDeque<>();
+  private final AdmissionGate gate = new AdmissionGate(1, scheduledTicks::add);
+  private final Permit holder = gate.acquire().resultNow();
 
-    canceled.complete(false);
-    gate.release();
-
-    assertThat(second).isCompletedWithValue(true);
-    assertThat(third).isNotDone();
+  private void runTicks(int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      scheduledTicks.remove().run();
+    }
   }
 
   @Test
-  void refusesAfterTheQueueTimeoutAndLosesNoPermit() {
-    AdmissionGate gate = new AdmissionGate(1, Duration.ofMillis(10));
-    assertThat(gate.acquire().join()).isTrue();
-    assertThat(gate.acquire().join()).isFalse();
+  void admitsInArrivalOrderAndSkipsWaitersThatLeft() {
+    CompletableFuture<Permit> left = gate.acquire();
+    CompletableFuture<Permit> second = gate.acquire();
+    CompletableFuture<Permit> third = gate.acquire();
+    left.cancel(false);
 
-    gate.release();
+    holder.release();
+    assertThat(third).isNotDone();
+    second.resultNow().release();
+    assertThat(third).isCompleted();
+    assertThat(gate.getQueueLength()).isZero();
+  }
 
-    assertThat(gate.acquire().join()).isTrue();
+  @Test
+  void refusesAWaiterWhileTheHolderMakesProgress() {
+    CompletableFuture<Permit> waiter = gate.acquire();
+    for (int tick = 0; tick < AdmissionGate.QUEUE_TIMEOUT_TICKS; tick++) {
+      assertThat(waiter).isNotDone();
+      holder.renewForIdleTime();
+      runTicks(1);
+    }
+
+    assertThat(Errors.toSqlException(waiter.exceptionNow()).getState())
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(scheduledTicks).isEmpty();
+  }
+
+  @Test
+  void idleTransactionLosesItsPermitOnlyOnce() {
+    holder.renewForIdleTime();
+    CompletableFuture<Permit> waiter = gate.acquire();
+    runTicks(AdmissionGate.IDLE_LEASE_TICKS);
+    assertThat(waiter).isCompleted();
+
+    holder.release();
+    assertThat(gate.acquire()).isNotDone();
+  }
+
+  @Test
+  void blockedStatementLosesItsPermitBeforeAWaiterIsRefused() {
+    holder.renewForStatement();
+    CompletableFuture<Permit> waiter = gate.acquire();
+    runTicks(AdmissionGate.STATEMENT_LEASE_TICKS - 1);
+    assertThat(waiter).isNotDone();
+
+    runTicks(1);
+    assertThat(waiter).isCompleted();
   }
 }

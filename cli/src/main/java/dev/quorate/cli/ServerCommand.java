@@ -5,12 +5,12 @@ import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.Node;
 import dev.quorate.server.NodeConfig;
+import dev.quorate.server.peer.PeerDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -201,11 +201,10 @@ final class ServerCommand implements Callable<Integer> {
   static final class AddressConverter implements ITypeConverter<InetSocketAddress> {
     @Override
     public InetSocketAddress convert(String text) {
-      URI uri = URI.create("peer://" + text);
-      if (uri.getHost() == null || uri.getPort() < 1 || !text.equals(uri.getRawAuthority())) {
+      if (!text.matches("[\\w.:%\\[\\]-]+:[0-9]+")) {
         throw new TypeConversionException("'" + text + "' is not HOST:PORT");
       }
-      return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+      return PeerDirectory.parseAddress(text);
     }
   }
 

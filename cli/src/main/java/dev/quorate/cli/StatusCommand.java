@@ -3,7 +3,9 @@ package dev.quorate.cli;
 import dev.quorate.cli.local.StatusClient;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.peer.PeerDirectory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,9 +32,10 @@ final class StatusCommand implements Callable<Integer> {
       names = "--http",
       paramLabel = "HOST:PORT",
       split = ",",
+      converter = ServerCommand.AddressConverter.class,
       defaultValue = "${env:QUORATE_HTTP:-127.0.0.1:5641,127.0.0.1:5642,127.0.0.1:5643}",
       description = "HTTP addresses of one or more nodes, from which the rest are discovered.")
-  List<String> seedAddresses = List.of();
+  List<InetSocketAddress> seedAddresses = List.of();
 
   @Option(names = "--watch", description = "Refresh every second.")
   boolean watch;
@@ -42,7 +45,9 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Set<String> addresses = new LinkedHashSet<>(seedAddresses);
+    Set<String> addresses = new LinkedHashSet<>();
+    seedAddresses.forEach(
+        seed -> addresses.add(PeerDirectory.formatAddress(seed.getHostString(), seed.getPort())));
     while (true) {
       List<NodeStatus> statuses = fetchStatuses(addresses);
       if (addresses.addAll(listMemberAddresses(statuses))) {

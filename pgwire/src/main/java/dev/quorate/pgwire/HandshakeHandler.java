@@ -197,8 +197,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     }
     boolean usesTls = context.pipeline().get(SslHandler.class) != null;
     exchange =
-        new ScramExchange(
-            user, verifier, tls != null && usesTls ? tls.getBindingData() : null);
+        new ScramExchange(user, verifier, tls != null && usesTls ? tls.getBindingData() : null);
     state = State.CLIENT_FIRST;
     writeAuthentication(
         context, AUTHENTICATION_SASL, String.join("\0", exchange.getMechanisms()) + "\0\0");

@@ -19,7 +19,9 @@ public final class ScramDecoys {
   private static final int KEY_BYTES = 32;
   private static final byte[] KEY_SALT = "quorate decoy salt key 1".getBytes(UTF_8);
 
-  /** The derivation is slow because any client sees a salt, and could test guesses of the secret. */
+  /**
+   * The derivation is slow because any client sees a salt, and could test guesses of the secret.
+   */
   private static final int KEY_ITERATION_COUNT = 200_000;
 
   private final byte[] key;

@@ -2,10 +2,13 @@ package dev.quorate.pgwire;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.netty.util.ReferenceCountUtil;
@@ -18,6 +21,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import javax.net.ssl.SSLException;
 
 /** The certificate and key with which the server accepts TLS 1.2 and 1.3 connections. */
 public final class ServerTls implements AutoCloseable {
@@ -33,13 +37,16 @@ public final class ServerTls implements AutoCloseable {
     bindingData = TlsServerEndpoint.getChannelBindingHash(certificate);
   }
 
-  /** Loads a PEM certificate chain and its unencrypted PKCS #8 key. */
+  /** Loads a PEM certificate chain and its unencrypted key. */
   public static ServerTls load(Path certificateFile, Path keyFile) {
     try (InputStream input = Files.newInputStream(certificateFile)) {
       var certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-      return new ServerTls(
-          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), certificate);
+      ServerTls tls =
+          new ServerTls(
+              SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), certificate);
+      tls.checkHandshake(certificate);
+      return tls;
     } catch (IOException | GeneralSecurityException error) {
       throw new IllegalArgumentException(
           "cannot load TLS certificate " + certificateFile + " with key " + keyFile + ": " + error,
@@ -65,6 +72,43 @@ public final class ServerTls implements AutoCloseable {
     } catch (Exception error) {
       throw new IllegalStateException("cannot create a self-signed TLS certificate", error);
     }
+  }
+
+  /**
+   * Runs one handshake in memory. With a key that does not fit, every client's would fail, and
+   * clients with the default sslmode=prefer would go on unencrypted.
+   */
+  private void checkHandshake(X509Certificate certificate) throws SSLException {
+    SslHandler clientHandler =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(clientHandler);
+    EmbeddedChannel server = new EmbeddedChannel(createHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(takeOutput(client));
+        client.writeInbound(takeOutput(server));
+      }
+    } catch (DecoderException error) {
+      close();
+      throw new SSLException(
+          "the key is not that of "
+              + certificate.getSubjectX500Principal()
+              + ", or is neither RSA nor ECDSA",
+          error);
+    } finally {
+      client.finishAndReleaseAll();
+      server.finishAndReleaseAll();
+    }
+  }
+
+  private static Object[] takeOutput(EmbeddedChannel channel) {
+    Object[] messages = channel.outboundMessages().toArray();
+    channel.outboundMessages().clear();
+    return messages;
   }
 
   /** Frees the native context once its last connection has closed. */

@@ -69,7 +69,9 @@ class HandshakeHandlerTest {
   private record FailingListener(boolean isPasswordRequired) implements HandshakeListener {
     @Override
     public CompletableFuture<Authentication> getAuthentication(String user) {
-      return CompletableFuture.completedFuture(new Authentication(isPasswordRequired ? new ScramDecoys(null).createVerifier(user) : null));
+      return CompletableFuture.completedFuture(
+          new Authentication(
+              isPasswordRequired ? new ScramDecoys(null).createVerifier(user) : null));
     }
 
     @Override

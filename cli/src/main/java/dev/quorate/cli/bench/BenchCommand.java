@@ -62,7 +62,8 @@ public final class BenchCommand {
     @Option(
         names = "--start-file",
         paramLabel = "FILE",
-        description = "Connect, then wait until FILE exists, so that several processes start together.")
+        description =
+            "Connect, then wait until FILE exists, so that several processes start together.")
     @Nullable Path startFile;
 
     @Option(

@@ -1,8 +1,8 @@
 package dev.quorate.cli.bench;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells idle clients that a connection to their host has failed. A blocking driver would notice

@@ -1,8 +1,8 @@
 package dev.quorate.cli.bench;
 
-import java.util.List;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -27,7 +27,12 @@ final class LedgerClient implements AutoCloseable {
 
   private @Nullable StatementPipeline pipeline;
 
-  LedgerClient(Target target, Workload workload, Measurements measurements, HostFailures hostFailures, int clientIndex) {
+  LedgerClient(
+      Target target,
+      Workload workload,
+      Measurements measurements,
+      HostFailures hostFailures,
+      int clientIndex) {
     this.target = target;
     this.workload = workload;
     this.measurements = measurements;

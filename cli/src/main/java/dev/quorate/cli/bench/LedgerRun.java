@@ -1,24 +1,24 @@
 package dev.quorate.cli.bench;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static dev.quorate.cli.bench.Timeline.INTERVAL_NANOS;
 import static dev.quorate.cli.bench.Timeline.getPercentileMillis;
 
 import dev.quorate.cli.bench.Measurements.Sample;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the workload: a thread for each client, while the calling thread takes samples. */
 final class LedgerRun {
@@ -117,7 +117,9 @@ final class LedgerRun {
     for (int index = 0; index < count; index++) {
       workers.add(
           new Worker(
-              new LedgerClient(target, workload, measurements, hostFailures, workers.size()), schedule, source));
+              new LedgerClient(target, workload, measurements, hostFailures, workers.size()),
+              schedule,
+              source));
     }
   }
 

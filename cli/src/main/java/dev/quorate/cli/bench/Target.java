@@ -1,10 +1,10 @@
 package dev.quorate.cli.bench;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.quorate.cli.local.ConnectionOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,9 @@ public final class Target extends ConnectionOptions {
     return target;
   }
 
-  /** Returns the hosts in the order in which a client tries them: evenly at first, then at random. */
+  /**
+   * Returns the hosts in the order in which a client tries them: evenly at first, then at random.
+   */
   List<String> orderHosts(int clientIndex) {
     List<String> ordered = new ArrayList<>(hosts);
     Collections.rotate(ordered, -clientIndex);

@@ -77,7 +77,8 @@ final class Workload {
 
   @Option(
       names = "--reconnect-idle",
-      description = "When a connection fails, idle clients of its host check theirs and reconnect at once.")
+      description =
+          "When a connection fails, idle clients of its host check theirs and reconnect at once.")
   boolean reconnectsIdleClients;
 
   @Option(

@@ -48,13 +48,16 @@ public abstract class ConnectionOptions {
     try {
       return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
     } catch (SQLException e) {
-      if (password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState())) {
-        throw new SQLException(
-            e.getMessage() + " Neither QUORATE_PASSWORD nor QUORATE_PASSWORD_FILE is set.",
-            e.getSQLState(),
-            e);
-      }
-      throw e;
+      boolean lacksPassword =
+          password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState());
+      throw new SQLException(
+          "no SQL session on "
+              + addresses
+              + ": "
+              + e.getMessage()
+              + (lacksPassword ? " Set QUORATE_PASSWORD or QUORATE_PASSWORD_FILE." : ""),
+          e.getSQLState(),
+          e);
     }
   }
 }

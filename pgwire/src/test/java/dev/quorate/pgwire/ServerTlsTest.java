@@ -1,0 +1,48 @@
+package dev.quorate.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerTlsTest {
+  @TempDir Path directory;
+
+  @Test
+  void loadsACertificateWithItsKey() throws Exception {
+    X509Bundle bundle = createBundle();
+
+    try (ServerTls tls = load(bundle, bundle)) {
+      assertThat(tls.getBindingData())
+          .isEqualTo(
+              MessageDigest.getInstance("SHA-256").digest(bundle.getCertificate().getEncoded()));
+    }
+  }
+
+  @Test
+  void refusesTheKeyOfAnotherCertificate() {
+    assertThatThrownBy(() -> load(createBundle(), createBundle()))
+        .hasMessageContaining("the key is not that of CN=db1");
+  }
+
+  private static X509Bundle createBundle() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=db1")
+        .ecp256()
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private ServerTls load(X509Bundle certificateSource, X509Bundle keySource) throws IOException {
+    return ServerTls.load(
+        Files.writeString(directory.resolve("certificate"), certificateSource.getCertificatePEM()),
+        Files.writeString(directory.resolve("key"), keySource.getPrivateKeyPEM()));
+  }
+}

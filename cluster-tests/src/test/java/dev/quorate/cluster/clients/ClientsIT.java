@@ -91,12 +91,22 @@ class ClientsIT {
   }
 
   @Test
+  void liquibaseUpdatesRollsBackAndDropsAll() throws Exception {
+    assertSameOutput(LiquibaseApplication::runApplication);
+  }
+
+  @Test
+  void activeRecordMigratesAndQueries() throws Exception {
+    assertSameOutput(endpoint -> endpoint.runProgram("ruby", "active_record_application.rb"));
+  }
+
+  @Test
   void hibernateManagesSchemaAndEntities() throws Exception {
     assertSameOutput(HibernateApplication::runApplication);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg", "asyncpg", "sqlalchemy"})
+  @ValueSource(strings = {"psycopg", "asyncpg", "sqlalchemy", "django"})
   void pythonDriverRunsApplication(String driver) throws Exception {
     assertSameOutput(endpoint -> endpoint.runProgram(PYTHON, driver + "_application.py"));
   }

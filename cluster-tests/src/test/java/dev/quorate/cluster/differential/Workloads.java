@@ -27,6 +27,7 @@ final class Workloads {
           "bpchar",
           "bytea",
           "uuid",
+          "inet",
           "date",
           "time",
           "timetz",

@@ -14,13 +14,22 @@ public sealed interface AlterAction {
   /** {@code SET (...)}, or {@code RESET (...)}, whose options have no values. */
   record SetStorageOptions(List<Option> options, boolean reset) implements AlterAction {}
 
+  /** An action that only tunes PostgreSQL's storage or planner, for {@code column} if not null. */
+  record Tune(@Nullable String column) implements AlterAction {}
+
+  record DropExpression(String column, boolean ifExists) implements AlterAction {}
+
+  record AlterConstraint(String name, TableConstraint.Deferral deferral) implements AlterAction {}
+
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements AlterAction {}
 
   record DropColumn(String column, boolean ifExists, boolean cascade) implements AlterAction {}
 
   record RenameColumn(String column, String newName) implements AlterAction {}
 
-  record SetColumnType(String column, TypeName type, @Nullable Expr using) implements AlterAction {}
+  record SetColumnType(
+      String column, TypeName type, @Nullable QualifiedName collation, @Nullable Expr using)
+      implements AlterAction {}
 
   /** {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code value} is null. */
   record SetDefault(String column, @Nullable Expr value) implements AlterAction {}

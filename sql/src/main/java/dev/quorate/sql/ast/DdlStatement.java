@@ -140,6 +140,9 @@ public sealed interface DdlStatement extends Statement {
       boolean concurrently)
       implements DdlStatement {}
 
+  /** {@code REINDEX} of a table or an index. */
+  record Reindex(ObjectKind kind, QualifiedName name) implements DdlStatement {}
+
   record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
       implements DdlStatement {}
 

@@ -116,6 +116,10 @@ public final class Binder {
     return new BoundTable(table, referenceName, statement.slots);
   }
 
+  public Slot allocateSlot(DataType type, String name) {
+    return statement.slots.allocate(type, name);
+  }
+
   /** Binds an expression with its own type; one of unknown type becomes text. */
   public Scalar bindValue(Expr expr, Scope scope, Clause clause) {
     Scalar value = new ExpressionBinder(scope, clause).bind(expr);

@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -55,6 +56,15 @@ public final class Scope {
   /** Returns the scope of a nested query. */
   Scope createChild() {
     return new Scope(statement, resolver, this, new QueryLevel(), List.of(), Clause.FROM);
+  }
+
+  /** Is {@link #withTable} for the RETURNING of an INSERT, which also has {@code xmax}. */
+  public Scope withInsertedRow(BoundTable table, @Nullable Slot xmax) {
+    Scope scope = withTable(table);
+    if (xmax != null) {
+      statement.xmaxBySource.put(scope.sources.getLast(), xmax);
+    }
+    return scope;
   }
 
   Scope withClause(Clause newClause) {
@@ -224,6 +234,9 @@ public final class Scope {
       recordUse(found);
     } else if (onlyRelation != null && name.equals("tableoid")) {
       return BoundColumn.of(name, new Constant(Types.OID, (long) onlyRelation.oid()));
+    } else if (onlyRelation != null && name.equals("xmax")) {
+      Slot xmax = statement.xmaxBySource.get(candidates.getFirst());
+      return xmax == null ? null : BoundColumn.of(name, xmax);
     }
     return found;
   }

@@ -7,6 +7,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
@@ -16,6 +17,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ final class StatementState {
   final ModificationPlanner modificationPlanner;
   final SlotAllocator slots = new SlotAllocator();
   final Coercions coercions = new Coercions(this);
+  final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
 
   /** The scans of the data-modifying common table expressions, in order. */

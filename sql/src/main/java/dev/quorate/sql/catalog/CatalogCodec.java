@@ -26,6 +26,12 @@ import java.util.Objects;
  */
 final class CatalogCodec {
   private static final int FORMAT_VERSION = 1;
+
+  /**
+   * Adds {@link Index#deferral}. Only a record that needs it has it, so older nodes read the rest.
+   */
+  private static final int DEFERRAL_FORMAT_VERSION = 2;
+
   private static final int HEADER_LENGTH = 2;
 
   /** A kind is stored as its index here, so new kinds go last. */
@@ -53,7 +59,10 @@ final class CatalogCodec {
 
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(FORMAT_VERSION);
+    boolean hasDeferral =
+        record instanceof Table table
+            && table.indexes().stream().anyMatch(index -> index.deferral() != null);
+    output.write(hasDeferral ? DEFERRAL_FORMAT_VERSION : FORMAT_VERSION);
     output.write(KINDS.indexOf(record.getClass()));
     try {
       MAPPER.writeValue(output, record);
@@ -64,9 +73,12 @@ final class CatalogCodec {
   }
 
   static Class<?> getKind(byte[] encoded) {
-    if (encoded[0] != FORMAT_VERSION) {
+    if (encoded[0] < FORMAT_VERSION || encoded[0] > DEFERRAL_FORMAT_VERSION) {
       throw new IllegalStateException(
-          "catalog format version is " + encoded[0] + "; expected " + FORMAT_VERSION);
+          "catalog format version is "
+              + encoded[0]
+              + "; expected at most "
+              + DEFERRAL_FORMAT_VERSION);
     }
     return KINDS.get(encoded[1]);
   }

@@ -61,14 +61,18 @@ public sealed interface Constraint extends CatalogObject {
       implements Constraint {
     @Override
     public ForeignKey withName(String newName) {
-      return copy(newName, validated);
+      return copy(newName, timing, validated);
     }
 
     public ForeignKey asValidated() {
-      return copy(name, true);
+      return copy(name, timing, true);
     }
 
-    private ForeignKey copy(String newName, boolean newValidated) {
+    public ForeignKey withTiming(Timing newTiming) {
+      return copy(name, newTiming, validated);
+    }
+
+    private ForeignKey copy(String newName, Timing newTiming, boolean newValidated) {
       return new ForeignKey(
           oid,
           newName,
@@ -79,7 +83,7 @@ public sealed interface Constraint extends CatalogObject {
           matchFull,
           onUpdate,
           onDelete,
-          timing,
+          newTiming,
           newValidated);
     }
   }
@@ -93,7 +97,7 @@ public sealed interface Constraint extends CatalogObject {
     SET_DEFAULT
   }
 
-  /** When a foreign key is checked. */
+  /** When a foreign key or a unique constraint is checked. */
   enum Timing {
     NOT_DEFERRABLE,
     INITIALLY_IMMEDIATE,

@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param includedColumns the positions of the INCLUDE columns, which are recorded but not stored
  * @param predicate the SQL text of a partial index's condition
  * @param valid false while a concurrent build runs: writers maintain the index, readers ignore it
+ * @param deferral null unless the index is that of a deferrable unique constraint
  */
 public record Index(
     int oid,
@@ -23,7 +25,8 @@ public record Index(
     List<Key> keys,
     List<Integer> includedColumns,
     @Nullable String predicate,
-    boolean valid)
+    boolean valid,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Constraint.@Nullable Timing deferral)
     implements Relation {
 
   public enum Kind {
@@ -55,8 +58,9 @@ public record Index(
     return kind == Kind.PRIMARY;
   }
 
+  /** Returns whether no two rows ever have one key, which a deferrable index does not ensure. */
   public boolean isUnique() {
-    return kind != Kind.NON_UNIQUE;
+    return kind != Kind.NON_UNIQUE && deferral == null;
   }
 
   /** An index has no privileges of its own; its table's owner controls it. */
@@ -88,7 +92,8 @@ public record Index(
         keys,
         includedColumns,
         predicate,
-        valid);
+        valid,
+        deferral);
   }
 
   public Index withStorageId(int newStorageId) {
@@ -102,7 +107,8 @@ public record Index(
         keys,
         includedColumns,
         predicate,
-        valid);
+        valid,
+        deferral);
   }
 
   public Index withDefinition(List<Key> newKeys, @Nullable String newPredicate) {
@@ -116,7 +122,8 @@ public record Index(
         newKeys,
         includedColumns,
         newPredicate,
-        valid);
+        valid,
+        deferral);
   }
 
   public Index withValid(boolean newValid) {
@@ -130,6 +137,22 @@ public record Index(
         keys,
         includedColumns,
         predicate,
-        newValid);
+        newValid,
+        deferral);
+  }
+
+  public Index withDeferral(Constraint.@Nullable Timing newDeferral) {
+    return new Index(
+        oid,
+        schemaOid,
+        name,
+        tableOid,
+        storageId,
+        kind,
+        keys,
+        includedColumns,
+        predicate,
+        valid,
+        newDeferral);
   }
 }

@@ -138,6 +138,16 @@ public record Table(
         .orElse(null);
   }
 
+  public Constraint.Timing getTiming(Constraint constraint) {
+    Constraint.Timing timing =
+        switch (constraint) {
+          case Constraint.ForeignKey key -> key.timing();
+          case Constraint.Unique unique -> getIndex(unique.indexOid()).deferral();
+          case Constraint.Check _ -> null;
+        };
+    return timing == null ? Constraint.Timing.NOT_DEFERRABLE : timing;
+  }
+
   public Table withColumn(int position, Column column) {
     List<Column> changed = new ArrayList<>(columns);
     changed.set(position, column);

@@ -37,7 +37,8 @@ final class FieldEncoding {
       case ENUM -> writeInteger(output, ((EnumLabel) value).oid());
       case STRING, PADDED_STRING -> writeBytes(output, ((String) value).getBytes(UTF_8));
       case JSONB -> writeBytes(output, JsonbEncoding.encode((Jsonb) value));
-      case BYTES, INTERVAL, UUID -> writeBytes(output, type.formatBinary(value));
+      case BYTES -> writeBytes(output, (byte[]) value);
+      case INTERVAL, UUID -> writeBytes(output, type.formatBinary(value));
       case NUMERIC -> writeNumeric(output, value);
       case ARRAY -> writeBytes(output, encodeArray(type.getElementType(), (ArrayValue) value));
       case RECORD ->

@@ -31,10 +31,11 @@ public final class BulkLoad {
   }
 
   /**
-   * Returns whether {@code table} is empty and has no foreign key, which a load would not check.
+   * Returns whether {@code table} is empty and has no constraint that a load cannot check or defer.
    */
   public static boolean isSuitable(Transaction transaction, Table table) {
-    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()) {
+    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()
+        || table.indexes().stream().anyMatch(index -> index.deferral() != null)) {
       return false;
     }
     TableLayout layout = new TableLayout(table);

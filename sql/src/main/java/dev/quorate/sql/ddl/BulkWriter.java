@@ -147,6 +147,11 @@ final class BulkWriter {
     }
     sorter.close();
     flush();
+    for (IndexWriter index : secondaryIndexes) {
+      if (index.getIndex().deferral() != null) {
+        checkDeferrableIndex(index);
+      }
+    }
     if (loader != null && !expressions.getTable().isTemporary()) {
       storageIds.forEach(id -> transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
     }
@@ -194,18 +199,38 @@ final class BulkWriter {
     }
   }
 
+  /** The keys of a deferrable index end in their row's locator, so duplicates share the rest. */
+  private void checkDeferrableIndex(IndexWriter index) {
+    int storageId = index.getIndex().storageId();
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(
+            KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1), false)) {
+      byte[] previousValues = null;
+      while (cursor.next()) {
+        byte[] locator = cursor.getValue();
+        byte[] values = Arrays.copyOf(cursor.getKey(), cursor.getKey().length - locator.length);
+        if (Arrays.equals(values, previousValues)) {
+          Object[] row = readRow(locator);
+          if (index.isConstrained(context, row)) {
+            throw index.createBuildError(context, row);
+          }
+        }
+        previousValues = values;
+      }
+    }
+  }
+
+  private Object[] readRow(byte[] locator) {
+    byte[] value = transaction.get(layout.toRowKey(locator), ColumnMasks.ALL);
+    return layout.getRowCodec().decode(Objects.requireNonNull(value));
+  }
+
   private SqlException createDuplicateError(
       Index index, Object[] entry, DuplicateReporter reporter) {
     // Rows sort before index entries, so the entry's row has been flushed.
-    byte[] value =
-        index.isPrimary()
-            ? (byte[]) entry[1]
-            : transaction.get(layout.toRowKey((byte[]) entry[1]), ColumnMasks.ALL);
-    return reporter.createError(
-        context,
-        new IndexWriter(expressions, index),
-        layout.getRowCodec().decode(Objects.requireNonNull(value)),
-        (Long) entry[2]);
+    byte[] value = (byte[]) entry[1];
+    Object[] row = index.isPrimary() ? layout.getRowCodec().decode(value) : readRow(value);
+    return reporter.createError(context, new IndexWriter(expressions, index), row, (Long) entry[2]);
   }
 
   private void write(byte[] key, byte[] value) {

@@ -55,10 +55,7 @@ final class ColumnDefinitions {
   /** Returns {@code table} with a column that has {@code definition}'s name, type and NOT NULL. */
   static Table append(DdlContext context, Table table, ColumnDefinition definition) {
     DataType serialType = findSerialType(definition);
-    if (definition.collation() != null
-        && !CODE_POINT_COLLATIONS.contains(definition.collation().name())) {
-      throw SqlException.unsupported("collation \"" + definition.collation().name() + "\"");
-    }
+    checkCollation(definition.collation());
     DataType type =
         serialType != null ? serialType : context.createResolver().resolveType(definition.type());
     return append(
@@ -78,6 +75,12 @@ final class ColumnDefinitions {
     List<Column> columns = new ArrayList<>(table.columns());
     columns.add(column);
     return table.withColumns(columns);
+  }
+
+  static void checkCollation(@Nullable QualifiedName collation) {
+    if (collation != null && !CODE_POINT_COLLATIONS.contains(collation.name())) {
+      throw SqlException.unsupported("collation \"" + collation.name() + "\"");
+    }
   }
 
   static void checkNewName(Relation relation, String name) {

@@ -36,6 +36,7 @@ final class ColumnTypeChange {
     Column oldColumn = table.columns().get(position);
     Column column = oldColumn.withType(context.createResolver().resolveType(action.type()));
     ColumnDefinitions.checkType(column);
+    ColumnDefinitions.checkCollation(action.collation());
     Dependencies dependencies = new Dependencies(context.getCatalog());
     for (Item dependent : dependencies.findDependents(Item.ofColumn(table, position))) {
       throw new SqlException(
@@ -138,6 +139,9 @@ final class ColumnTypeChange {
       if (constraint.columns().contains(position)) {
         if (constraint instanceof Constraint.ForeignKey foreignKey) {
           recheckForeignKey(context, table, foreignKey, hasNewValues);
+        } else if (hasNewValues
+            && table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE) {
+          DeferredChecks.requireNone(context.createExecutionContext(), table);
         } else if (constraint instanceof Constraint.Check check) {
           context.createExpressions(table).compileCheck(check.expression());
           if (hasNewValues && check.validated()) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
@@ -103,8 +104,9 @@ final class ConstraintDdl {
   }
 
   private static void addKey(DdlContext context, Table table, TableConstraint.Key definition) {
-    if (definition.deferral() != TableConstraint.Deferral.NOT_DEFERRABLE) {
-      throw SqlException.unsupported("a deferrable unique or primary key constraint");
+    boolean isDeferrable = definition.deferral() != TableConstraint.Deferral.NOT_DEFERRABLE;
+    if (isDeferrable && (definition.primary() || definition.existingIndex() != null)) {
+      throw SqlException.unsupported("a deferrable primary key or constraint USING INDEX");
     }
     if (definition.primary()) {
       requireNoPrimaryKey(table);
@@ -112,6 +114,7 @@ final class ConstraintDdl {
     Index index =
         definition.existingIndex() == null
             ? defineIndex(context, table, definition)
+                .withDeferral(isDeferrable ? toTiming(definition.deferral()) : null)
             : adoptIndex(context, table, definition, definition.existingIndex());
     if (definition.name() == null
         && context.isKnownEmpty(table)
@@ -132,6 +135,21 @@ final class ConstraintDdl {
     }
   }
 
+  static void alterTiming(DdlContext context, Table table, AlterAction.AlterConstraint action) {
+    if (!(TableAlteration.resolveConstraint(table, action.name())
+        instanceof Constraint.ForeignKey key)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "constraint \"%s\" of relation \"%s\" is not a foreign key constraint"
+              .formatted(action.name(), table.name()));
+    }
+    context.editor.put(table.withConstraint(key.withTiming(toTiming(action.deferral()))));
+  }
+
+  private static Constraint.Timing toTiming(TableConstraint.Deferral deferral) {
+    return Constraint.Timing.valueOf(deferral.name());
+  }
+
   static void requireNoPrimaryKey(Table table) {
     if (table.findPrimaryKey() != null) {
       throw new SqlException(
@@ -150,6 +168,7 @@ final class ConstraintDdl {
 
   private static boolean isRedundant(Index index, Index other) {
     return index.keys().equals(other.keys())
+        && index.deferral() == other.deferral()
         && index.includedColumns().equals(other.includedColumns())
         && (other.isPrimary() || other.kind() == index.kind());
   }
@@ -228,7 +247,8 @@ final class ConstraintDdl {
         index.keys(),
         index.includedColumns(),
         null,
-        true);
+        true,
+        null);
   }
 
   private static void addForeignKey(
@@ -265,7 +285,7 @@ final class ConstraintDdl {
             definition.matchFull(),
             Constraint.Action.valueOf(definition.onUpdate().name()),
             Constraint.Action.valueOf(definition.onDelete().name()),
-            Constraint.Timing.valueOf(definition.deferral().name()),
+            toTiming(definition.deferral()),
             false);
     var _ = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
     addAndValidate(context, table, foreignKey, definition.notValid());
@@ -282,22 +302,31 @@ final class ConstraintDdl {
       }
       return primaryKey;
     }
-    return parent.indexes().stream()
-        .filter(index ->
-            index.isUnique()
-                && index.valid()
-                && isOnPlainColumns(index)
-                && index.keys().size() == columns.size())
-        .filter(index ->
-            Set.copyOf(index.keys().stream().map(Index.Key::position).toList())
-                .equals(Set.copyOf(columns)))
-        .findFirst()
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.INVALID_FOREIGN_KEY,
-                "there is no unique constraint matching given keys for referenced table \""
-                    + parent.name()
-                    + "\""));
+    Index found =
+        parent.indexes().stream()
+            .filter(index ->
+                index.kind() != Index.Kind.NON_UNIQUE
+                    && index.valid()
+                    && isOnPlainColumns(index)
+                    && index.keys().size() == columns.size())
+            .filter(index ->
+                Set.copyOf(index.keys().stream().map(Index.Key::position).toList())
+                    .equals(Set.copyOf(columns)))
+            .max(Comparator.comparing(Index::isUnique))
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.INVALID_FOREIGN_KEY,
+                    "there is no unique constraint matching given keys for referenced table \""
+                        + parent.name()
+                        + "\""));
+    if (!found.isUnique()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot use a deferrable unique constraint for referenced table \""
+              + parent.name()
+              + "\"");
+    }
+    return found;
   }
 
   private static boolean isOnPlainColumns(Index index) {

@@ -47,6 +47,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
       case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
           Dropper.drop(context, drop);
+      case DdlStatement.Reindex reindex -> IndexDdl.rebuild(context, reindex);
       case DdlStatement.Truncate truncate -> Truncation.truncate(context, truncate);
       case DdlStatement.Comment comment -> setComment(context, comment);
       case DdlStatement.Grant grant -> Grants.apply(context, grant);
@@ -94,6 +95,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
       case DdlStatement.Drop drop -> "DROP " + drop.kind();
+      case DdlStatement.Reindex _ -> "REINDEX";
       case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
       case DdlStatement.Comment _ -> "COMMENT";
       case DdlStatement.Grant grant -> grant.revoke() ? "REVOKE" : "GRANT";

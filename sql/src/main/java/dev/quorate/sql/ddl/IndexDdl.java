@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
@@ -15,6 +16,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Defines and builds indexes. */
@@ -28,6 +30,24 @@ final class IndexDdl {
     Index index = define(context, table, statement);
     if (index != null) {
       StorageBuilder.buildIndex(context, table, index);
+    }
+  }
+
+  /** Builds secondary indexes again, which also completes an invalid one. */
+  static void rebuild(DdlContext context, DdlStatement.Reindex statement) {
+    CatalogObject target =
+        Objects.requireNonNull(
+            ObjectLookup.findOwned(context, statement.kind(), statement.name(), false));
+    List<Index> indexes = target instanceof Table table ? table.indexes() : List.of((Index) target);
+    for (Index index : indexes) {
+      if (!index.isPrimary()) {
+        context.transaction.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
+        context.discardStorage(index.storageId());
+        StorageBuilder.buildIndex(
+            context,
+            context.getTable(index.tableOid()),
+            index.withStorageId(context.editor.allocateId()).withValid(true));
+      }
     }
   }
 
@@ -87,7 +107,8 @@ final class IndexDdl {
         keys,
         included,
         predicate,
-        true);
+        true,
+        null);
   }
 
   static Index.Kind getUniqueKind(boolean nullsNotDistinct) {

@@ -49,6 +49,11 @@ final class ObjectAlteration {
             setOwner(context, object, context.resolveOwnerOrGrantee(owner.role()));
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
+        case AlterAction.Tune(String column) when object instanceof Table table -> {
+          if (column != null) {
+            table.resolveColumn(column);
+          }
+        }
         case AlterAction.SetSequenceOptions set when object instanceof Sequence sequence ->
             SequenceDdl.alter(context, sequence, set.options());
         case AlterAction.AddEnumValue add when object instanceof EnumType type ->

@@ -62,6 +62,8 @@ final class TableAlteration {
       case AlterAction.AddIdentity add -> addIdentity(context, table, add);
       case AlterAction.SetIdentity set -> setIdentity(context, table, set);
       case AlterAction.DropIdentity drop -> dropIdentity(context, table, drop);
+      case AlterAction.DropExpression drop -> dropExpression(context, table, drop);
+      case AlterAction.AlterConstraint alter -> ConstraintDdl.alterTiming(context, table, alter);
       case AlterAction.AddConstraint add -> ConstraintDdl.add(context, table, add.constraint());
       case AlterAction.DropConstraint drop -> dropConstraint(context, table, drop);
       case AlterAction.RenameConstraint rename -> renameConstraint(context, table, rename);
@@ -244,6 +246,23 @@ final class TableAlteration {
     }
     context.editor.put(table.withColumn(position, column.withGeneration(Generation.NONE, null)));
     Dropper.drop(context, List.of(Item.of(getIdentitySequence(context, table, position))), false);
+  }
+
+  private static void dropExpression(
+      DdlContext context, Table table, AlterAction.DropExpression action) {
+    int position = table.resolveColumn(action.column());
+    Column column = table.columns().get(position);
+    if (column.generation() == Generation.STORED) {
+      context.editor.put(table.withColumn(position, column.withGeneration(Generation.NONE, null)));
+    } else {
+      context.skipOrThrow(
+          action.ifExists(),
+          createColumnError(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              table,
+              column,
+              "is not a stored generated column"));
+    }
   }
 
   private static void dropConstraint(

@@ -135,7 +135,8 @@ final class TableCopy {
             original.isPrimary() ? "pkey" : constraint == null ? "idx" : "key");
     Index index =
         IndexDdl.createRecord(
-            context, table, name, original.kind(), keys, included, original.predicate());
+                context, table, name, original.kind(), keys, included, original.predicate())
+            .withDeferral(original.deferral());
     Table changed = table.withIndex(index);
     context.editor.put(
         constraint == null ? changed : ConstraintDdl.addUnique(context, changed, index));

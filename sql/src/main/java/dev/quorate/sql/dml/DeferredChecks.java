@@ -3,33 +3,44 @@ package dev.quorate.sql.dml;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.dml.ForeignKeyEnforcer.Suspect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The foreign key checks that wait for the commit of a session's transaction.
+ * The constraint checks that wait for the commit of a session's transaction.
  *
  * <p>A check tests the data as it is then, so one that was left by a discarded attempt or by a
  * rolled-back savepoint passes. Checks are therefore never removed before the transaction ends.
  */
 public final class DeferredChecks implements SessionState.Resource {
+  /**
+   * What a write has left to check; checking it twice is harmless.
+   *
+   * @param values a key that must exist in the parent or have no children, or a row whose unique
+   *     columns must have no duplicate
+   */
+  record Suspect(Object[] values, boolean isFromChild) {}
+
+  // The modes are kept with the settings, so that ROLLBACK TO SAVEPOINT restores them. Their text
+  // is an optional sign for ALL, and then <OID> and a sign for each constraint that was named.
+  private static final String DEFERRED = "+";
+  private static final String IMMEDIATE = "-";
+
+  private record NamedConstraint(Table table, Constraint constraint) {}
+
   private record ConstraintId(int tableOid, int constraintOid) {}
 
   private final Map<ConstraintId, List<Suspect>> suspectsByConstraint = new LinkedHashMap<>();
-  private final Map<Integer, Boolean> deferralByConstraintOid = new HashMap<>();
-  private @Nullable Boolean deferralOfAll;
 
   public static boolean hasPendingChecks(SessionState session) {
     DeferredChecks checks = session.findResource(DeferredChecks.class);
@@ -44,23 +55,24 @@ public final class DeferredChecks implements SessionState.Resource {
   /** Executes SET CONSTRAINTS. */
   public static void setConstraints(
       ExecutionContext context, UtilityStatement.SetConstraints statement) {
-    DeferredChecks checks = getInstance(context.getSession());
-    if (statement.constraints().isEmpty()) {
-      checks.deferralByConstraintOid.clear();
-      checks.deferralOfAll = statement.deferred();
-    }
+    SessionState session = context.getSession();
+    String sign = statement.deferred() ? DEFERRED : IMMEDIATE;
+    String modes =
+        statement.constraints().isEmpty() ? sign : session.getSettings().getConstraintModes();
     for (QualifiedName name : statement.constraints()) {
-      for (Constraint constraint : resolveConstraints(context.createResolver(), name)) {
+      for (NamedConstraint named : resolveConstraints(context.createResolver(), name)) {
+        Constraint constraint = named.constraint();
         if (statement.deferred()
-            && !(constraint instanceof Constraint.ForeignKey key
-                && key.timing() != Constraint.Timing.NOT_DEFERRABLE)) {
+            && named.table().getTiming(constraint) == Constraint.Timing.NOT_DEFERRABLE) {
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
         }
-        checks.deferralByConstraintOid.put(constraint.oid(), statement.deferred());
+        String entry = "<" + constraint.oid() + ">";
+        modes = modes.replace(entry + DEFERRED, "").replace(entry + IMMEDIATE, "") + entry + sign;
       }
     }
-    checks.check(context, false);
+    session.setSessionSettings(session.getSessionSettings().withConstraintModes(modes));
+    getInstance(session).check(context, false);
   }
 
   /** Throws 55006 if {@code table} has pending checks, whose values a rewrite would invalidate. */
@@ -73,24 +85,23 @@ public final class DeferredChecks implements SessionState.Resource {
           SqlState.OBJECT_IN_USE,
           "cannot change the type of a key because \""
               + table.name()
-              + "\" has pending foreign key checks");
+              + "\" has pending constraint checks");
     }
   }
 
   /** Keeps {@code suspects} for later if {@code constraint} is deferred; returns whether it is. */
   static boolean tryDefer(
-      SessionState session, Table child, Constraint.ForeignKey constraint, List<Suspect> suspects) {
-    if (constraint.timing() == Constraint.Timing.NOT_DEFERRABLE
+      SessionState session, Table table, Constraint constraint, List<Suspect> suspects) {
+    if (table.getTiming(constraint) == Constraint.Timing.NOT_DEFERRABLE
         || !session.isInTransactionBlock()) {
       return false;
     }
-    DeferredChecks checks = getInstance(session);
-    if (!checks.isDeferred(constraint)) {
+    if (!isDeferred(session, table, constraint)) {
       return false;
     }
-    checks
+    getInstance(session)
         .suspectsByConstraint
-        .computeIfAbsent(new ConstraintId(child.oid(), constraint.oid()), _ -> new ArrayList<>())
+        .computeIfAbsent(new ConstraintId(table.oid(), constraint.oid()), _ -> new ArrayList<>())
         .addAll(suspects);
     return true;
   }
@@ -98,46 +109,61 @@ public final class DeferredChecks implements SessionState.Resource {
   @Override
   public void resetTransactionState() {
     suspectsByConstraint.clear();
-    deferralByConstraintOid.clear();
-    deferralOfAll = null;
   }
 
   private static DeferredChecks getInstance(SessionState session) {
     return session.getResource(DeferredChecks.class, DeferredChecks::new);
   }
 
-  private boolean isDeferred(Constraint.ForeignKey constraint) {
-    Boolean deferral = deferralByConstraintOid.getOrDefault(constraint.oid(), deferralOfAll);
-    return deferral != null
-        ? deferral
-        : constraint.timing() == Constraint.Timing.INITIALLY_DEFERRED;
+  private static boolean isDeferred(SessionState session, Table table, Constraint constraint) {
+    String modes = session.getSettings().getConstraintModes();
+    String entry = "<" + constraint.oid() + ">";
+    int entryStart = modes.indexOf(entry);
+    int signIndex = entryStart < 0 ? 0 : entryStart + entry.length();
+    return modes.startsWith(DEFERRED, signIndex)
+        || (!modes.startsWith(IMMEDIATE, signIndex)
+            && table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED);
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {
     suspectsByConstraint.forEach((id, suspects) -> {
       Table table = context.getCatalog().find(Table.class, id.tableOid());
       if (table != null) {
-        for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
-          if (key.oid() == id.constraintOid() && (includesDeferred || !isDeferred(key))) {
-            new ForeignKeyEnforcer(context.getCatalog(), table, key)
-                .checkSuspects(context, suspects);
+        for (Constraint constraint : table.constraints()) {
+          if (constraint.oid() == id.constraintOid()
+              && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
+            checkSuspects(context, table, constraint, suspects);
           }
         }
       }
     });
   }
 
+  private static void checkSuspects(
+      ExecutionContext context, Table table, Constraint constraint, List<Suspect> suspects) {
+    if (constraint instanceof Constraint.ForeignKey key) {
+      new ForeignKeyEnforcer(context.getCatalog(), table, key).checkSuspects(context, suspects);
+    } else {
+      Index index = table.getIndex(((Constraint.Unique) constraint).indexOid());
+      new IndexWriter(new TableExpressions(context, table), index)
+          .checkDuplicates(context, suspects.stream().map(Suspect::values).toList());
+    }
+  }
+
   /** Returns the constraints called {@code name} in the first schema that has any. */
-  private static List<Constraint> resolveConstraints(NameResolver resolver, QualifiedName name) {
+  private static List<NamedConstraint> resolveConstraints(
+      NameResolver resolver, QualifiedName name) {
     for (Schema schema :
         name.schema() == null
             ? resolver.getPathSchemas(true)
             : List.of(resolver.resolveSchema(name.schema()))) {
-      List<Constraint> found =
+      List<NamedConstraint> found =
           resolver.getCatalog().list(Table.class).stream()
               .filter(table -> table.schemaOid() == schema.oid())
-              .flatMap(table -> table.constraints().stream())
-              .filter(constraint -> constraint.name().equals(name.name()))
+              .flatMap(table ->
+                  table.constraints().stream()
+                      .map(constraint -> new NamedConstraint(table, constraint)))
+              .filter(named -> named.constraint().name().equals(name.name()))
               .toList();
       if (!found.isEmpty()) {
         return found;

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Constraint.Action;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DeferredChecks.Suspect;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * for the end of the statement, when each kind is settled in one batch.
  */
 final class ForeignKeyEnforcer {
-  /** A key that must exist in the parent or have no children. Checking one twice is harmless. */
-  record Suspect(Object[] values, boolean isFromChild) {}
-
   /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
   private record Removal(Reference reference, Object @Nullable [] newParentRow) {}
 

@@ -1,23 +1,28 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.dml.DeferredChecks.Suspect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the keys of one index, and writes the entries of a secondary one. */
@@ -36,6 +41,7 @@ public final class IndexWriter {
   private final KeyCodec codec;
   private final List<Scalar> parts = new ArrayList<>();
   private final @Nullable Scalar predicate;
+  private final EndAction<Object[]> duplicateCheck = this::checkOrDeferDuplicates;
 
   public IndexWriter(TableExpressions expressions, Index index) {
     this.table = expressions.getTable();
@@ -81,10 +87,60 @@ public final class IndexWriter {
     }
     Object[] values = Scalars.evaluateAll(parts, row, context);
     byte[] key = checkLength(codec.encode(values));
-    boolean isUnique =
-        index.isUnique()
-            && (index.kind() != Index.Kind.UNIQUE || !Arrays.asList(values).contains(null));
+    boolean isUnique = index.isUnique() && isConstrained(values);
     return new Entry(isUnique ? key : TableLayout.concatenate(key, locator), isUnique);
+  }
+
+  /** Returns whether uniqueness applies to {@code row}, which it does not with a distinct NULL. */
+  public boolean isConstrained(ExecutionContext context, Object[] row) {
+    return isConstrained(Scalars.evaluateAll(parts, row, context));
+  }
+
+  private boolean isConstrained(Object[] values) {
+    return index.kind() != Index.Kind.UNIQUE || !Arrays.asList(values).contains(null);
+  }
+
+  /**
+   * Throws 23505 if the index values of one of {@code rows} have two entries in a deferrable index.
+   * The lock on the entries' common prefix orders the transactions that check one value.
+   */
+  void checkDuplicates(ExecutionContext context, List<Object[]> rows) {
+    Transaction transaction = context.getTransaction();
+    List<byte[]> prefixes = new ArrayList<>();
+    for (Object[] row : rows) {
+      prefixes.add(codec.encode(Scalars.evaluateAll(parts, row, context)));
+      transaction.getForUpdate(prefixes.getLast(), LockMode.UPDATE, ColumnMasks.NONE);
+    }
+    transaction.refreshSnapshot();
+    transaction.exposeWrites();
+    for (int number = 0; number < rows.size(); number++) {
+      if (hasTwoEntries(transaction, prefixes.get(number))) {
+        throw createViolation(context, rows.get(number));
+      }
+    }
+  }
+
+  private static boolean hasTwoEntries(Transaction transaction, byte[] prefix) {
+    int entryCount = 0;
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(prefix, KeyCodec.getSuccessor(prefix), false)) {
+      while (entryCount < 2 && cursor.next()) {
+        // This waits for a transaction that is deleting the entry.
+        if (transaction.getForUpdate(cursor.getKey(), LockMode.KEY_SHARE, ColumnMasks.NONE)
+            != null) {
+          entryCount++;
+        }
+      }
+    }
+    return entryCount == 2;
+  }
+
+  private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
+    Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
+    List<Suspect> suspects = rows.stream().map(row -> new Suspect(row, false)).toList();
+    if (!DeferredChecks.tryDefer(context.getSession(), table, constraint, suspects)) {
+      checkDuplicates(context, rows);
+    }
   }
 
   /** Returns {@code key}, or throws 54000 if it is too long. */
@@ -179,6 +235,9 @@ public final class IndexWriter {
       throw createViolation(context, row);
     }
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
+    if (index.deferral() != null && isConstrained(context, row)) {
+      context.addEndAction(duplicateCheck, row);
+    }
   }
 
   private void deleteEntry(Transaction transaction, Entry entry, byte[] locator) {

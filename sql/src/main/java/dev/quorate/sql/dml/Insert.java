@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the query whose every row gives {@code rows[0]}; null if {@code rows} is VALUES
  * @param rows a value for every column of the table
  * @param firstSlot where to put the row for RETURNING, or -1
+ * @param xmaxSlot where to put 0 for an inserted row and 1 for an updated one, or -1
  */
 record Insert(
     Table table,
@@ -23,7 +24,8 @@ record Insert(
     Scalar[][] rows,
     RowInserter inserter,
     @Nullable ConflictHandler conflictHandler,
-    int firstSlot)
+    int firstSlot,
+    int xmaxSlot)
     implements Operator {
 
   @Override
@@ -67,6 +69,7 @@ record Insert(
     if (conflictHandler != null) {
       byte[] conflictingKey = conflictHandler.findConflict(context, row);
       if (conflictingKey != null) {
+        setXmax(frame, 1);
         return conflictHandler.resolveConflict(context, conflictingKey, row, frame);
       }
     }
@@ -74,6 +77,13 @@ record Insert(
     if (firstSlot >= 0) {
       System.arraycopy(row, 0, frame, firstSlot, row.length);
     }
+    setXmax(frame, 0);
     return true;
+  }
+
+  private void setXmax(Object[] frame, long xmax) {
+    if (xmaxSlot >= 0) {
+      frame[xmaxSlot] = xmax;
+    }
   }
 }

@@ -21,11 +21,13 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +116,9 @@ final class InsertPlanner {
       rows.add(completeRow(row));
       source = plan.root();
     }
-    Binder.Outputs returning = binder.bindReturning(insert.returning(), scope.withTable(target));
+    Slot xmax = insert.returning().isEmpty() ? null : binder.allocateSlot(Types.XID, "xmax");
+    Binder.Outputs returning =
+        binder.bindReturning(insert.returning(), scope.withInsertedRow(target, xmax));
     ConflictHandler conflictHandler =
         insert.onConflict() == null ? null : planConflict(insert.onConflict(), returning.values());
     int firstSlot = insert.returning().isEmpty() ? -1 : target.getFirstSlot();
@@ -125,7 +129,8 @@ final class InsertPlanner {
             rows.toArray(Scalar[][]::new),
             new RowInserter(expressions),
             conflictHandler,
-            firstSlot);
+            firstSlot,
+            xmax == null ? -1 : xmax.index());
     return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
   }
 
@@ -268,11 +273,12 @@ final class InsertPlanner {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
       }
-      return List.of(new IndexWriter(expressions, table.getIndex(unique.indexOid())));
+      return requireImmediate(
+          List.of(new IndexWriter(expressions, table.getIndex(unique.indexOid()))));
     }
     List<IndexWriter> candidates =
         table.indexes().stream()
-            .filter(Index::isUnique)
+            .filter(index -> index.kind() != Index.Kind.NON_UNIQUE)
             .filter(Index::valid)
             .map(index -> new IndexWriter(expressions, index))
             .toList();
@@ -282,7 +288,7 @@ final class InsertPlanner {
             SqlState.SYNTAX_ERROR,
             "ON CONFLICT DO UPDATE requires inference specification or constraint name");
       }
-      return candidates;
+      return requireImmediate(candidates);
     }
     Set<Scalar> keys =
         Set.copyOf(clause.indexKeys().stream().map(expressions::compileIndexKey).toList());
@@ -300,6 +306,15 @@ final class InsertPlanner {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return requireImmediate(arbiters);
+  }
+
+  private static List<IndexWriter> requireImmediate(List<IndexWriter> arbiters) {
+    if (arbiters.stream().anyMatch(arbiter -> arbiter.getIndex().deferral() != null)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "ON CONFLICT does not support deferrable unique constraints as arbiters");
     }
     return arbiters;
   }

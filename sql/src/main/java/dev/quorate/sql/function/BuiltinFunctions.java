@@ -13,6 +13,7 @@ final class BuiltinFunctions {
     TextFormatFunctions.register(registry);
     LikeFunctions.register(registry);
     BinaryFunctions.register(registry);
+    NetworkFunctions.register(registry);
     DateTimeFunctions.register(registry);
     TimeFieldFunctions.register(registry);
     ArrayFunctions.register(registry);

@@ -10,6 +10,7 @@ import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.JsonText;
 import dev.quorate.sql.type.Jsonb;
+import dev.quorate.sql.type.NetworkAddress;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TimeZones;
@@ -37,6 +38,7 @@ final class CastTable {
     addStringCasts();
     addDateTimeCasts();
     addJsonCasts();
+    addNetworkCasts();
   }
 
   private CastTable() {}
@@ -167,6 +169,22 @@ final class CastTable {
           (context, value) -> Types.CHAR.parseText((String) value, context));
     }
     add(Types.CHAR, Types.INT4, EXPLICIT, (_, value) -> (long) Types.CHAR.formatBinary(value)[0]);
+  }
+
+  private static void addNetworkCasts() {
+    addIdentity(Types.CIDR, Types.INET, IMPLICIT);
+    add(
+        Types.INET,
+        Types.CIDR,
+        ASSIGNMENT,
+        (_, value) -> NetworkAddress.decode((byte[]) value).getNetwork().encode());
+    for (DataType type : List.of(Types.TEXT, Types.VARCHAR, Types.BPCHAR)) {
+      add(
+          Types.INET,
+          type,
+          ASSIGNMENT,
+          (_, value) -> NetworkAddress.decode((byte[]) value).format());
+    }
   }
 
   private static void addDateTimeCasts() {

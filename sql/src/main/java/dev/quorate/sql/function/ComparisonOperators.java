@@ -28,6 +28,7 @@ final class ComparisonOperators {
           "interval",
           "oid",
           "xid8",
+          "inet",
           "anyenum",
           "anyarray");
 
@@ -44,6 +45,8 @@ final class ComparisonOperators {
     }
     Stream.concat(TYPES_WITH_EXTREMA.stream(), OTHER_TYPES.stream())
         .forEach(type -> registerPair(registry, type, type));
+    registry.define("=(xid, int4) bool").as((Long left, Long right) -> left.equals(right));
+    registry.define("<>(xid, int4) bool").as((Long left, Long right) -> !left.equals(right));
   }
 
   /** Returns {@code type}, or throws 42883 if its values, or their elements, have no order. */

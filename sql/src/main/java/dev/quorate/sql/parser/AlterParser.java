@@ -134,19 +134,55 @@ final class AlterParser {
       return new AlterAction.ValidateConstraint(tokens.parseName());
     }
     if (tokens.accept("alter")) {
-      tokens.refuse("constraint", "ALTER CONSTRAINT");
+      if (tokens.accept("constraint")) {
+        return new AlterAction.AlterConstraint(
+            tokens.parseName(), ConstraintParser.parseDeferral(tokens));
+      }
       tokens.accept("column");
       return parseColumnAction(tokens, tokens.parseName());
     }
-    return parseOtherAction(tokens, ObjectKind.TABLE);
+    return acceptTableTuning(tokens)
+        ? new AlterAction.Tune(null)
+        : parseOtherAction(tokens, ObjectKind.TABLE);
+  }
+
+  private static boolean acceptTableTuning(TokenStream tokens) {
+    if (tokens.accept("cluster", "on")) {
+      tokens.parseName();
+    } else if (tokens.accept("replica", "identity")) {
+      if (tokens.accept("using", "index")) {
+        tokens.parseName();
+      } else if (!tokens.accept("default")) {
+        tokens.expectEither("full", "nothing");
+      }
+    } else if (tokens.accept("set", "without")) {
+      tokens.expectEither("cluster", "oids");
+    } else {
+      return tokens.accept("set", "logged") || tokens.accept("set", "unlogged");
+    }
+    return true;
+  }
+
+  private static boolean acceptColumnTuning(TokenStream tokens) {
+    if (tokens.accept("set", "statistics")) {
+      tokens.parseSignedLong();
+    } else if (tokens.accept("set", "storage") || tokens.accept("set", "compression")) {
+      tokens.parseLabel();
+    } else if (tokens.isAt("set", "(") || tokens.isAt("reset", "(")) {
+      tokens.next();
+      OptionParser.parseStorageOptions(tokens);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private static AlterAction parseColumnAction(TokenStream tokens, String column) {
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       TypeName type = TypeParser.parseType(tokens);
-      tokens.refuse("collate", "changing the collation of a column");
+      QualifiedName collation = tokens.accept("collate") ? tokens.parseQualifiedName() : null;
       return new AlterAction.SetColumnType(
-          column, type, ExpressionParser.parseClause(tokens, "using"));
+          column, type, collation, ExpressionParser.parseClause(tokens, "using"));
     }
     if (tokens.accept("set", "default")) {
       return new AlterAction.SetDefault(column, ExpressionParser.parseExpression(tokens));
@@ -166,10 +202,13 @@ final class AlterParser {
     if (tokens.accept("drop", "identity")) {
       return new AlterAction.DropIdentity(column, tokens.accept("if", "exists"));
     }
-    if (tokens.isAt("restart")
-        || (tokens.isAt("set")
-            && !Set.of("statistics", "storage", "compression", "(")
-                .contains(tokens.peek(1).getSyntax()))) {
+    if (tokens.accept("drop", "expression")) {
+      return new AlterAction.DropExpression(column, tokens.accept("if", "exists"));
+    }
+    if (acceptColumnTuning(tokens)) {
+      return new AlterAction.Tune(column);
+    }
+    if (tokens.isAt("restart") || tokens.isAt("set")) {
       return parseIdentityChanges(tokens, column);
     }
     throw createActionError(tokens, "ALTER COLUMN");

@@ -29,6 +29,10 @@ final class ConstraintParser {
     this.column = column;
   }
 
+  static Deferral parseDeferral(TokenStream tokens) {
+    return new ConstraintParser(tokens, null, null).parseAttributes().deferral();
+  }
+
   static boolean isAtTableConstraint(TokenStream tokens) {
     return FIRST_KEYWORDS.contains(tokens.peek().getSyntax())
         || tokens.isAt("exclude", "(")

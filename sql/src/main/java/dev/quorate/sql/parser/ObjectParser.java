@@ -57,6 +57,19 @@ final class ObjectParser {
   private ObjectParser() {}
 
   /** Parses the kind of the object that {@code command} acts on. */
+  static DdlStatement parseReindex(TokenStream tokens) {
+    tokens.expect("reindex");
+    if (tokens.isAt("(")) {
+      OptionParser.parseUtilityOptions(tokens);
+    }
+    for (String scope : List.of("schema", "database", "system")) {
+      tokens.refuse(scope, "REINDEX of more than one table");
+    }
+    ObjectKind kind = tokens.expectEither("table", "index") ? ObjectKind.TABLE : ObjectKind.INDEX;
+    tokens.refuse("concurrently", "REINDEX CONCURRENTLY");
+    return new DdlStatement.Reindex(kind, tokens.parseQualifiedName());
+  }
+
   static ObjectKind parseKind(TokenStream tokens, String command) {
     refuseUnsupportedKind(tokens, command);
     if (tokens.accept("user") || tokens.accept("group")) {

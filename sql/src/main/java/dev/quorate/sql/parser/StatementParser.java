@@ -36,9 +36,10 @@ final class StatementParser {
       case "alter" -> AlterParser.parseAlter(tokens);
       case "drop" -> ObjectParser.parseDrop(tokens);
       case "truncate" -> ObjectParser.parseTruncate(tokens);
+      case "reindex" -> ObjectParser.parseReindex(tokens);
       case "comment" -> ObjectParser.parseComment(tokens);
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
-      case "call", "checkpoint", "cluster", "do", "listen", "load", "notify", "reindex" ->
+      case "call", "checkpoint", "cluster", "do", "listen", "load", "notify" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
       case "reassign" -> throw tokens.createUnsupportedError("REASSIGN OWNED");

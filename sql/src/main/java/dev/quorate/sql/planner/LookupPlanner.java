@@ -149,7 +149,8 @@ final class LookupPlanner {
     }
     Plan swapped =
         planFullJoinAsWritten(
-            new LogicalNode.Join(join.type(), /* left= */ join.right(), /* right= */ join.left(), join.condition()),
+            new LogicalNode.Join(
+                join.type(), /* left= */ join.right(), /* right= */ join.left(), join.condition()),
             request);
     return swapped.startupCost() < written.startupCost() / 2 ? swapped : written;
   }

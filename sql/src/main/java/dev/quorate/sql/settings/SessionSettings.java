@@ -57,19 +57,26 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
 
   /** Sets the encoded temporary objects: those in force, and those that outlast the transaction. */
   public SessionSettings withTemporaryObjects(String currentObjects, String sessionObjects) {
-    Settings newCurrent = current.withTemporaryObjects(currentObjects);
+    Settings newCurrent = current.withInternalValue(Settings.TEMPORARY_OBJECTS, currentObjects);
     return new SessionSettings(
         initial,
         session == current && currentObjects.equals(sessionObjects)
             ? newCurrent
-            : session.withTemporaryObjects(sessionObjects),
+            : session.withInternalValue(Settings.TEMPORARY_OBJECTS, sessionObjects),
         newCurrent);
   }
 
-  /** Does RESET ALL, which keeps the role, the session authorization and temporary objects. */
+  /** Sets the encoded constraint modes until the end of the transaction. */
+  public SessionSettings withConstraintModes(String modes) {
+    return new SessionSettings(
+        initial, session, current.withInternalValue(Settings.CONSTRAINT_MODES, modes));
+  }
+
+  /** Does RESET ALL, which keeps the role, the session authorization and what is no setting. */
   public SessionSettings resetAll() {
     return new SessionSettings(initial, resetExceptRoles(session), resetExceptRoles(current))
-        .withTemporaryObjects(current.getTemporaryObjects(), session.getTemporaryObjects());
+        .withTemporaryObjects(current.getTemporaryObjects(), session.getTemporaryObjects())
+        .withConstraintModes(current.getConstraintModes());
   }
 
   /** Returns the settings as they were when the session began, for DISCARD ALL. */

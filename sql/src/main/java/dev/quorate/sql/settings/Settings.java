@@ -18,8 +18,9 @@ public final class Settings {
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
 
-  /** Is not in lower case, so no statement can read or set it. */
-  private static final String TEMPORARY_OBJECTS = "Temporary objects";
+  // Other transactional state of a session. No statement can name these, as they have a capital.
+  static final String TEMPORARY_OBJECTS = "Temporary objects";
+  static final String CONSTRAINT_MODES = "Constraint modes";
 
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
@@ -161,9 +162,14 @@ public final class Settings {
     return temporaryObjects;
   }
 
-  Settings withTemporaryObjects(String encoded) {
+  /** Returns the encoded effect of the transaction's SET CONSTRAINTS statements, or "". */
+  public String getConstraintModes() {
+    return values.getOrDefault(CONSTRAINT_MODES, "");
+  }
+
+  Settings withInternalValue(String name, String encoded) {
     Map<String, String> changed = new HashMap<>(values);
-    changed.compute(TEMPORARY_OBJECTS, (_, _) -> encoded.isEmpty() ? null : encoded);
+    changed.compute(name, (_, _) -> encoded.isEmpty() ? null : encoded);
     return withValues(changed);
   }
 

@@ -30,7 +30,8 @@ final class ConstraintRows {
             .set("indrelid", table.oid())
             .set("indnatts", (long) keys.size() + index.includedColumns().size())
             .set("indnkeyatts", keys.size())
-            .set("indisunique", index.isUnique())
+            .set("indisunique", index.kind() != Index.Kind.NON_UNIQUE)
+            .set("indimmediate", index.deferral() == null)
             .set("indnullsnotdistinct", index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT)
             .set("indisprimary", index.isPrimary())
             .set("indisvalid", index.valid())
@@ -63,6 +64,8 @@ final class ConstraintRows {
             .set("conname", constraint.name())
             .set("connamespace", table.schemaOid())
             .set("conrelid", table.oid())
+            .set("condeferrable", table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE)
+            .set("condeferred", table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED)
             .set("connoinherit", !(constraint instanceof Constraint.Check))
             .setIntegers("conkey", toColumnNumbers(constraint.columns()), 1);
         switch (constraint) {
@@ -80,8 +83,6 @@ final class ConstraintRows {
                   .set("conindid", key.referencedIndexOid())
                   .set("confrelid", key.referencedTableOid())
                   .setIntegers("confkey", toColumnNumbers(key.referencedColumns()), 1)
-                  .set("condeferrable", key.timing() != Constraint.Timing.NOT_DEFERRABLE)
-                  .set("condeferred", key.timing() == Constraint.Timing.INITIALLY_DEFERRED)
                   .set("confupdtype", getActionCode(key.onUpdate()))
                   .set("confdeltype", getActionCode(key.onDelete()))
                   .set("confmatchtype", key.matchFull() ? "f" : "s");

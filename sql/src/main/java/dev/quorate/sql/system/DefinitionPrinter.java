@@ -58,7 +58,7 @@ final class DefinitionPrinter {
             .map(key -> printKey(table, key) + printOrder(key))
             .collect(Collectors.joining(", ", "(", ")"));
     String predicate = index.predicate();
-    return (index.isUnique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
+    return (index.kind() == Index.Kind.NON_UNIQUE ? "CREATE INDEX " : "CREATE UNIQUE INDEX ")
         + Identifiers.quote(index.name())
         + " ON "
         + (pretty
@@ -95,7 +95,8 @@ final class DefinitionPrinter {
             + printNullTreatment(index)
             + " "
             + printColumns(table, unique.columns())
-            + printIncluded(table, index);
+            + printIncluded(table, index)
+            + printTiming(table.getTiming(unique));
       }
       case Constraint.ForeignKey key -> printForeignKey(table, key);
     };
@@ -204,12 +205,16 @@ final class DefinitionPrinter {
         + (key.matchFull() ? " MATCH FULL" : "")
         + printAction(" ON UPDATE ", key.onUpdate())
         + printAction(" ON DELETE ", key.onDelete())
-        + switch (key.timing()) {
-          case NOT_DEFERRABLE -> "";
-          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
-          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
-        }
+        + printTiming(key.timing())
         + (key.validated() ? "" : " NOT VALID");
+  }
+
+  private static String printTiming(Constraint.Timing timing) {
+    return switch (timing) {
+      case NOT_DEFERRABLE -> "";
+      case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+      case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+    };
   }
 
   private String printKey(Table table, Index.Key key) {

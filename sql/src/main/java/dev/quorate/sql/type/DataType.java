@@ -118,6 +118,7 @@ public final class DataType {
         || is(Types.FLOAT8)
         || is(Types.OID)
         || is(Types.BOOL)
+        || is(Types.INET)
         || is(Types.TIMESTAMPTZ)
         || is(Types.INTERVAL);
   }

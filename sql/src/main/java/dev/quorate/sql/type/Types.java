@@ -182,6 +182,26 @@ public final class Types {
   public static final DataType UUID =
       define(
           2950, 2951, "uuid", "uuid", TypeCategory.USER, 16, Representation.UUID, new UuidFormat());
+  public static final DataType INET =
+      define(
+          869,
+          1041,
+          "inet",
+          "inet",
+          TypeCategory.NETWORK,
+          -1,
+          Representation.BYTES,
+          NetworkFormat.INET);
+  public static final DataType CIDR =
+      define(
+          650,
+          651,
+          "cidr",
+          "cidr",
+          TypeCategory.NETWORK,
+          -1,
+          Representation.BYTES,
+          NetworkFormat.CIDR);
   public static final DataType JSON =
       define(
           114, 199, "json", "json", TypeCategory.USER, -1, Representation.STRING, JsonFormat.JSON);
@@ -266,8 +286,6 @@ public final class Types {
           "money",
           "bit",
           "varbit",
-          "inet",
-          "cidr",
           "macaddr",
           "macaddr8",
           "xml",

@@ -124,4 +124,27 @@ class ConcurrentConstraintTest extends DatabaseTest {
         .toList()
         .forEach(CompletableFuture::join);
   }
+
+  @Test
+  void deferredUniqueKeyAdmitsOneOfTwoConcurrentDuplicates() {
+    session.execute("CREATE TABLE seat (id int PRIMARY KEY, number int UNIQUE INITIALLY DEFERRED)");
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO seat VALUES (1, 7)");
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO seat VALUES (2, 7)");
+    session.execute("SET CONSTRAINTS ALL IMMEDIATE");
+    CompletableFuture<String> commit = startBlocked("COMMIT");
+    session.execute("COMMIT");
+
+    assertThat(commit.join()).isEqualTo("23505");
+    assertThat(session.query("SELECT id FROM seat")).containsExactly("1");
+  }
+
+  @Test
+  void deferrableUniqueKeyWaitsForTheDeletionOfItsDuplicate() {
+    session.execute("CREATE TABLE seat (id int PRIMARY KEY, number int UNIQUE DEFERRABLE)");
+    session.execute("INSERT INTO seat VALUES (1, 7); BEGIN; DELETE FROM seat");
+    CompletableFuture<String> insert = startBlocked("INSERT INTO seat VALUES (2, 7)");
+    session.execute("COMMIT");
+
+    assertThat(insert.join()).isEqualTo("00000");
+  }
 }

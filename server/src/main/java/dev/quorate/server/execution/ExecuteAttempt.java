@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.Request.Execute;
 import dev.quorate.sql.SqlEngine;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ExecuteAttempt extends ResultEncoder {
   private static final int READ_CHUNK_BYTES = 256 << 10;
 
-  /** A writer that streams gets 40001 where it would have been rerun, so it buffers more. */
+  /** A writer that streams gets 40001 where it would have been rerun, so it buffers more if it can. */
   private static final int FIRST_WRITE_CHUNK_BYTES = 8 << 20;
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 * READ_CHUNK_BYTES;
@@ -48,7 +49,7 @@ final class ExecuteAttempt extends ResultEncoder {
   private final SqlStatement statement;
   private final Transaction transaction;
   private final RunningStatement running;
-  private int chunkBytes;
+  private boolean mayBufferMore;
   private long rowCount;
   private boolean isCopyOutput;
 
@@ -59,8 +60,7 @@ final class ExecuteAttempt extends ResultEncoder {
     this.statement = statement;
     this.transaction = transaction;
     this.running = running;
-    chunkBytes =
-        statement.getKind() == StatementKind.WRITE ? FIRST_WRITE_CHUNK_BYTES : READ_CHUNK_BYTES;
+    mayBufferMore = statement.getKind() == StatementKind.WRITE;
   }
 
   Reply run(SqlEngine engine, SessionState session) {
@@ -134,9 +134,17 @@ final class ExecuteAttempt extends ResultEncoder {
   }
 
   private void sendFullChunk() {
-    if (output.writerIndex() >= chunkBytes) {
+    int sizeBytes = output.writerIndex();
+    if (sizeBytes < READ_CHUNK_BYTES) {
+      return;
+    }
+    mayBufferMore =
+        mayBufferMore
+            && sizeBytes < FIRST_WRITE_CHUNK_BYTES
+            && LargeValueBudget.PROCESS.tryReserveBuffer(2L * Integer.highestOneBit(sizeBytes));
+    if (!mayBufferMore) {
       transaction.forbidRerun();
-      chunkBytes = READ_CHUNK_BYTES;
+      LargeValueBudget.PROCESS.reserve(READ_CHUNK_BYTES);
       running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
     }
   }

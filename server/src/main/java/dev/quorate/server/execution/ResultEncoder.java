@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.type.LargeValueBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder;
@@ -144,5 +145,6 @@ public class ResultEncoder implements ResultSink {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a result row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
+    LargeValueBudget.PROCESS.reserve(sizeBytes);
   }
 }

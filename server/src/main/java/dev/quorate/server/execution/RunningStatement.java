@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.Transaction;
@@ -143,7 +144,7 @@ final class RunningStatement implements Supplier<Reply> {
   private void runInline() {
     transaction.setBlocking(false);
     Reply reply;
-    try {
+    try (var _ = LargeValueBudget.PROCESS.openScope()) {
       reply = transaction.runStatement(this);
     } catch (WouldBlockException wait) {
       CompletableFuture<?> readiness = wait.getReadiness();
@@ -174,14 +175,17 @@ final class RunningStatement implements Supplier<Reply> {
     worker = Thread.currentThread();
     sliceStartNanos = System.nanoTime();
     transaction.setThrottle(this::pauseIfOverloaded);
-    Reply reply;
-    try {
-      reply = transaction.runStatement(this);
-    } catch (RuntimeException | Error failure) {
-      reply = toReply(failure);
+    // The scope includes the wait for the client to read the last chunk.
+    try (var _ = LargeValueBudget.PROCESS.openScope()) {
+      Reply reply;
+      try {
+        reply = transaction.runStatement(this);
+      } catch (RuntimeException | Error failure) {
+        reply = toReply(failure);
+      }
+      worker = null;
+      sendFinal(reply, false);
     }
-    worker = null;
-    sendFinal(reply, false);
   }
 
   private void pauseIfOverloaded() {

@@ -41,13 +41,14 @@ public final class Texts {
     return text;
   }
 
-  /** Returns {@code length}, or throws 54000 if it exceeds {@link #MAX_LENGTH}. */
+  /** Returns {@code length}, or throws 54000 if it exceeds {@link #MAX_LENGTH}, or 53200. */
   public static int checkLength(long length) {
     if (length > MAX_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "requested length " + length + " exceeds the maximum " + MAX_LENGTH);
     }
+    LargeValueBudget.PROCESS.reserve(length);
     return (int) length;
   }
 

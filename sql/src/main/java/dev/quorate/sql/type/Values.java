@@ -16,13 +16,14 @@ public final class Values {
 
   private Values() {}
 
-  /** Throws 54000 if {@code estimatedBytes} is too large for one value. */
+  /** Throws 54000 if {@code estimatedBytes} is too large for one value, or 53200. */
   public static void checkBytes(long estimatedBytes) {
     if (estimatedBytes > MAX_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "value size exceeds the maximum of " + MAX_BYTES + " bytes");
     }
+    LargeValueBudget.PROCESS.reserve(estimatedBytes);
   }
 
   /** Returns the approximate heap size of {@code value}, for memory limits. */

@@ -1,11 +1,11 @@
 package dev.quorate.server.execution;
 
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +92,9 @@ public final class AdmissionGate {
    * result. Its callbacks may run under this monitor, so they must only hand off to another thread.
    */
   CompletableFuture<Permit> acquire() {
-    return queueLength == 0 && freePermits.tryAcquire() ? completedFuture(createPermit()) : enqueue();
+    return queueLength == 0 && freePermits.tryAcquire()
+        ? completedFuture(createPermit())
+        : enqueue();
   }
 
   private Permit createPermit() {

@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.Request.Execute;
 import dev.quorate.sql.SqlEngine;
@@ -12,6 +11,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.Transaction;
@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ExecuteAttempt extends ResultEncoder {
   private static final int READ_CHUNK_BYTES = 256 << 10;
 
-  /** A writer that streams gets 40001 where it would have been rerun, so it buffers more if it can. */
+  /**
+   * A writer that streams gets 40001 where it would have been rerun, so it buffers more if it can.
+   */
   private static final int FIRST_WRITE_CHUNK_BYTES = 8 << 20;
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 * READ_CHUNK_BYTES;

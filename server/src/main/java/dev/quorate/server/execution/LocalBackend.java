@@ -1,10 +1,9 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.server.execution.AdmissionGate.Permit;
-import dev.quorate.transaction.LockGroup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.replication.TransactionIds;
+import dev.quorate.server.execution.AdmissionGate.Permit;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.builtin.AdvisoryLocks;
@@ -13,6 +12,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Coordinator;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LockGroup;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.Transaction;
 import java.util.Objects;
@@ -97,7 +97,10 @@ public final class LocalBackend implements Backend {
             close();
           } else {
             var _ = dispatch(Step.ROLLBACK);
-            session.releaseResources();
+            // The read-only backend shares the state, and may close while a statement runs here.
+            if (coordinator != null) {
+              session.releaseResources();
+            }
           }
         });
   }

@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.type.LargeValueBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder;
@@ -13,6 +12,7 @@ import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.type.TypeContext;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;

@@ -1,8 +1,8 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
 import java.io.InputStream;

@@ -12,6 +12,8 @@ public enum ChannelKind {
   FORWARDING,
   /** One administrative request and its response. */
   ADMIN,
-  /** Nothing but its closing; see {@link ExitSignal}. Version 0.1.0 refuses it, which is harmless. */
+  /**
+   * Nothing but its closing; see {@link ExitSignal}. Version 0.1.0 refuses it, which is harmless.
+   */
   EXIT_SIGNAL
 }

@@ -29,7 +29,8 @@ final class ExitSignal {
   private static final int MSG_TRUNC = 0x20;
   private static final int MSG_WAITALL = 0x100;
   private static final int KEEP_ALIVE_SECONDS = 5;
-  private static final ThreadFactory THREADS = Thread.ofPlatform().name("exit-signal").daemon().factory();
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("exit-signal").daemon().factory();
 
   private static final @Nullable MethodHandle CLOSE_RANGE =
       findFunction("close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
@@ -73,10 +74,13 @@ final class ExitSignal {
     if (channel.pipeline().get(SslHandler.class) != null) {
       channel.pipeline().remove(SslHandler.class);
     }
-    var _ = channel.deregister().addListener(_ -> THREADS.newThread(() -> moveSocket(channel)).start());
+    var _ =
+        channel.deregister().addListener(_ -> THREADS.newThread(() -> moveSocket(channel)).start());
   }
 
-  /** The holder cannot wake an event loop, which takes a descriptor, so this thread waits for it. */
+  /**
+   * The holder cannot wake an event loop, which takes a descriptor, so this thread waits for it.
+   */
   private static void moveSocket(Channel channel) {
     if (channel.isOpen()) {
       int descriptor = ((UnixChannel) channel).fd().intValue();
@@ -121,7 +125,8 @@ final class ExitSignal {
   private static long discardInput(int descriptor) {
     try {
       return (long)
-          Objects.requireNonNull(RECV).invokeExact(descriptor, 0L, 1L << 30, MSG_TRUNC | MSG_WAITALL);
+          Objects.requireNonNull(RECV)
+              .invokeExact(descriptor, 0L, 1L << 30, MSG_TRUNC | MSG_WAITALL);
     } catch (Throwable e) {
       throw new IllegalStateException("recv failed", e);
     }

@@ -199,7 +199,11 @@ public final class PeerLinks {
       channel.close();
       return;
     }
-    channel.pipeline().addLast(new IdleStateHandler(0, idleTimeoutMillis, 0, MILLISECONDS), new MessageReader(hello.senderId()));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, idleTimeoutMillis, 0, MILLISECONDS),
+            new MessageReader(hello.senderId()));
     control.channel().closeFuture().addListener(_ -> channel.close());
     channel
         .closeFuture()

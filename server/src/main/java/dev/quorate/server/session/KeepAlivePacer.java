@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Lengthens the interval of a node's keep-alive messages when many sessions wait, since sending them
- * would otherwise prolong the overload that makes the sessions wait. It is thread-safe.
+ * Lengthens the interval of a node's keep-alive messages when many sessions wait, since sending
+ * them would otherwise prolong the overload that makes the sessions wait. It is thread-safe.
  */
 final class KeepAlivePacer {
   static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

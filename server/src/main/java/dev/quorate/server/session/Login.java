@@ -1,8 +1,8 @@
 package dev.quorate.server.session;
 
-import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.HandshakeListener;
 import dev.quorate.pgwire.ProtocolException;
+import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.ExecutionServices;
@@ -31,7 +31,10 @@ final class Login implements HandshakeListener {
    * @param superuserVerifier from the node's configured password. If there is one, every role needs
    *     a password; otherwise, which is allowed only on loopback, only the roles that have one.
    */
-  record Policy(@Nullable ScramVerifier superuserVerifier, ScramDecoys decoys, ConnectionLimit connectionLimit) {}
+  record Policy(
+      @Nullable ScramVerifier superuserVerifier,
+      ScramDecoys decoys,
+      ConnectionLimit connectionLimit) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -62,7 +61,8 @@ final class RowSpool implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES && services.memory().tryReserveRows(rows.length)) {
+    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES
+        && services.memory().tryReserveRows(rows.length)) {
       chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, rows, 0));
       memoryBytes += rows.length;
     } else {

@@ -186,8 +186,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       ((ByteBuf) data).release();
       return;
     }
+    // A step that waits for this data resumes the session by itself.
+    boolean wasBusy = isBusy;
     input.append((ByteBuf) data);
-    runStepsIfIdle();
+    if (!wasBusy) {
+      runStepsIfIdle();
+    }
   }
 
   @Override

@@ -32,7 +32,9 @@ final class SessionMemory {
     this.limitBytes = limitBytes;
   }
 
-  /** Reserves memory for a reference to {@code statement} and {@code valueBytes}, or throws 53200. */
+  /**
+   * Reserves memory for a reference to {@code statement} and {@code valueBytes}, or throws 53200.
+   */
   Reservation reserve(@Nullable SqlStatement statement, long valueBytes) {
     Reservation reservation = addReference(statement, REFERENCE_BYTES + valueBytes);
     if (usedBytes.get() > limitBytes) {
@@ -56,7 +58,8 @@ final class SessionMemory {
     SqlStatement statement = reservation.statement();
     boolean isLast =
         statement != null
-            && referenceCounts.computeIfPresent(statement, (_, count) -> count == 1 ? null : count - 1)
+            && referenceCounts.computeIfPresent(
+                    statement, (_, count) -> count == 1 ? null : count - 1)
                 == null;
     releaseBytes(reservation.ownBytes() + (isLast ? estimateBytes(statement) : 0));
   }
@@ -85,6 +88,8 @@ final class SessionMemory {
   }
 
   private static long estimateBytes(@Nullable SqlStatement statement) {
-    return statement == null ? 0 : MIN_STATEMENT_BYTES + StatementMemory.estimateBytes(statement.getText());
+    return statement == null
+        ? 0
+        : MIN_STATEMENT_BYTES + StatementMemory.estimateBytes(statement.getText());
   }
 }

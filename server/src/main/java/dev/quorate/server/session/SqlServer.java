@@ -1,7 +1,7 @@
 package dev.quorate.server.session;
 
-import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.HandshakeHandler;
+import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.pgwire.ServerTls;
 import dev.quorate.server.NodeConfig;
@@ -30,7 +30,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +73,8 @@ public final class SqlServer implements AutoCloseable {
     listener = bindListener(node);
     temporaryStorageCollector =
         new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
-    Gauge.builder("quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
+    Gauge.builder(
+            "quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
         .description("Read-write transactions that wait for admission on this node")
         .register(node.getMeterRegistry());
     Gauge.builder("quorate.sessions.memory", services.memory()::getUsedBytes)

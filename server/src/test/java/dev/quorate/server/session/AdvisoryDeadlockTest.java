@@ -27,22 +27,21 @@ class AdvisoryDeadlockTest {
     try (TestCluster cluster = new TestCluster(directory);
         Connection first = cluster.connect(TestCluster.COORDINATOR);
         Connection second = cluster.connect(TestCluster.FOLLOWER)) {
-        execute(first, "CREATE TABLE t (k int); INSERT INTO t VALUES (0)");
-        execute(first, firstLock);
-        execute(second, secondLock);
-        Future<?> waitingStatement = startInBackground(() -> execute(first, secondLock));
-        waitUntil(() ->
-            cluster.database.getCoordinator().listLocks().stream()
-                .anyMatch(lock -> !lock.granted()));
+      execute(first, "CREATE TABLE t (k int); INSERT INTO t VALUES (0)");
+      execute(first, firstLock);
+      execute(second, secondLock);
+      Future<?> waitingStatement = startInBackground(() -> execute(first, secondLock));
+      waitUntil(() ->
+          cluster.database.getCoordinator().listLocks().stream().anyMatch(lock -> !lock.granted()));
 
-        // The first session may not have run its own detection yet, which makes it the victim.
-        assertSqlState(
-            "40P01",
-            () -> {
-              Future<?> closingStatement = startInBackground(() -> execute(second, firstLock));
-              waitUntil(() -> hasFailed(waitingStatement) || hasFailed(closingStatement));
-              (hasFailed(closingStatement) ? closingStatement : waitingStatement).get();
-            });
+      // The first session may not have run its own detection yet, which makes it the victim.
+      assertSqlState(
+          "40P01",
+          () -> {
+            Future<?> closingStatement = startInBackground(() -> execute(second, firstLock));
+            waitUntil(() -> hasFailed(waitingStatement) || hasFailed(closingStatement));
+            (hasFailed(closingStatement) ? closingStatement : waitingStatement).get();
+          });
     }
   }
 

@@ -8,6 +8,7 @@ import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.Router;
+import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.EventLoop;
@@ -37,5 +38,17 @@ class RoutedTransactionTest {
       assertThat(transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, false))
           .isCompletedWithValueMatching(reply -> reply.status() == Reply.Status.FAILED);
     }
+  }
+
+  /** A worker may still be using the advisory locks, until the coordinator's backend has closed. */
+  @Test
+  void readOnlyBackendLeavesTheSessionsResourcesAlone() {
+    SessionState state =
+        new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+    AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
+    ExecutionServices services = new ExecutionServices(null, null, null, null, null);
+
+    new LocalBackend(services, Runnable::run, state, null).close();
+    assertThat(state.findResource(AdvisoryLocks.class)).isSameAs(locks);
   }
 }

@@ -4,6 +4,7 @@ import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.type.LargeValueBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +32,12 @@ class SessionMemoryTest {
   }
 
   private double getUsedBytes() {
-    return cluster.getNode(FOLLOWER).getMeterRegistry().get("quorate.sessions.memory").gauge().value();
+    return cluster
+        .getNode(FOLLOWER)
+        .getMeterRegistry()
+        .get("quorate.sessions.memory")
+        .gauge()
+        .value();
   }
 
   @Test
@@ -79,5 +85,20 @@ class SessionMemoryTest {
     }
 
     waitUntil(() -> getUsedBytes() == 0);
+  }
+
+  @Test
+  void largeValuesAndResultsAreRefusedWhileOthersHoldTheBudget() throws IOException {
+    String largeValue = "SELECT length(repeat('x', 200000))";
+    try (WireClient client = connect()) {
+      try (var _ = LargeValueBudget.PROCESS.openScope()) {
+        LargeValueBudget.PROCESS.reserve(Runtime.getRuntime().maxMemory());
+
+        assertThat(client.query(largeValue)).isEqualTo("E(53200) Z(I)");
+        assertThat(client.query("SELECT generate_series(1, 100000)")).isEqualTo("E(53200) Z(I)");
+        assertThat(client.query("SELECT 1")).isEqualTo("T D(1) C(SELECT 1) Z(I)");
+      }
+      assertThat(client.query(largeValue)).isEqualTo("T D(200000) C(SELECT 1) Z(I)");
+    }
   }
 }

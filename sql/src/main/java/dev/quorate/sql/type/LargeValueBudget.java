@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Bounds the heap that the large values and result buffers of all running statements take. A limit
  * on one value does not, since a thousand statements can each hold one. A statement reserves a
  * multiple of its largest value, for the copies that encoding makes, until its thread ends it.
+ * {@link HeapGuard} covers a statement that accumulates many values.
  */
 public final class LargeValueBudget {
   /** The budget of this process: a quarter of its heap. */
@@ -76,7 +77,8 @@ public final class LargeValueBudget {
       return true;
     }
     long maxUsedBytes = limitBytes - addedBytes;
-    if (usedBytes.getAndUpdate(used -> used <= maxUsedBytes ? used + addedBytes : used) > maxUsedBytes) {
+    if (usedBytes.getAndUpdate(used -> used <= maxUsedBytes ? used + addedBytes : used)
+        > maxUsedBytes) {
       return false;
     }
     scope.reservedBytes += addedBytes;

@@ -28,9 +28,6 @@ final class ConcurrentSchedule implements AutoCloseable {
   private static final int SESSION_COUNT = 3;
   private static final int STEP_COUNT = 60;
 
-  /** How long Quorate gets to start a statement that must wait, before the schedule continues. */
-  private static final Duration WAIT_START_DELAY = Duration.ofMillis(100);
-
   private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
 
   private record Session(Connection postgres, Connection quorate) {}
@@ -46,11 +43,13 @@ final class ConcurrentSchedule implements AutoCloseable {
   private final List<Session> sessions = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
   private final Connection monitor;
+  private final Connection quorateMonitor;
   private int waitCount;
 
   ConcurrentSchedule(String postgresUrl, IntFunction<String> quorateUrls)
       throws IOException, SQLException {
     monitor = DriverManager.getConnection(postgresUrl);
+    quorateMonitor = DriverManager.getConnection(quorateUrls.apply(0));
     for (int index = 0; index < SESSION_COUNT; index++) {
       sessions.add(
           new Session(
@@ -100,6 +99,7 @@ final class ConcurrentSchedule implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     monitor.close();
+    quorateMonitor.close();
     for (Session session : sessions) {
       session.postgres().abort(executor);
       session.quorate().abort(executor);
@@ -111,13 +111,22 @@ final class ConcurrentSchedule implements AutoCloseable {
     waitCount++;
     history.add("-- waits");
     do {
-      Thread.sleep(WAIT_START_DELAY);
+      waitUntilQueuedOrDone(waiter);
       assertThat(waiter.actual().isDone())
           .as(() -> "must wait:\n" + String.join("\n", history))
           .isFalse();
       int index = (waiter.sessionIndex() + random.nextInt(1, SESSION_COUNT)) % SESSION_COUNT;
       finishStep(startStep(index, grammar.generate("<step_without_locks>", 0, random)));
     } while (isWaiting(waiter));
+  }
+
+  /** Blocks until {@code step} has either ended or queued for a lock in Quorate. */
+  private void waitUntilQueuedOrDone(Step step) throws SQLException {
+    String waiters = "SELECT 1 FROM quorate_locks WHERE NOT granted";
+    while (!step.actual().isDone()
+        && StatementResult.execute(quorateMonitor, waiters).rows().isEmpty()) {
+      Thread.onSpinWait();
+    }
   }
 
   private Step startStep(int sessionIndex, String sql) {

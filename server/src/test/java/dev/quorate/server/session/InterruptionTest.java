@@ -88,8 +88,7 @@ class InterruptionTest {
 
   @Test
   void cancelNeverInterruptsACommit() throws Exception {
-    execute(connection, "SET statement_timeout = 200");
-    execute(connection, "BEGIN; " + UPDATE);
+    execute(connection, "BEGIN; " + UPDATE + "; SET LOCAL statement_timeout = 200");
     cluster.database.setStalled(true);
     Future<?> commit = startInBackground(() -> execute(connection, "COMMIT"));
     Thread.sleep(400);

@@ -54,6 +54,11 @@ final class JsonbFunctions {
           .define(names.get(2) + "(jsonb, text[]) bool")
           .as((Jsonb json, ArrayValue keys) -> getKeys(json).containsAll(toSet(keys)));
     }
+    registry.define("jsonb_pretty(jsonb) text").as(JsonText::formatIndented);
+    registerModifications(registry);
+  }
+
+  private static void registerModifications(FunctionRegistry.Builder registry) {
     registry.define("||(jsonb, jsonb) jsonb").as(JsonbFunctions::concatenate);
     registry
         .define("-(jsonb, text) jsonb")
@@ -91,7 +96,6 @@ final class JsonbFunctions {
                 (ArrayValue) arguments[1],
                 (Boolean) arguments[3] ? Edit.INSERT_AFTER : Edit.INSERT_BEFORE,
                 (Jsonb) arguments[2]));
-    registry.define("jsonb_pretty(jsonb) text").as(JsonText::formatIndented);
   }
 
   /** At the top level alone, an array contains a scalar that is one of its elements. */

@@ -58,6 +58,7 @@ final class RegexFunctions {
               replace(arguments, streamFirstOrAll(context, arguments, getOptions(arguments, 3))));
     }
     registerPositionalSearches(registry);
+    registerSubstrings(registry);
     registry
         .define("regexp_replace(text, text, text, int4, int4 = 1, text = ) text")
         .asNary((context, arguments) -> {
@@ -71,6 +72,9 @@ final class RegexFunctions {
           return replace(
               arguments, matchNumber == 0 ? matches : matches.skip(matchNumber - 1).limit(1));
         });
+  }
+
+  private static void registerSubstrings(FunctionRegistry.Builder registry) {
     registry.define("substring(text, text) text").asBinary(RegexFunctions::findFirstGroup);
     registry
         .define("substring(text, text, text) text")

@@ -70,6 +70,18 @@ final class TextFormatFunctions {
                   ? null
                   : format((String) arguments[0], formatAll(context, types, arguments)));
     }
+    registry
+        .define("num_nulls(any...) int4")
+        .acceptNulls()
+        .asNary((_, arguments) -> Arrays.stream(arguments).filter(Objects::isNull).count());
+    registry
+        .define("num_nonnulls(any...) int4")
+        .acceptNulls()
+        .asNary((_, arguments) -> Arrays.stream(arguments).filter(Objects::nonNull).count());
+    registerQuoting(registry);
+  }
+
+  private static void registerQuoting(FunctionRegistry.Builder registry) {
     registry.define("quote_ident(text) text").as((String name) -> Identifiers.quote(name));
     for (String type : List.of("text", "anyelement")) {
       Volatility volatility = type.equals("text") ? Volatility.IMMUTABLE : Volatility.STABLE;
@@ -86,14 +98,6 @@ final class TextFormatFunctions {
           .acceptNulls()
           .asTyped(quote);
     }
-    registry
-        .define("num_nulls(any...) int4")
-        .acceptNulls()
-        .asNary((_, arguments) -> Arrays.stream(arguments).filter(Objects::isNull).count());
-    registry
-        .define("num_nonnulls(any...) int4")
-        .acceptNulls()
-        .asNary((_, arguments) -> Arrays.stream(arguments).filter(Objects::nonNull).count());
   }
 
   /** Joins the non-null {@code parts}. */

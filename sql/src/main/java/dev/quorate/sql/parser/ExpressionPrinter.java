@@ -77,15 +77,7 @@ final class ExpressionPrinter {
       case Expr.Or or -> printChain(out, or.operands(), " OR ", level);
       case Expr.And and -> printChain(out, and.operands(), " AND ", level);
       case Expr.Not not -> printAfter(out, "NOT ", not.operand(), level);
-      case Expr.Unary unary -> {
-        boolean isPrefix =
-            level == Precedence.SIGN || Precedence.ofInfixOperator(unary.operator()) == level;
-        printAfter(
-            out,
-            isPrefix ? unary.operator() + " " : "OPERATOR(" + unary.operator() + ") ",
-            unary.operand(),
-            level);
-      }
+      case Expr.Unary unary -> printUnary(out, unary, level);
       case Expr.Binary binary -> {
         printLeft(out, binary.left(), level);
         printAfter(out, " " + binary.operator() + " ", binary.right(), level);
@@ -102,16 +94,7 @@ final class ExpressionPrinter {
             distinct.right(),
             level);
       }
-      case Expr.Between between -> {
-        printLeft(out, between.operand(), level);
-        out.writeIf(between.negated(), " NOT");
-        printAfter(
-            out,
-            between.symmetric() ? " BETWEEN SYMMETRIC " : " BETWEEN ",
-            between.lower(),
-            Precedence.COLLATE);
-        printAfter(out, " AND ", between.upper(), level);
-      }
+      case Expr.Between between -> printBetween(out, between, level);
       case Expr.InList in -> {
         printLeft(out, in.operand(), level);
         printList(out, in.negated() ? " NOT IN (" : " IN (", in.values(), ")");
@@ -141,6 +124,24 @@ final class ExpressionPrinter {
       }
       default -> throw new IllegalArgumentException("not an operation: " + expression);
     }
+  }
+
+  private static void printUnary(SqlWriter out, Expr.Unary unary, Precedence level) {
+    String operator = unary.operator();
+    boolean isPrefix = level == Precedence.SIGN || Precedence.ofInfixOperator(operator) == level;
+    printAfter(
+        out, isPrefix ? operator + " " : "OPERATOR(" + operator + ") ", unary.operand(), level);
+  }
+
+  private static void printBetween(SqlWriter out, Expr.Between between, Precedence level) {
+    printLeft(out, between.operand(), level);
+    out.writeIf(between.negated(), " NOT");
+    printAfter(
+        out,
+        between.symmetric() ? " BETWEEN SYMMETRIC " : " BETWEEN ",
+        between.lower(),
+        Precedence.COLLATE);
+    printAfter(out, " AND ", between.upper(), level);
   }
 
   private static void printLeft(SqlWriter out, Expr operand, Precedence level) {

@@ -76,6 +76,11 @@ final class InformationFunctions {
     functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
     functions.defineVolatile(
         "pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
+    defineSizes(functions);
+    defineTables(functions);
+  }
+
+  private static void defineSizes(CatalogFunctions functions) {
     functions.define("pg_size_pretty(int8) text", call -> formatSize((Long) call.arguments()[0]));
     for (String name :
         List.of("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size")) {
@@ -86,6 +91,9 @@ final class InformationFunctions {
       functions.define("pg_database_size(" + parameter + ") int8", _ -> null);
       functions.define("pg_tablespace_size(" + parameter + ") int8", _ -> null);
     }
+  }
+
+  private static void defineTables(CatalogFunctions functions) {
     functions.defineTable(
         "pg_available_extensions() (name name, default_version text, comment text)",
         _ -> List.of());

@@ -28,9 +28,6 @@ public final class Database implements AutoCloseable {
   /** How long a read waits for this node to apply the log up to its read index. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How long after a read this replica counts as having readers. */
-  private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);
-
   private final RowStoreDirectory directory;
   private final ReadIndex readIndex;
 
@@ -41,9 +38,8 @@ public final class Database implements AutoCloseable {
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
   private volatile boolean closed;
-  private volatile long lastReadNanos = System.nanoTime();
-  private volatile @Nullable Coordinator coordinator;
   private Applier applier;
+  private @Nullable Coordinator coordinator;
 
   private Database(RowStoreDirectory directory, RowStore store, ReadIndex readIndex) {
     this.directory = directory;
@@ -100,11 +96,6 @@ public final class Database implements AutoCloseable {
     closeCoordinator();
     coordinator = new Coordinator(log, snapshot, limits);
     return coordinator;
-  }
-
-  /** Returns whether this replica coordinates, or has recently served a read. */
-  public boolean hasReaders() {
-    return coordinator != null || System.nanoTime() - lastReadNanos < READER_TIMEOUT.toNanos();
   }
 
   public AppliedState getAppliedState() {
@@ -193,11 +184,6 @@ public final class Database implements AutoCloseable {
 
   /** Completes when this replica holds every commit acknowledged before the call. */
   private CompletableFuture<?> awaitReadIndex() {
-    long nowNanos = System.nanoTime();
-    // A store for each read would move the field's cache line between the event loops.
-    if (nowNanos - lastReadNanos > READER_TIMEOUT.toNanos() / 10) {
-      lastReadNanos = nowNanos;
-    }
     return readIndex.requestReadLsn().thenCompose(this::awaitApplied);
   }
 

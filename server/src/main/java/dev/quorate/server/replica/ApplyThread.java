@@ -5,24 +5,18 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Replica;
 import dev.quorate.transaction.Database;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Feeds committed events to the {@link Database}, and runs the tasks that are ordered with them.
- * While nothing reads this replica, events are delivered in larger groups, which cost less for each
- * transaction. See journal/write-buffer.md.
  */
 final class ApplyThread implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** Smaller progress is reported by the protocol thread's next cycle, which saves a wake-up. */
   private static final int WAKE_UP_BYTES = 256 << 10;
-
-  /** Bounds what a takeover, or the first read for a while, finds left to apply. */
-  private static final Duration MAX_DEFERRAL = Duration.ofMillis(10);
 
   private sealed interface Item {}
 
@@ -34,13 +28,6 @@ final class ApplyThread implements AutoCloseable {
   private final ProtocolThread protocolThread;
   private final BatchWorker<Item> worker;
   private final AtomicLong unreportedLsn = new AtomicLong();
-
-  // Used by the protocol thread.
-  private List<LogEvent> deferredEvents = new ArrayList<>();
-  private long deferredBytes;
-  private long lastDeliveryNanos = System.nanoTime();
-
-  // Used by the apply thread.
   private final List<LogEvent> batch = new ArrayList<>();
   private long batchBytes;
   private boolean batchOpensTerm;
@@ -52,43 +39,18 @@ final class ApplyThread implements AutoCloseable {
   }
 
   void submitEvents(List<LogEvent> events) {
-    boolean opensTerm = false;
-    for (LogEvent event : events) {
-      deferredBytes += event.getEncodedSize();
-      opensTerm |= event.getStatus() == EventStatus.OPENING;
-    }
-    deferredEvents.addAll(events);
-    if (opensTerm || deferredBytes >= WAKE_UP_BYTES || isDeliveryDue()) {
-      deliverEvents();
-    }
+    worker.submit(new Delivery(events));
   }
 
   /** Runs {@code task} after the events that were submitted before it. */
   void submitTask(BatchWorker.Task task) {
-    deliverEvents();
     worker.submit(new OrderedTask(task));
   }
 
-  /** Tells the state machine what was applied since the last call. Called in every cycle. */
+  /** Tells the state machine what was applied since the last call. */
   void reportProgress(Replica replica) {
-    if (isDeliveryDue()) {
-      deliverEvents();
-    }
     if (unreportedLsn.get() != 0) {
       replica.onApplied(unreportedLsn.getAndSet(0));
-    }
-  }
-
-  private boolean isDeliveryDue() {
-    return database.hasReaders() || System.nanoTime() - lastDeliveryNanos >= MAX_DEFERRAL.toNanos();
-  }
-
-  private void deliverEvents() {
-    if (!deferredEvents.isEmpty()) {
-      worker.submit(new Delivery(deferredEvents));
-      deferredEvents = new ArrayList<>(deferredEvents.size());
-      deferredBytes = 0;
-      lastDeliveryNanos = System.nanoTime();
     }
   }
 

@@ -14,10 +14,23 @@ import org.rocksdb.SstPartitionerFactory;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
-/** RocksDB's settings, derived from one memory budget. See journal/row-store.md. */
+/** RocksDB's settings, derived from one memory budget. See journal/row-store.md and journal/large-data.md. */
 final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int MEMTABLE_COUNT = 4;
+
+  /** Compresses to about one page of the disk, and needs a quarter of the default's index. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /**
+   * For level 0, the first level in use, and all later ones. Those exist only in a large database,
+   * and are rewritten least often.
+   */
+  private static final List<CompressionType> COMPRESSION_PER_LEVEL =
+      List.of(
+          CompressionType.LZ4_COMPRESSION,
+          CompressionType.LZ4_COMPRESSION,
+          CompressionType.ZSTD_COMPRESSION);
 
   /** The length of the key prefix that names a table or an index. */
   static final int TABLE_PREFIX_BYTES = 5;
@@ -44,6 +57,7 @@ final class RowStoreOptions implements AutoCloseable {
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
+            .setBlockSize(BLOCK_BYTES)
             .setFilterPolicy(bloomFilter)
             // Indexes and filters count against the budget, and are loaded in small partitions.
             .setCacheIndexAndFilterBlocks(true)
@@ -60,7 +74,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setAllowConcurrentMemtableWrite(false)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(2 * memtableBytes)
             // Files end at table boundaries, so a table's settled rows are not compacted again.
             .setSstPartitionerFactory(partitioner)
@@ -73,6 +87,8 @@ final class RowStoreOptions implements AutoCloseable {
             // Small syncs keep compaction from delaying the log's fdatasync.
             .setBytesPerSync(MIB)
             .setMaxOpenFiles(4096)
+            // The last reader of an obsolete file or memtable may be an event loop.
+            .setAvoidUnnecessaryBlockingIO(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(2);

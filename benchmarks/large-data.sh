@@ -1,0 +1,141 @@
+#!/usr/bin/env bash
+# Runs the ledger on five local nodes whose memory, page cache included, is smaller than their data.
+# Each command starts the nodes on DIRECTORY, and stops them at its end.
+#
+#   large-data.sh load   DIRECTORY SHIPMENTS
+#   large-data.sh run    DIRECTORY LIMIT_MIB SECONDS    purges old shipments, and samples memory and disk
+#   large-data.sh faults DIRECTORY LIMIT_MIB SECONDS    kills the coordinator, then wipes it, under that load
+#   large-data.sh check  DIRECTORY                      the ledger's invariants
+#
+# LIMIT_MIB is each node's limit in a cgroup (version 1) below the caller's, which needs root.
+# Environment: RATE (transactions a second, of which four in five are writes; default 15000), CLIENTS (256),
+# MEMORY_PERCENT (--memory as a share of LIMIT_MIB, 75), RETAINED_SHIPMENTS (300000), BENCH_OPTIONS, SQL_PORT (5441).
+set -euo pipefail
+quorate=${QUORATE:-$(dirname "$(readlink -f "$0")")/../bin/quorate}
+command=${1:?usage: large-data.sh load|run|faults|check DIRECTORY ...}
+directory=${2:?DIRECTORY is required}
+first_port=${SQL_PORT:-5441} nodes=(1 2 3 4 5) memory=8g limit_mebibytes='' bench_pid=''
+cgroup_prefix=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/quorate-$$-
+declare -a pids
+
+get_address() { echo "127.0.0.1:$((first_port + $1 - 1 + ${2:-0}))"; }
+get_status_field() { curl -s -m 2 "$(get_address "$1" 200)/status" | sed -nE "s/.*\"$2\":\"?([a-z0-9]+).*/\1/p" || true; }
+get_millis() { date +%s%3N; }
+get_mebibytes() { du -sm "$1" 2>/dev/null | cut -f1 || true; }
+list_hosts() { for node in "${nodes[@]}"; do get_address "$node"; done | paste -sd,; }
+list_peers() { for node in "${nodes[@]}"; do echo "$node=$(get_address "$node" 100)"; done | paste -sd,; }
+
+start_node() {
+    (
+        [[ -z $limit_mebibytes ]] || echo $BASHPID >"$cgroup_prefix$1/cgroup.procs"
+        exec "$quorate" server --node-id "$1" --data-dir "$directory/node$1" --cluster "$(list_peers)" --memory "$memory" \
+            --sql-port $((first_port + $1 - 1)) --http-port $((first_port + $1 + 199)) "${@:2}"
+    ) >>"$directory/node$1.log" 2>&1 &
+    pids[$1]=$!
+}
+
+kill_node() {
+    kill -KILL "${pids[$1]}"
+    wait "${pids[$1]}" 2>/dev/null || true
+}
+
+wait_until_ready() {
+    until [[ $(get_status_field "$1" ready) == true ]]; do
+        kill -0 "${pids[$1]}"
+        sleep 0.1
+    done
+}
+
+stop_cluster() {
+    kill ${bench_pid:+"$bench_pid"} "${pids[@]}" 2>/dev/null || true
+    wait
+    [[ -z $limit_mebibytes ]] || rmdir "$cgroup_prefix"?
+}
+
+start_cluster() {
+    local start_millis node
+    start_millis=$(get_millis)
+    trap stop_cluster EXIT
+    for node in "${nodes[@]}"; do start_node "$node" "$@"; done
+    for node in "${nodes[@]}"; do wait_until_ready "$node"; done
+    echo "all nodes ready after $(($(get_millis) - start_millis)) ms, with --memory $memory"
+}
+
+limit_memory() {
+    limit_mebibytes=${1:?LIMIT_MIB is required} memory=$(($1 * ${MEMORY_PERCENT:-75} / 100))m
+    for node in "${nodes[@]}"; do
+        mkdir "$cgroup_prefix$node"
+        echo "${limit_mebibytes}M" >"$cgroup_prefix$node/memory.limit_in_bytes"
+    done
+    # A page that is cached already is charged to whoever read it first.
+    find "$directory" -type f -exec dd if={} iflag=nocache count=0 status=none \;
+}
+
+start_bench() {
+    local options
+    read -ra options <<<"${BENCH_OPTIONS:-}"
+    "$quorate" bench run --hosts "$(list_hosts)" --rate "${RATE:-15000}" --clients "${CLIENTS:-256}" --seconds "$1" \
+        --retain-shipments "${RETAINED_SHIPMENTS:-300000}" --skip-invariants --timeline "$directory/$command.csv" \
+        "${options[@]}" 2>"$directory/$command.log" &
+    bench_pid=$!
+}
+
+print_usage() {
+    echo -n "$SECONDS s, MiB resident/log/rows:"
+    for node in "${nodes[@]}"; do
+        echo -n " $(awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/${pids[node]}/status")"
+        echo -n "/$(get_mebibytes "$directory/node$node/log")/$(get_mebibytes "$directory/node$node/rows")"
+    done
+    echo ", coordinator $(get_status_field 1 coordinator_id), term $(get_status_field 1 term)"
+}
+
+# Prints how long the node takes from its start until it has applied what was committed when it became ready.
+time_recovery() {
+    local start_millis commit_lsn
+    start_millis=$(get_millis)
+    start_node "$1"
+    wait_until_ready "$1"
+    commit_lsn=$(get_status_field "$(get_status_field "$1" coordinator_id)" commit_lsn)
+    until (($(get_status_field "$1" applied_lsn) + 0 >= commit_lsn)); do sleep 0.1; done
+    echo "$2 of node $1 under load: $(($(get_millis) - start_millis)) ms"
+}
+
+case $command in
+load)
+    mkdir "$directory"
+    start_cluster --bootstrap
+    "$quorate" bench load --hosts "$(get_address "$(get_status_field 1 coordinator_id)")" --shipments "${3:?SHIPMENTS is required}"
+    print_usage
+    ;;
+run)
+    limit_memory "${3:-}"
+    start_cluster
+    start_bench "${4:?SECONDS is required}"
+    until timeout $(($4 / 30 + 10)) tail --pid="$bench_pid" -f /dev/null; do print_usage; done
+    wait "$bench_pid"
+    ;;
+faults)
+    limit_memory "${3:-}"
+    start_cluster
+    start_bench "${4:?SECONDS is required}"
+    sleep 45
+    coordinator=$(get_status_field 1 coordinator_id)
+    kill_node "$coordinator"
+    sleep 5
+    time_recovery "$coordinator" restart
+    kill_node "$coordinator"
+    rm -r "${directory:?}/node$coordinator"
+    time_recovery "$coordinator" rebuild
+    kill -0 "$bench_pid" || echo "the load ended before the rebuild did; raise SECONDS"
+    print_usage
+    wait "$bench_pid"
+    ;;
+check)
+    start_cluster
+    "$quorate" bench check --hosts "$(list_hosts)"
+    ;;
+*)
+    echo "unknown command: $command" >&2
+    exit 2
+    ;;
+esac

@@ -78,9 +78,6 @@ public abstract class DatabaseTest {
   }
 
   protected long countKeys(KeySpace space, int firstId, int endId) {
-    // A discarded range stays readable until the row store has drained its write buffer.
-    database.getStorage().waitUntilApplied();
-    database.getStorage().getDatabase().flush();
     return readInTransaction(transaction -> {
       long count = 0;
       try (KeyCursor cursor =

@@ -8,7 +8,7 @@ abstract class BaseTransaction implements Transaction {
   static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
 
   final StatementControl control = new StatementControl();
-  final OpenCursors cursors = new OpenCursors(this);
+  final OpenCursors cursors = new OpenCursors(this, control);
 
   /** Opens a cursor that belongs to {@code owner}, and is validated by {@code read} if any. */
   abstract KeyCursor openCursor(

@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.BlockingPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +13,12 @@ final class OpenCursors {
   private final List<RangeReader> idleRanges = new ArrayList<>(0);
   private final List<ForkedReader> forks = new ArrayList<>(0);
   private final KeyReader owner;
+  private final BlockingPolicy policy;
   private long openedCount;
 
-  OpenCursors(KeyReader owner) {
+  OpenCursors(KeyReader owner, BlockingPolicy policy) {
     this.owner = owner;
+    this.policy = policy;
   }
 
   KeyReader getOwner() {
@@ -36,7 +39,7 @@ final class OpenCursors {
     while (index >= 0 && !idleRanges.get(index).hasSamePrefix(from)) {
       index--;
     }
-    RangeReader range = index < 0 ? new RangeReader(from) : idleRanges.remove(index);
+    RangeReader range = index < 0 ? new RangeReader(from, policy) : idleRanges.remove(index);
     range.startRange(rows, from, to, reverse);
     return range;
   }

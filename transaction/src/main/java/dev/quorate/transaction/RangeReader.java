@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.BlockingPolicy;
 import dev.quorate.storage.rows.RowIterator;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ final class RangeReader {
 
   private static final int MIN_ASCENDING_RANGE_COUNT = 32;
   private static final int MAX_STEP_COUNT = 32;
+
+  private final BlockingPolicy policy;
 
   /** Where the current run of ascending ranges began. */
   private byte[] runStart;
@@ -41,7 +44,8 @@ final class RangeReader {
 
   private byte @Nullable [] key;
 
-  RangeReader(byte[] firstKey) {
+  RangeReader(byte[] firstKey, BlockingPolicy policy) {
+    this.policy = policy;
     runStart = firstKey;
     to = firstKey;
   }
@@ -69,7 +73,7 @@ final class RangeReader {
     }
     close();
     sharedEnd = isShared ? computeSharedEnd() : null;
-    rows = newSnapshot.iterate(from, Objects.requireNonNullElse(sharedEnd, to), reverse);
+    rows = newSnapshot.iterate(from, Objects.requireNonNullElse(sharedEnd, to), reverse, policy);
     isAhead = false;
   }
 

@@ -97,7 +97,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
   @Override
   public byte @Nullable [] get(byte[] key, long columnMask) {
     control.countWork(1);
-    return getSnapshot().rows().get(key);
+    return getSnapshot().rows().get(key, control);
   }
 
   @Override

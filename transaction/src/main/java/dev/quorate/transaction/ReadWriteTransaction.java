@@ -111,7 +111,7 @@ final class ReadWriteTransaction extends BaseTransaction {
     }
     if (snapshot == null) {
       coordinator.admit(id, this);
-      snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation);
+      snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       snapshot.startAttempt(false);
     }
     if (isolation == Isolation.READ_COMMITTED) {

@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
+import dev.quorate.storage.rows.BlockingPolicy;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class Snapshot {
   private final History history;
   private final RowTable rows;
   private final Isolation isolation;
+  private final BlockingPolicy policy;
   private final ReadSet earlierReads = new ReadSet();
   private final ReadSet attemptReads = new ReadSet();
 
@@ -47,7 +49,8 @@ final class Snapshot {
   private int storedReadCount;
   private @Nullable AscendingLookup lookup;
 
-  Snapshot(History history, RowTable rows, Isolation isolation) {
+  Snapshot(History history, RowTable rows, Isolation isolation, BlockingPolicy policy) {
+    this.policy = policy;
     this.history = history;
     this.rows = rows;
     this.isolation = isolation;
@@ -138,10 +141,10 @@ final class Snapshot {
     // Checked after the chain was read: a view is frozen before its versions are pruned.
     if (view.frozenCommits != null) {
       List<Version> versions = collectVersions(key, RangeRead.getSuccessor(key), columnMask);
-      return versions.isEmpty() ? view.rows.get(key) : versions.getLast().value();
+      return versions.isEmpty() ? view.rows.get(key, policy) : versions.getLast().value();
     }
     dependOnChanges(version, columnMask);
-    return version == null ? view.rows.get(key) : version.value();
+    return version == null ? view.rows.get(key, policy) : version.value();
   }
 
   /**
@@ -253,10 +256,10 @@ final class Snapshot {
   }
 
   private byte @Nullable [] readStored(byte[] key) {
-    if (lookup == null && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
+    if (lookup == null && policy.isBlocking() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
       lookup = new AscendingLookup(view.rows);
     }
-    return lookup == null ? view.rows.get(key) : lookup.get(key);
+    return lookup == null ? view.rows.get(key, policy) : lookup.get(key);
   }
 
   private void closeLookup() {

@@ -1,10 +1,11 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.BlockingPolicy;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How the running statement waits, how much it may do without blocking, and its interruption. */
-final class StatementControl {
+final class StatementControl implements BlockingPolicy {
   /** About half a millisecond of cached reads. */
   private static final int NON_BLOCKING_ROW_BUDGET = 400;
 
@@ -24,7 +25,8 @@ final class StatementControl {
     this.blocking = blocking;
   }
 
-  boolean isBlocking() {
+  @Override
+  public boolean isBlocking() {
     return blocking;
   }
 
@@ -55,7 +57,8 @@ final class StatementControl {
     }
   }
 
-  void requireBlocking() {
+  @Override
+  public void requireBlocking() {
     if (!blocking) {
       throw new WouldBlockException(null);
     }

@@ -1,6 +1,7 @@
 package dev.quorate.storage.rows;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +22,11 @@ public final class RowBatch {
     }
   }
 
-  record KeyRange(byte[] from, byte[] to) {}
+  record KeyRange(byte[] from, byte[] to) {
+    boolean overlaps(byte[] otherFrom, byte[] otherTo) {
+      return Arrays.compareUnsigned(from, otherTo) < 0 && Arrays.compareUnsigned(otherFrom, to) < 0;
+    }
+  }
 
   final List<Write> writes = new ArrayList<>();
   final List<KeyRange> deletedRanges = new ArrayList<>();
@@ -40,8 +45,7 @@ public final class RowBatch {
   }
 
   /**
-   * Deletes [{@code from}, {@code to}), whose keys must never be read again: only {@link
-   * RowSnapshot#computeChecksum} is certain to miss them.
+   * Deletes [{@code from}, {@code to}). Scans miss its keys, but point reads may still find them.
    */
   public void deleteRange(byte[] from, byte[] to) {
     deletedRanges.add(new KeyRange(from, to));

@@ -12,6 +12,7 @@ public final class RowIterator implements AutoCloseable {
     BUFFERED,
     STORED,
     AFTER_LAST,
+    FAILED,
     CLOSED
   }
 
@@ -55,6 +56,7 @@ public final class RowIterator implements AutoCloseable {
       }
       case STORED -> findRow();
       case AFTER_LAST, CLOSED -> false;
+      case FAILED -> throw new IllegalStateException("an earlier step of the iterator failed");
     };
   }
 
@@ -68,8 +70,8 @@ public final class RowIterator implements AutoCloseable {
   }
 
   private boolean findRow() {
-    // A failed read leaves the iterator on no row.
-    position = Position.AFTER_LAST;
+    // Stays so if the read throws.
+    position = Position.FAILED;
     while (true) {
       if (storedKeyConsumed && !buffered.hasEntry()) {
         // With nothing to compare it to, the key is copied only if it is asked for.

@@ -13,6 +13,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /** The row store between two batches. Any thread that holds a reference may read it. */
 public final class RowSnapshot extends ReferenceCounted {
@@ -55,10 +56,14 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   public byte @Nullable [] get(byte[] key) {
+    return get(key, BlockingPolicy.ALWAYS);
+  }
+
+  public byte @Nullable [] get(byte[] key, BlockingPolicy policy) {
     long hash = RowCache.hashKey(key);
     byte[] value = cache.get(hash, key, batchNumber);
     if (value == null && !store.keyCeilings.isAboveCeiling(key, batchNumber)) {
-      value = readLayers(key, cache.getLastWrite(hash));
+      value = readLayers(key, cache.getLastWrite(hash), policy);
       if (value != null) {
         cache.offer(hash, key, value, batchNumber);
       }
@@ -67,7 +72,7 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   /** No batch after {@code lastWrite} wrote {@code key}, which spares most searches of runs. */
-  private byte @Nullable [] readLayers(byte[] key, long lastWrite) {
+  private byte @Nullable [] readLayers(byte[] key, long lastWrite, BlockingPolicy policy) {
     Layers current = getLayers();
     for (int number = current.runs().length - 1; number >= 0; number--) {
       SortedRun run = current.runs()[number];
@@ -80,9 +85,9 @@ public final class RowSnapshot extends ReferenceCounted {
       }
     }
     try {
-      return rocksDb.get(current.base().readOptions, key);
+      return current.base().get(key, policy);
     } catch (RocksDBException e) {
-      throw recordReadFailure(e);
+      throw recordReadFailure(e, policy);
     }
   }
 
@@ -94,23 +99,37 @@ public final class RowSnapshot extends ReferenceCounted {
     store.emptyPrefixes.record(from, end, batchNumber);
   }
 
-  RowStoreException recordReadFailure(RocksDBException cause) {
+  RowStoreException recordReadFailure(RocksDBException cause, BlockingPolicy policy) {
+    if (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Incomplete) {
+      policy.requireBlocking();
+    }
     return store.recordReadFailure(cause);
   }
 
   /** Returns an iterator over [{@code from}, {@code to}), which holds its own reference. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
-    return iterate(from, to, reverse, true);
+    return iterate(from, to, reverse, BlockingPolicy.ALWAYS);
   }
 
-  private RowIterator iterate(byte[] from, byte[] to, boolean reverse, boolean fillCache) {
+  /** The iterator must not be used after {@code policy} has changed. */
+  public RowIterator iterate(byte[] from, byte[] to, boolean reverse, BlockingPolicy policy) {
+    return iterate(from, to, reverse, policy, true);
+  }
+
+  private RowIterator iterate(
+      byte[] from, byte[] to, boolean reverse, BlockingPolicy policy, boolean fillCache) {
+    if (store.pipeline.hasPendingDeletion(from, to)) {
+      policy.requireBlocking();
+      store.pipeline.drain();
+    }
     Layers current = getLayers();
     byte[] start = skipEmptyPrefix(from);
-    ReadOptions readOptions = new ReadOptions(current.base().readOptions).setFillCache(fillCache);
+    ReadOptions readOptions =
+        new ReadOptions(current.base().getReadOptions(policy)).setFillCache(fillCache);
     return new RowIterator(
         this,
         new RunCursor(current.runs(), start, to, reverse),
-        new StoredIterator(this, rocksDb, readOptions, start, to, reverse),
+        new StoredIterator(this, rocksDb, readOptions, policy, start, to, reverse),
         from,
         to,
         reverse);
@@ -148,11 +167,11 @@ public final class RowSnapshot extends ReferenceCounted {
    * @param onProgress called after each row with its size in bytes; it may sleep, or throw to stop
    */
   public long computeChecksum(IntConsumer onProgress) {
-    // Range deletions take effect in RocksDB, and a long scan must not keep a buffer in memory.
-    store.drainWriteBuffer();
+    // A scan of hours must not keep a write buffer in memory.
+    store.pipeline.drain();
     CRC32C crc = new CRC32C();
     long checksum = 0;
-    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, false)) {
+    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, BlockingPolicy.ALWAYS, false)) {
       while (rows.next()) {
         byte[] key = rows.getKey();
         byte[] value = rows.getValue();

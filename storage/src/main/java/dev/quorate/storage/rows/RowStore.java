@@ -23,12 +23,12 @@ public final class RowStore extends ReferenceCounted {
 
   final EmptyPrefixes emptyPrefixes = new EmptyPrefixes();
   final KeyCeilings keyCeilings;
+  final WritePipeline pipeline;
 
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
   private final RowCache cache;
   private final Runnable onFreed;
-  private final WritePipeline pipeline;
   private volatile @Nullable RowStoreException readCorruption;
 
   private long lastBatchNumber;
@@ -99,10 +99,6 @@ public final class RowStore extends ReferenceCounted {
     RowSnapshot snapshot = new RowSnapshot(this, rocksDb, cache, lastBatchNumber);
     pipeline.attach(snapshot);
     return snapshot;
-  }
-
-  void drainWriteBuffer() {
-    pipeline.drain();
   }
 
   /** Returns the value of {@code key} that would survive a power loss. */

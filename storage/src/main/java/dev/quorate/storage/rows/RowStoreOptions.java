@@ -14,7 +14,10 @@ import org.rocksdb.SstPartitionerFactory;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
-/** RocksDB's settings, derived from one memory budget. See journal/row-store.md and journal/large-data.md. */
+/**
+ * RocksDB's settings, derived from one memory budget. See journal/row-store.md and
+ * journal/large-data.md.
+ */
 final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int MEMTABLE_COUNT = 4;

@@ -16,6 +16,7 @@ final class StoredIterator implements AutoCloseable {
 
   private final RowSnapshot snapshot;
   private final ReadOptions readOptions;
+  private final BlockingPolicy policy;
   private final Slice lowerBound;
   private final Slice upperBound;
   private final RocksIterator iterator;
@@ -32,11 +33,13 @@ final class StoredIterator implements AutoCloseable {
       RowSnapshot snapshot,
       RocksDB rocksDb,
       ReadOptions readOptions,
+      BlockingPolicy policy,
       byte[] from,
       byte[] to,
       boolean reverse) {
     this.snapshot = snapshot;
     this.readOptions = readOptions;
+    this.policy = policy;
     this.reverse = reverse;
     exhausted = Arrays.compareUnsigned(from, to) >= 0;
     lowerBound = new Slice(from);
@@ -66,7 +69,7 @@ final class StoredIterator implements AutoCloseable {
       try {
         iterator.status();
       } catch (RocksDBException e) {
-        throw snapshot.recordReadFailure(e);
+        throw snapshot.recordReadFailure(e, policy);
       }
     }
     return !exhausted;

@@ -1,8 +1,10 @@
 package dev.quorate.storage.rows;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -32,6 +34,9 @@ final class WritePipeline implements AutoCloseable {
   private long requestedDrainCount;
   private boolean closed;
 
+  /** The range deletions that RocksDB does not hold yet. The runs do not reflect them. */
+  private volatile List<RowBatch.KeyRange> pendingRanges = List.of();
+
   private volatile @Nullable Throwable failure;
 
   WritePipeline(RocksDB rocksDb, long bufferBytes) {
@@ -51,6 +56,11 @@ final class WritePipeline implements AutoCloseable {
       }
       checkNoFailure();
       active.add(batch, batchNumber);
+      if (batch.hasRangeDeletion()) {
+        pendingRanges =
+            Stream.concat(pendingRanges.stream(), batch.deletedRanges.stream()).toList();
+        requestedDrainCount = sealedCount + 1;
+      }
       sealIfDue();
     } finally {
       lock.unlock();
@@ -82,6 +92,16 @@ final class WritePipeline implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Returns whether a scan of [{@code from}, {@code to}) must {@link #drain} first. */
+  boolean hasPendingDeletion(byte[] from, byte[] to) {
+    for (RowBatch.KeyRange range : pendingRanges) {
+      if (range.overlaps(from, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Waits until RocksDB holds every batch that was added before the call. */
@@ -186,6 +206,10 @@ final class WritePipeline implements AutoCloseable {
           boundary.snapshot().setLayers(boundary.runs(), base);
         }
       }
+      pendingRanges =
+          active.getBoundaries().stream()
+              .flatMap(boundary -> boundary.deletedRanges().stream())
+              .toList();
       sealed = null;
       drainedCount++;
       sealIfDue();

@@ -106,7 +106,7 @@ class WriteBufferTest {
   }
 
   @Test
-  void computesChecksumWithoutDeletedRangeButWithLaterPuts() {
+  void omitsDeletedRangeButNotLaterPuts() {
     try (RowStore store = RowStore.open(directory.resolve("deleted"), 0);
         RowStore expected = RowStore.open(directory.resolve("expected"), 0)) {
       writeKeys(store, 1, 2, 3, 9);
@@ -116,6 +116,12 @@ class WriteBufferTest {
         deletion.deleteRange(encodeInt(2), encodeInt(9));
         store.write(deletion);
         writeKeys(store, 3);
+        try (RowSnapshot after = store.createSnapshot();
+            RowIterator iterator = after.iterate(encodeInt(2), encodeInt(9), false)) {
+          assertThat(iterator.next()).isTrue();
+          assertThat(iterator.getKey()).isEqualTo(encodeInt(3));
+          assertThat(iterator.next()).isFalse();
+        }
         writeKeys(expected, 1, 3, 9);
         assertThat(computeChecksum(store)).isEqualTo(computeChecksum(expected));
         writeKeys(expected, 2);

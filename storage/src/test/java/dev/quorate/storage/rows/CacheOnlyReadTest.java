@@ -1,0 +1,116 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** A read that may not block gives the right answer or none, whichever block it lacks. */
+class CacheOnlyReadTest {
+  /** More files than RocksDB opens at its start, and more data than the block cache holds. */
+  private static final int TABLE_COUNT = 24;
+
+  private static final int ID_COUNT = 9_000;
+
+  private static final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final BlockingPolicy NEVER =
+      new BlockingPolicy() {
+        @Override
+        public boolean isBlocking() {
+          return false;
+        }
+
+        @Override
+        public void requireBlocking() {
+          throw new Refusal();
+        }
+      };
+
+  @TempDir Path directory;
+  private int refusalCount;
+
+  private static byte[] encodeKey(int table, int id) {
+    return ByteBuffer.allocate(9).put((byte) 1).putInt(table).putInt(id).array();
+  }
+
+  /** A third of the keys are absent, and a third have an empty value. */
+  private static byte[] createValue(int table, int id) {
+    return id % 3 == 0 ? null : Arrays.copyOf(encodeKey(table, id), id % 3 == 1 ? 0 : 300);
+  }
+
+  @Test
+  void neverMistakesAnUncachedRowForAnAbsentOrEmptyOne() throws RocksDBException {
+    writeFileForEachTable();
+    Random random = new Random(1);
+    int readCount = 20_000;
+    try (RowStore store = RowStore.open(directory, 0);
+        RowSnapshot snapshot = store.createSnapshot()) {
+      for (int count = 0; count < readCount; count += 2) {
+        int table = random.nextInt(TABLE_COUNT);
+        int id = random.nextInt(ID_COUNT);
+        byte[] value = readWithRetry(policy -> snapshot.get(encodeKey(table, id), policy));
+        assertThat(value).isEqualTo(createValue(table, id));
+        int first = random.nextInt(ID_COUNT - 150);
+        boolean reverse = random.nextBoolean();
+        int rowCount = readWithRetry(policy -> countRows(snapshot, table, first, reverse, policy));
+        assertThat(rowCount).isEqualTo(100);
+      }
+      store.checkIntact();
+    }
+    assertThat(refusalCount).isBetween(readCount / 10, readCount * 9 / 10);
+  }
+
+  private void writeFileForEachTable() throws RocksDBException {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      for (int table = 0; table < TABLE_COUNT; table++) {
+        RowBatch batch = new RowBatch();
+        for (int id = 0; id < ID_COUNT; id++) {
+          if (id % 3 != 0) {
+            batch.put(encodeKey(table, id), createValue(table, id));
+          }
+        }
+        store.write(batch);
+      }
+    }
+    try (RowStoreOptions options = new RowStoreOptions(0);
+        RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
+        CompactRangeOptions compaction = new CompactRangeOptions()) {
+      compaction.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
+      rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), null, null, compaction);
+      assertThat(rocksDb.getLiveFilesMetaData()).hasSizeGreaterThanOrEqualTo(TABLE_COUNT);
+    }
+  }
+
+  private <T> T readWithRetry(Function<BlockingPolicy, T> read) {
+    try {
+      return read.apply(NEVER);
+    } catch (Refusal _) {
+      refusalCount++;
+      return read.apply(BlockingPolicy.ALWAYS);
+    }
+  }
+
+  private static int countRows(
+      RowSnapshot snapshot, int table, int first, boolean reverse, BlockingPolicy policy) {
+    int rowCount = 0;
+    try (RowIterator iterator =
+        snapshot.iterate(encodeKey(table, first), encodeKey(table, first + 150), reverse, policy)) {
+      while (iterator.next()) {
+        rowCount++;
+      }
+    }
+    return rowCount;
+  }
+}

@@ -73,8 +73,12 @@ exit_code=0
 for pid in "${client_pids[@]}"; do
     wait "$pid" || exit_code=$?
 done
-cat "$directory/progress1.log"
+cat "$directory"/client*.log
 "$root/bin/quorate" bench check --hosts "$hosts"
-cut -c 1-160 "$directory"/client*.log
+echo "writes/p99 in ms, for each second:"
+awk '$2 == "s" { writes[$1] += $3; if ($11 > p99[$1]) p99[$1] = $11; if ($1 > last) last = $1 }
+    END { for (second = 1; second <= last; second++) printf "%d/%.0f ", writes[second], p99[second]; print "" }' \
+    "$directory"/progress*.log
+grep -hE '^(Longest|write_tps)' "$directory"/client*.log
 echo "elections: $(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
 exit "$exit_code"

@@ -84,8 +84,8 @@ public final class Node implements AutoCloseable {
 
   private void warmUp() {
     try {
-      WriteWarmUp.runIn(directory.createTemporaryPath("warm-up"), Integer.getInteger("quorate.warmUp", 250));
-    } catch (IOException | InterruptedException | RuntimeException e) {
+      WriteWarmUp.runIn(directory.createTemporaryPath("warm-up"));
+    } catch (IOException | RuntimeException e) {
       LOGGER.warn("the warm-up failed, so a takeover by this node is slower: {}", e.toString());
     }
   }

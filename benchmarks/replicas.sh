@@ -1,19 +1,22 @@
 #!/usr/bin/env bash
-# Measures what five local nodes do under a slow replica or a heavy batch load.
+# Measures what five local nodes do with a slow replica, a heavy batch load or a large commit.
 #
 #   replicas.sh slow [ROUNDS] [SECONDS]    default 3 10: write p99 on four nodes while the fifth is
 #                                          healthy, or has a slow disk, CPU or network, in turns
 #   replicas.sh batch [SECONDS]            default 600: fails if the load causes an election
+#   replicas.sh commit [ROW_COUNT]         default 1000000: the write outage when the coordinator is
+#                                          killed as the replicas start to apply one large commit
 #
-# RATE (15000), SHIPMENTS (200000), MEMORY (the server's default) and SQL_PORT (5441) change the set-up.
+# RATE (15000), SHIPMENTS (200000), SERVER_OPTIONS (none) and SQL_PORT (5441) change the set-up.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
 quorate=$root/bin/quorate
 rate=${RATE:-15000} shipment_count=${SHIPMENTS:-200000} first_port=${SQL_PORT:-5441}
-[[ ${1:-} =~ ^(slow|batch)$ ]] || { echo "usage: replicas.sh slow [ROUNDS] [SECONDS] | batch [SECONDS]" >&2; exit 2; }
+[[ ${1:-} =~ ^(slow|batch|commit)$ ]] || { echo "usage: replicas.sh slow [ROUNDS] [SECONDS] | batch [SECONDS] | commit [ROW_COUNT]" >&2; exit 2; }
 directory=$(realpath "$(mktemp -d)")
 declare -a node_pids
-trap 'kill -KILL "${node_pids[@]}" || true; wait 2>/dev/null; rm -rf "$directory"' EXIT
+read -ra server_options <<<"${SERVER_OPTIONS:-}"
+trap 'kill -KILL "${node_pids[@]}" 2>/dev/null || true; sleep 1; rm -rf "$directory"' EXIT
 
 get_address() { echo "127.0.0.1:$((first_port + $1 - 1))"; }
 list_addresses() { for node; do get_address "$node"; done | paste -sd,; }
@@ -39,8 +42,9 @@ start_cluster() {
             "FAULT_SHIM_DATA_DIRECTORY=$directory/node5/")
         env "${environment[@]}" "$quorate" server --node-id "$node" --data-dir "$directory/node$node" --cluster "$members" \
             --sql-port $((first_port + node - 1)) --http-port $((first_port + 199 + node)) --bootstrap \
-            ${MEMORY:+--memory "$MEMORY"} >"$directory/node$node.log" 2>&1 &
+            "${server_options[@]}" >"$directory/node$node.log" 2>&1 &
         node_pids[node]=$!
+        disown
     done
     for node in 1 2 3 4 5; do
         until [[ $(get_status_field "$node" ready) == true ]]; do
@@ -49,7 +53,6 @@ start_cluster() {
         done
     done
     [[ $(get_status_field 1 coordinator_id) != 5 ]] || "$quorate" switchover --hosts "$(get_address 1)"
-    "$quorate" bench load --hosts "$(get_address 1)" --shipments "$shipment_count"
 }
 
 # Leaves node 5 a tenth of the time.
@@ -80,8 +83,7 @@ measure_slow_replica() {
             network) set_faults 0 100 ;;
             cpu) throttle_cpu & throttle_pid=$! ;;
             esac
-            echo "round=$round slow=$fault $(measure_p99 5 "$2" | cut -d' ' -f1-4)" \
-                "lag_events=$(($(get_status_field 1 commit_lsn) - $(get_status_field 5 applied_lsn) + 0))"
+            echo "round=$round slow=$fault $(measure_p99 5 "$2" | cut -d' ' -f1-4)"
             [[ -z $throttle_pid ]] || { kill "$throttle_pid"; wait "$throttle_pid" || true; }
             set_faults 0 0
             wait_until_caught_up
@@ -109,7 +111,27 @@ run_batch_load() {
     wait "$jobs_pid"
 }
 
+measure_large_commit() {
+    local coordinator
+    coordinator=$(get_status_field 1 coordinator_id)
+    psql -X -q -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p $((first_port + coordinator % 5)) -U quorate <<SQL
+CREATE TABLE item (id bigint PRIMARY KEY, code text);
+INSERT INTO item SELECT n, md5(n::text) FROM generate_series(1, $1) n;
+\\! kill -KILL ${node_pids[coordinator]}
+\\timing on
+INSERT INTO item VALUES (0, 'next');
+\\timing off
+SELECT count(*) FROM item;
+SQL
+    grep -h 'resigning\|standing\|took over' "$directory"/node*.log | sort | tail -n 4
+}
+
 start_cluster
+if [[ $1 == commit ]]; then
+    measure_large_commit "${2:-1000000}"
+    exit
+fi
+"$quorate" bench load --hosts "$(get_address 1)" --shipments "$shipment_count"
 first_term=$(get_status_field 1 term)
 case $1 in
 slow) measure_slow_replica "${2:-3}" "${3:-10}" ;;

@@ -4,6 +4,7 @@ import dev.quorate.server.http.NodeMetrics;
 import dev.quorate.server.http.StatusServer;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.ElectionWarmUp;
 import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
 
   private void warmUp() {
     try {
+      ElectionWarmUp.run();
       WriteWarmUp.runIn(directory.createTemporaryPath("warm-up"));
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("the warm-up failed, so a takeover by this node is slower: {}", e.toString());

@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
     })
 final class FailoverCommand implements Callable<Integer> {
   private static final double P99_LIMIT_MILLIS = 25;
+  private static final PrintStream NO_PROGRESS = new PrintStream(OutputStream.nullOutputStream());
 
   enum Fault {
     KILL,
@@ -59,6 +60,12 @@ final class FailoverCommand implements Callable<Integer> {
 
   @Option(names = "--trials", paramLabel = "COUNT", description = "Number of faults.")
   int trialCount = 20;
+
+  @Option(
+      names = "--initial-warmup",
+      paramLabel = "SECONDS",
+      description = "Load before the first trial, so that it too starts without a backlog.")
+  int initialSeconds = 15;
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before each fault.")
   int warmupSeconds = 10;
@@ -90,6 +97,11 @@ final class FailoverCommand implements Callable<Integer> {
       throws IOException, SQLException, InterruptedException {
     LedgerVerifier verifier = new LedgerVerifier(target);
     CommitHistory history = new CommitHistory();
+    if (initialSeconds > 0) {
+      LedgerRun run =
+          new LedgerRun(target, workload, Duration.ZERO, Duration.ofSeconds(initialSeconds));
+      history.addAll(run.run(NO_PROGRESS, () -> {}).history());
+    }
     List<Trial> trials = new ArrayList<>();
     for (int number = 1; number <= trialCount; number++) {
       Trial trial = runTrial(cluster, target);
@@ -143,10 +155,7 @@ final class FailoverCommand implements Callable<Integer> {
           injectFault(cluster, victimId);
           return faultNanos;
         });
-    RunResult result =
-        run.run(
-            new PrintStream(OutputStream.nullOutputStream()),
-            () -> Thread.ofPlatform().daemon().start(injection));
+    RunResult result = run.run(NO_PROGRESS, () -> Thread.ofPlatform().daemon().start(injection));
     long faultNanos;
     try {
       faultNanos = injection.get();
@@ -194,10 +203,14 @@ final class FailoverCommand implements Callable<Integer> {
       case PAUSE -> cluster.pause(victimId);
       case TERMINATE -> cluster.stop(victimId);
       case SWITCHOVER -> {
+        // In turn, so that the trials include successors that have never coordinated.
+        int successorId = victimId % 5 + 1;
         Process command =
             Launcher.createProcessBuilder(
                     List.of(
-                        "switchover", "--hosts=127.0.0.1:" + cluster.getSqlPort(victimId % 5 + 1)))
+                        "switchover",
+                        "--hosts=127.0.0.1:" + cluster.getSqlPort(successorId),
+                        "--to=" + successorId))
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT)
                 .start();

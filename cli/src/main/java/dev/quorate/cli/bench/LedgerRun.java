@@ -199,7 +199,8 @@ final class LedgerRun {
       long nowNanos = sleepUntil(tickNanos);
       finished = finishNanos.isDone();
       if (finished) {
-        measurements.recordWriteGap(finishNanos.join());
+        // No write arrives after the end, while batches may still be queued.
+        measurements.recordWriteGap(endNanos);
       }
       Sample sample = measurements.takeSample();
       timeline.add(nowNanos, sample);

@@ -100,7 +100,9 @@ final class Candidate implements Role {
       case PreVoteRequest _ -> {
         // The sender has lost the coordinator too, so an earlier refusal is obsolete.
         Response response = responses.get(senderId);
-        if (!isEngaged() && response != null && response.rank().readiness() == Readiness.INELIGIBLE) {
+        if (!isEngaged()
+            && response != null
+            && response.rank().readiness() == Readiness.INELIGIBLE) {
           responses.remove(senderId);
           node.send(senderId, new PreVoteRequest(node.log.getEnd()));
         }

@@ -34,7 +34,8 @@ final class HeartbeatMonitor {
 
   /** Records a heartbeat of the current term. */
   void onHeartbeat(int coordinatorId, long heartbeatRound) {
-    long maxMicros = (node.nowMillis + node.failover.getTimeoutMillis(coordinatorId)) * MICROS_PER_MILLI;
+    long maxMicros =
+        (node.nowMillis + node.failover.getTimeoutMillis(coordinatorId)) * MICROS_PER_MILLI;
     if (term != node.state.getTerm() || heartbeatRound < FIRST_TIMESTAMP_ROUND) {
       term = node.state.getTerm();
       round = heartbeatRound;

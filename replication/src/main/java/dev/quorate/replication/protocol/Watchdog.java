@@ -25,15 +25,16 @@ final class Watchdog {
   /** When this node resigns unless it makes progress first. */
   private long resignationMillis = Long.MAX_VALUE;
 
+  /** Whether the followers have applied the opening event, and this node has not. */
   private boolean peersAreReady;
 
   /** Keeps the commit timer running between the end of a backlog and the next write. */
   private long backlogGraceEndMillis;
 
   Watchdog(NodeContext node, FollowerGroup followers, long openingLsn) {
-    this.openingLsn = openingLsn;
     this.node = node;
     this.followers = followers;
+    this.openingLsn = openingLsn;
     startMillis = node.nowMillis;
   }
 
@@ -106,8 +107,10 @@ final class Watchdog {
     long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
     boolean mayHaveHealthyMajority =
         !majorityStalled
-            && !blocksEveryMajority(stalledCount + followers.countVoters(FollowerStream::isDisconnected));
-    syncTimer.update(nowMillis, commitLsn < writtenLsn && mayHaveHealthyMajority, commitLsn + syncedLsn);
+            && !blocksEveryMajority(
+                stalledCount + followers.countVoters(FollowerStream::isDisconnected));
+    syncTimer.update(
+        nowMillis, commitLsn < writtenLsn && mayHaveHealthyMajority, commitLsn + syncedLsn);
 
     // A stalled disk shows here too, since only durable events are applied.
     long peersAppliedLsn = followers.getAppliedLsn(commitLsn);
@@ -135,7 +138,7 @@ final class Watchdog {
     boolean ownDiskStalled =
         node.log.getSyncWaitMillis(nowMillis) >= node.settings.electionTimeoutMillis();
     return (ownDiskStalled ? 1 : 0)
-            + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
+        + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
   }
 
   /** Returns true if apply lag would delay writes under a successor too. */

@@ -2,9 +2,9 @@ package dev.quorate.replication.simulation;
 
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Runs a range of seeds in parallel, or one seed with its trace: FIRST_SEED SEED_COUNT. */

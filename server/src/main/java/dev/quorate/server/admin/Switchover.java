@@ -26,7 +26,7 @@ final class Switchover {
    * that one batch job does not delay every other client for its whole length.
    */
   private static final List<Integer> DRAIN_TIMEOUTS_MILLIS =
-      List.of(100, 100, 100, 100, 250, 500, 1_000, 2_000);
+      List.of(40, 40, 40, 40, 100, 100, 250, 500, 1_000, 2_000);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);

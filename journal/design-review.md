@@ -1,9 +1,13 @@
 # Design review
 
+There were two reviews. The first used scans, and the [second](#second-review) read the source.
+
+## First review
+
 This is a model review of the code's structure, by a model that had written none of it. The question
 was whether code written in parallel had left oversized files, repeated logic, dead code or switches.
 
-## Method and findings
+### Method and findings
 
 | Check | Result |
 |---|---|
@@ -15,7 +19,7 @@ was whether code written in parallel had left oversized files, repeated logic, d
 
 The scan for unused names matches words, so it misses a dead method that shares its name with a live one.
 
-## Left as it is
+### Left as it is
 
 - `ReadWriteTransaction` implements the whole `Transaction` interface, in short methods that share
   one attempt's state. A split would expose that state between two classes on the commit path.
@@ -24,7 +28,7 @@ The scan for unused names matches words, so it misses a dead method that shares 
   count and the salt length, which the decoy for an unknown user must match. Neither module depends on
   the other, and that is worth more than sharing two constants.
 
-## Gaps closed
+### Gaps closed
 
 - `SHOW max_connections` failed. The value differs between nodes, so the login puts the node's
   effective limit into the session's initial settings, which travel with forwarded statements.
@@ -35,8 +39,72 @@ The scan for unused names matches words, so it misses a dead method that shares 
   session now has 256 MB for them, by the estimate that already limits planning. The limit is for
   each session; there is none for a node's total.
 
-## A flaky test
+### A flaky test
 
 `ProtocolTest` failed once with "Address already in use". The server module's tests asked the kernel
 for an ephemeral port, closed it and bound it later, so another socket could take it in between.
 Three copies of that probe are now `TestPorts`, which picks below the ephemeral range.
+
+## Second review
+
+Another model that had written none of the code read these in full: `pgwire`, `jdbc`, `cli`, the
+scripts and packaging; `sql.parser`, `.system`, `.type`, `.function` and `.codec`; `storage.rows` and
+`.snapshot`; and `server` except for `replica` and `admin`. Each suspicion became a query. About 170
+were compared with PostgreSQL 15, and about 90 that were built to take time or memory ran on a 2 GB node.
+
+### One statement could stop a node
+
+| Statement | Cause | Change |
+|---|---|---|
+| `'a' ~* '[\u0080-\uffff]'` never ended, on an event loop | RE2/J folds case by walking a cycle that mixes its own old tables with the JDK's. From U+1C80 the walk never returns | `RegexCompiler` adds the other cases itself, as PostgreSQL does |
+| `json_strip_nulls` of 5 MB, nested 400 deep, exhausted the heap | Each level kept a copy of its text | One streaming pass |
+| A row or argument list of 100 values of 30 MB exhausted the heap | Each value has a limit, and their sum had none | `HeapGuard` |
+| A jsonb object with one 10 MB key and a million short ones ran for minutes, past its timeout | Each comparison measured both keys | Keys of very different lengths are not measured |
+| `#>` on deep json, `array_position`, `array_replace` and `to_char` with `TH` ran past their timeouts | Loops that charged no work | They charge it, have a limit, or do the work once |
+
+The process exits when the heap is exhausted, and a session repeats a lost first statement on the
+next coordinator. So, by reading, one such write could have stopped one node after another.
+
+There were three options for the sum of large values. Counting the bytes that a statement creates
+would refuse a scan that streams them. Counting live bytes needs a release at every place where the
+executor drops a value. `HeapGuard` asks the collector instead, only for a value of 256 KiB or more,
+and only when the heap is 75% full. Its price is a full collection at that moment, which G1 was
+about to need anyway, and an outcome that depends on what else the node holds.
+
+The first guess for the regular expression was that 5,000 wide ranges were slow to fold. One range hung too.
+
+### Wrong results
+
+| Case | Was |
+|---|---|
+| `SESSION_USER` as a role in DDL | The current role, so after `SET ROLE`, `ALTER ROLE SESSION_USER PASSWORD` changed the wrong one |
+| The JDBC wrapper's `commit()` after a failover | 40001 from its query of the ID, with the transaction left open, so the retry got 25P02 |
+| `SIMILAR TO '[[:alpha:]_]'` and `'[^]%]'` | The first `]` ended the bracket |
+| `'é' ~ '[\W]'` | True |
+| `to_date('2021-366', 'YYYY-DDD')`, `SSSS` of 99999, `FF3` of six digits | The next year, the next day, and no rounding |
+| `interval '1 2'`, `json_object` of four columns, ISO weeks with Gregorian years | Accepted |
+| `split_part` of a text with millions of fields | 54000 |
+| `--cluster` with an underscore in a host name; `--node-id 5000` | Refused; accepted by the option parser |
+
+Left: PostgreSQL prints `5e-324` where Quorate prints `4.9e-324`, limits `to_char` of a float to its
+significant digits, and gives `MSK` its historical offsets.
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| Two JSON mappers, two recursive deletions, two address parsers, two name truncations, two UTF-8 validators, two formats of a zone's abbreviation | One of each |
+| Five methods of 63 to 74 lines | Split |
+| Five SQLSTATEs that nothing used, a branch of `CREATE SCHEMA` that the parser made unreachable, and an unused `Volatility.getCode` beside a copy of its logic | Removed or put to use |
+
+Dead methods were found from the constant pools of the class files, by name and descriptor. Six
+tests have no assertion in their own body; each calls a helper that asserts. The masks of interval
+fields stay in both the parser and `IntervalFormat`: they are six constants of PostgreSQL's.
+
+### Tests on two cores
+
+- `PostgresServer` chose an ephemeral port, ran `initdb`, and only then bound it. It now reserves a
+  `PortRange`. That class had a race too: it probed a range before reserving it, and so could take
+  the port of another cluster's restarting node.
+- The differential schedule gave a statement 100 ms to start waiting, and now reads `quorate_locks`.
+- One test ran a cold `UPDATE` under a statement timeout of 200 ms.

@@ -45,12 +45,25 @@ Every command worked as documented at the first attempt. Two things were unexpla
 | A missing `QUORATE_PASSWORD_FILE` | A picocli stack trace, because a field initializer read the file | It is read when connecting |
 | A `--data-dir` with unrelated files | The node created its files among them, and emptied its `tmp/` | It is refused before any file is created |
 | A file where a directory belongs | The message is a Java exception's name and the path | `server --data-dir` now says that it is not a directory |
-| No password in the environment | pgjdbc's message, which does not name the variable | None yet |
-| `status --http` with the SQL port | "No node answers", with no hint about the port | None yet |
-| Loading with redirected output | Every progress update is printed, on one line | None yet |
+| No password in the environment | pgjdbc's message, which does not name the variable | The message names the address and both variables |
+| `status --http` with the SQL port | "No node answers", with no hint about the port | It says which port to give |
+| Loading with redirected output | Every progress update is printed, on one line | One line a second, as for a backup |
 
 The test of a wrong cluster secret was inconclusive: the node had logged nothing after 4 s, when it
-was stopped.
+was stopped. In a repetition, both nodes logged a warning that names `QUORATE_CLUSTER_SECRET` within
+2 s of listening.
+
+## The systemd unit
+
+systemd was not running on the test machine, so the unit has still not run under it.
+`systemd-analyze verify` (252) accepts it. Its `ExecStart` line ran five loopback nodes from the
+archive as `nobody`, with an empty environment, no home directory, a read-only installation, the
+secrets in files and the options of `quorate.env`. They formed a cluster, psql connected with channel
+binding, and SIGTERM gave the exit code 143 that the unit expects. Reading it found three faults:
+
+- Contradictory options exited with 1, which the unit restarts. They now exit with 2, which it does not.
+- systemd's default limit of five starts in 10 s would leave a node down after a short fault.
+- `%d` needs systemd 251, and Ubuntu 22.04 has 249.
 
 ## Recognizing a data directory
 

@@ -65,10 +65,10 @@ public final class FrontendDecoder {
       }
       return message;
     } catch (ProtocolException error) {
-      return new FrontendMessage.Malformed(error, isSimple(type));
+      return new FrontendMessage.Malformed(error, type);
     } catch (IndexOutOfBoundsException truncated) {
       return new FrontendMessage.Malformed(
-          ProtocolException.violation("insufficient data left in message"), isSimple(type));
+          ProtocolException.violation("insufficient data left in message"), type);
     } finally {
       input.setIndex(end, writerIndex);
     }
@@ -106,10 +106,6 @@ public final class FrontendDecoder {
     byte[] bytes = new byte[length];
     input.readBytes(bytes);
     return bytes;
-  }
-
-  private static boolean isSimple(int type) {
-    return type == 'Q' || type == 'F' || type == 'S';
   }
 
   private static FrontendMessage decodeBody(int type, ByteBuf body) {

@@ -39,9 +39,18 @@ public sealed interface FrontendMessage {
    * A correctly framed message with an invalid body. The stream is still synchronized, so the
    * session reports {@code error} and continues.
    *
-   * @param simple whether the message belongs to the simple protocol, where no Sync follows
+   * @param type the message's type byte
    */
-  record Malformed(ProtocolException error, boolean simple) implements FrontendMessage {}
+  record Malformed(ProtocolException error, int type) implements FrontendMessage {
+    public boolean isSync() {
+      return type == 'S';
+    }
+
+    /** Returns whether ReadyForQuery follows the error, with no Sync in between. */
+    public boolean endsCycle() {
+      return type == 'Q' || type == 'F' || isSync();
+    }
+  }
 
   /** The messages that have no body. */
   enum Signal implements FrontendMessage {

@@ -67,9 +67,11 @@ final class MessageHandler {
     if (message == null) {
       return null;
     }
-    return isSkippingUntilSync && message != Signal.SYNC && message != Signal.TERMINATE
-        ? Steps.DONE
-        : handleMessage(message);
+    boolean endsSkipping =
+        message == Signal.SYNC
+            || message == Signal.TERMINATE
+            || (message instanceof FrontendMessage.Malformed malformed && malformed.isSync());
+    return isSkippingUntilSync && !endsSkipping ? Steps.DONE : handleMessage(message);
   }
 
   /** Reports the failure of the current step, and aborts what the protocol says it aborts. */
@@ -114,7 +116,7 @@ final class MessageHandler {
       // A client learns that COPY has failed only after it has sent more data.
       case FrontendMessage.CopyData _, FrontendMessage.CopyFail _ -> Steps.DONE;
       case FrontendMessage.Malformed malformed -> {
-        isReadyDue = malformed.simple();
+        isReadyDue = malformed.endsCycle();
         throw malformed.error();
       }
     };

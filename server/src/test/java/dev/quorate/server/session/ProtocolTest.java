@@ -319,6 +319,8 @@ class ProtocolTest {
   void malformedMessageFailsOnlyItsOwnCycle() throws IOException {
     assertThat(client.add('B', "truncated").run("SELECT 1").sync()).isEqualTo("E(08P01) Z(I)");
     assertQuery("SELECT 1", "T D(1) C(SELECT 1) Z(I)");
+    assertThat(client.add('B', "truncated").add('S', "body").readUntil('Z'))
+        .isEqualTo("E(08P01) E(08P01) Z(I)");
     assertThat(client.add('?').readUntil('Z')).isEqualTo("E(08P01) EOF");
   }
 

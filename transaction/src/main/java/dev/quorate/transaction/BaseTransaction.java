@@ -36,6 +36,11 @@ abstract class BaseTransaction implements Transaction {
   }
 
   @Override
+  public final void allowDiskReads() {
+    control.allowDiskReads();
+  }
+
+  @Override
   public final void setThrottle(Runnable throttle) {
     control.setThrottle(throttle);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.ByteStrings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Commit {
   private static final long UNASSIGNED = Long.MAX_VALUE;
   private static final int LINEAR_SEARCH_LIMIT = 64;
+  private static final int KEY_WORD_COUNT = 2;
   private static final Comparator<Version> KEY_ORDER =
       (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
@@ -47,6 +49,9 @@ final class Commit {
 
   private volatile Version @Nullable [] sortedVersions;
 
+  /** The start of each change's key, in one array: reading each key would be a cache miss. */
+  private volatile long @Nullable [] keyWords;
+
   Commit(long transactionId) {
     this.transactionId = transactionId;
   }
@@ -58,13 +63,7 @@ final class Commit {
   /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */
   void collectVersions(byte[] from, byte[] to, List<Version> result) {
     if (changes.size() <= LINEAR_SEARCH_LIMIT) {
-      for (Change change : changes) {
-        if (change instanceof Version version
-            && Arrays.compareUnsigned(version.key(), from) >= 0
-            && Arrays.compareUnsigned(version.key(), to) < 0) {
-          result.add(version);
-        }
-      }
+      collectVersionsLinearly(from, to, result);
       return;
     }
     Version[] sorted = getSortedVersions();
@@ -72,6 +71,40 @@ final class Commit {
     for (int index = findLowerBound(sorted, from); index < end; index++) {
       result.add(sorted[index]);
     }
+  }
+
+  /** Reads only the keys whose first words are in the range. See journal/large-data.md. */
+  private void collectVersionsLinearly(byte[] from, byte[] to, List<Version> result) {
+    long[] words = getKeyWords();
+    for (int offset = 0; offset < words.length; offset += KEY_WORD_COUNT) {
+      if (compareWords(words, offset, from) >= 0
+          && compareWords(words, offset, to) <= 0
+          && changes.get(offset / KEY_WORD_COUNT) instanceof Version version
+          && Arrays.compareUnsigned(version.key(), from) >= 0
+          && Arrays.compareUnsigned(version.key(), to) < 0) {
+        result.add(version);
+      }
+    }
+  }
+
+  private long[] getKeyWords() {
+    long[] words = keyWords;
+    if (words == null) {
+      words = new long[changes.size() * KEY_WORD_COUNT];
+      for (int index = 0; index < words.length; index++) {
+        byte[] key = changes.get(index / KEY_WORD_COUNT).key();
+        words[index] = ByteStrings.readWord(key, index % KEY_WORD_COUNT * Long.BYTES);
+      }
+      keyWords = words;
+    }
+    return words;
+  }
+
+  private static int compareWords(long[] words, int offset, byte[] key) {
+    int order = Long.compareUnsigned(words[offset], ByteStrings.readWord(key, 0));
+    return order != 0
+        ? order
+        : Long.compareUnsigned(words[offset + 1], ByteStrings.readWord(key, Long.BYTES));
   }
 
   private Version[] getSortedVersions() {

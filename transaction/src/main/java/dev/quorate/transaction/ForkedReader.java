@@ -1,7 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.BlockingPolicy;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ public final class ForkedReader implements KeyReader, AutoCloseable {
   private static final int REPORT_INTERVAL_ROWS = 2_000;
 
   private final BaseTransaction transaction;
-  private final OpenCursors cursors = new OpenCursors(this, BlockingPolicy.ALWAYS);
+  private final OpenCursors cursors = new OpenCursors(this, DiskPolicy.ALWAYS);
 
   /** All that a read-only transaction sees; null for a read-write one. */
   private final @Nullable RowSnapshot rows;

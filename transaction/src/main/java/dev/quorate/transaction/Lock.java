@@ -1,12 +1,11 @@
 package dev.quorate.transaction;
 
-import java.util.ListIterator;
-import java.util.LinkedList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The holders and the queue of one key's lock. A short queue is in arrival order, and a long one is
  * ordered by {@link LockOwner#getWaitNumber}, so that a transaction which blocks others does not
- * wait through it. A holder that asks for a stronger mode goes to the front. The caller holds this object's monitor for every method.
+ * wait through it. A holder that asks for a stronger mode goes to the front. The caller holds this
+ * object's monitor for every method.
  */
 // A queue can hold thousands of requests, and changes in its middle through an iterator.
 @SuppressWarnings("JdkObsolete")
@@ -83,8 +83,9 @@ abstract class Lock {
   }
 
   /**
-   * Moves {@code request} ahead of those that have waited less, if the queue is long. It passes only
-   * requests of its own mode, so no request gets another blocker and no deadlock forms unnoticed.
+   * Moves {@code request} ahead of those that have waited less, if the queue is long. It passes
+   * only requests of its own mode, so no request gets another blocker and no deadlock forms
+   * unnoticed.
    */
   final void promote(Request request) {
     if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
@@ -100,7 +101,9 @@ abstract class Lock {
     long waitNumber = request.owner().getWaitNumber();
     while (requests.hasPrevious()) {
       Request ahead = requests.previous();
-      if (ahead.owner().getWaitNumber() <= waitNumber || ahead.mode() != request.mode() || isUpgrade(ahead)) {
+      if (ahead.owner().getWaitNumber() <= waitNumber
+          || ahead.mode() != request.mode()
+          || isUpgrade(ahead)) {
         requests.next();
         break;
       }

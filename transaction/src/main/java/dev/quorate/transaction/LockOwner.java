@@ -36,8 +36,8 @@ final class LockOwner {
   private final LockGroup group;
 
   /**
-   * The priority in lock queues: the number of the earliest wait of this transaction, or of one that
-   * it has blocked. A lost update affects only the order of grants.
+   * The priority in lock queues: the number of the earliest wait of this transaction, or of one
+   * that it has blocked. A lost update affects only the order of grants.
    */
   private volatile long waitNumber = Long.MAX_VALUE;
 
@@ -49,7 +49,11 @@ final class LockOwner {
   private @Nullable List<RowEntry> movedEntries;
 
   LockOwner(
-      long transactionId, LockGroup group, Coordinator coordinator, StatementControl control, MemoryAccount memory) {
+      long transactionId,
+      LockGroup group,
+      Coordinator coordinator,
+      StatementControl control,
+      MemoryAccount memory) {
     this.transactionId = transactionId;
     this.group = group;
     this.coordinator = coordinator;

@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.BlockingPolicy;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +13,10 @@ final class OpenCursors {
   private final List<RangeReader> idleRanges = new ArrayList<>(0);
   private final List<ForkedReader> forks = new ArrayList<>(0);
   private final KeyReader owner;
-  private final BlockingPolicy policy;
+  private final DiskPolicy policy;
   private long openedCount;
 
-  OpenCursors(KeyReader owner, BlockingPolicy policy) {
+  OpenCursors(KeyReader owner, DiskPolicy policy) {
     this.owner = owner;
     this.policy = policy;
   }

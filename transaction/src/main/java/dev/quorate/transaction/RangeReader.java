@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.BlockingPolicy;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowIterator;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ final class RangeReader {
   private static final int MIN_ASCENDING_RANGE_COUNT = 32;
   private static final int MAX_STEP_COUNT = 32;
 
-  private final BlockingPolicy policy;
+  private final DiskPolicy policy;
 
   /** Where the current run of ascending ranges began. */
   private byte[] runStart;
@@ -44,7 +44,7 @@ final class RangeReader {
 
   private byte @Nullable [] key;
 
-  RangeReader(byte[] firstKey, BlockingPolicy policy) {
+  RangeReader(byte[] firstKey, DiskPolicy policy) {
     this.policy = policy;
     runStart = firstKey;
     to = firstKey;

@@ -1,7 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.BlockingPolicy;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +24,7 @@ final class Snapshot {
   private final History history;
   private final RowTable rows;
   private final Isolation isolation;
-  private final BlockingPolicy policy;
+  private final DiskPolicy policy;
   private final ReadSet earlierReads = new ReadSet();
   private final ReadSet attemptReads = new ReadSet();
 
@@ -49,7 +49,7 @@ final class Snapshot {
   private int storedReadCount;
   private @Nullable AscendingLookup lookup;
 
-  Snapshot(History history, RowTable rows, Isolation isolation, BlockingPolicy policy) {
+  Snapshot(History history, RowTable rows, Isolation isolation, DiskPolicy policy) {
     this.policy = policy;
     this.history = history;
     this.rows = rows;
@@ -256,7 +256,7 @@ final class Snapshot {
   }
 
   private byte @Nullable [] readStored(byte[] key) {
-    if (lookup == null && policy.isBlocking() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
+    if (lookup == null && policy.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
       lookup = new AscendingLookup(view.rows);
     }
     return lookup == null ? view.rows.get(key, policy) : lookup.get(key);

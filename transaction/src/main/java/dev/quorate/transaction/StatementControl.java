@@ -1,11 +1,11 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.BlockingPolicy;
+import dev.quorate.storage.rows.DiskPolicy;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How the running statement waits, how much it may do without blocking, and its interruption. */
-final class StatementControl implements BlockingPolicy {
+final class StatementControl implements DiskPolicy {
   /** About half a millisecond of cached reads. */
   private static final int NON_BLOCKING_ROW_BUDGET = 400;
 
@@ -13,6 +13,7 @@ final class StatementControl implements BlockingPolicy {
 
   private Runnable throttle = () -> {};
   private boolean blocking = true;
+  private boolean diskReadsAllowed = true;
   private int remainingRows;
 
   /** True from a statement's first attempt to its end, the waits between attempts included. */
@@ -23,10 +24,26 @@ final class StatementControl implements BlockingPolicy {
 
   void setBlocking(boolean blocking) {
     this.blocking = blocking;
+    diskReadsAllowed = blocking;
+  }
+
+  void allowDiskReads() {
+    diskReadsAllowed = true;
   }
 
   @Override
-  public boolean isBlocking() {
+  public boolean mayReadDisk() {
+    return diskReadsAllowed;
+  }
+
+  @Override
+  public void requireDiskAccess() {
+    if (!diskReadsAllowed) {
+      throw WouldBlockException.forDiskRead();
+    }
+  }
+
+  boolean isBlocking() {
     return blocking;
   }
 
@@ -57,8 +74,7 @@ final class StatementControl implements BlockingPolicy {
     }
   }
 
-  @Override
-  public void requireBlocking() {
+  void requireBlocking() {
     if (!blocking) {
       throw new WouldBlockException(null);
     }

@@ -33,6 +33,9 @@ public interface Transaction extends KeyReader {
 
   boolean isBlocking();
 
+  /** Lets non-blocking mode read uncached rows, until the next {@link #setBlocking}. */
+  void allowDiskReads();
+
   /** In blocking mode, runs {@code throttle}, which may pause, after every few thousand rows. */
   void setThrottle(Runnable throttle);
 

@@ -44,8 +44,8 @@ class UncachedReadTest extends TransactionFixture {
     transaction.setBlocking(false);
     assertThatThrownBy(read::get)
         .isInstanceOfSatisfying(
-            WouldBlockException.class, wait -> assertThat(wait.getReadiness()).isNull());
-    transaction.setBlocking(true);
+            WouldBlockException.class, wait -> assertThat(wait.isDiskRead()).isTrue());
+    transaction.allowDiskReads();
     assertThat(read.get()).isEqualTo(expected);
     transaction.setBlocking(false);
     assertThat(read.get()).as("the cached result").isEqualTo(expected);

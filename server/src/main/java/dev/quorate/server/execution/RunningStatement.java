@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one statement to its final reply. It starts on the event loop, where it is run again after
- * each wait, and moves to a worker if it is long. Only on a worker does it send intermediate
- * replies; the worker then stays at most one chunk ahead of the session's requests.
+ * each wait, and moves to a worker if it is long or must read the disk. Only on a worker does it
+ * send intermediate replies; the worker then stays at most one chunk ahead of the session's
+ * requests.
  */
 // Each callback completes a reply, and throws nothing.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -143,21 +144,40 @@ final class RunningStatement implements Supplier<Reply> {
 
   private void runInline() {
     transaction.setBlocking(false);
+    runNonBlocking(true);
+  }
+
+  private void runNonBlocking(boolean isOnEventLoop) {
     Reply reply;
     try (var _ = LargeValueBudget.PROCESS.openScope()) {
       reply = transaction.runStatement(this);
     } catch (WouldBlockException wait) {
       CompletableFuture<?> readiness = wait.getReadiness();
-      if (readiness == null) {
-        moveToWorker();
-      } else {
+      if (readiness != null) {
         readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
+      } else if (!isOnEventLoop) {
+        runBlocking();
+      } else if (wait.isDiskRead()) {
+        runWithDiskReads();
+      } else {
+        moveToWorker();
       }
       return;
     } catch (RuntimeException | Error failure) {
       reply = toReply(failure);
     }
-    sendFinal(reply, true);
+    sendFinal(reply, isOnEventLoop);
+  }
+
+  /** The statement still counts as short: it keeps its plan, and holds no worker in a lock wait. */
+  private void runWithDiskReads() {
+    transaction.allowDiskReads();
+    try {
+      workers.execute(() -> runNonBlocking(false));
+    } catch (SqlException _) {
+      // The limit on long statements must not fail a short one.
+      runNonBlocking(true);
+    }
   }
 
   private void moveToWorker() {

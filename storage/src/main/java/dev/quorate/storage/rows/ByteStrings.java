@@ -1,11 +1,17 @@
 package dev.quorate.storage.rows;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** Hashes byte strings, and encodes them after their length as an unsigned LEB128 number. */
 public final class ByteStrings {
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private ByteStrings() {}
 
   /** Returns a hash for tables in memory. Arrays.hashCode collides on big-endian integers. */
@@ -13,6 +19,20 @@ public final class ByteStrings {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, bytes.length);
     return (int) crc.getValue();
+  }
+
+  /**
+   * Returns eight bytes from {@code offset}, zero-padded. Unsigned words sort as their bytes do.
+   */
+  public static long readWord(byte[] bytes, int offset) {
+    if (bytes.length >= offset + Long.BYTES) {
+      return (long) BIG_ENDIAN_LONG.get(bytes, offset);
+    }
+    long word = 0;
+    for (int index = offset; index < bytes.length; index++) {
+      word |= (bytes[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
+    }
+    return word;
   }
 
   public static int getEncodedSize(byte[] bytes) {

@@ -56,10 +56,10 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    return get(key, BlockingPolicy.ALWAYS);
+    return get(key, DiskPolicy.ALWAYS);
   }
 
-  public byte @Nullable [] get(byte[] key, BlockingPolicy policy) {
+  public byte @Nullable [] get(byte[] key, DiskPolicy policy) {
     long hash = RowCache.hashKey(key);
     byte[] value = cache.get(hash, key, batchNumber);
     if (value == null && !store.keyCeilings.isAboveCeiling(key, batchNumber)) {
@@ -72,7 +72,7 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   /** No batch after {@code lastWrite} wrote {@code key}, which spares most searches of runs. */
-  private byte @Nullable [] readLayers(byte[] key, long lastWrite, BlockingPolicy policy) {
+  private byte @Nullable [] readLayers(byte[] key, long lastWrite, DiskPolicy policy) {
     Layers current = getLayers();
     for (int number = current.runs().length - 1; number >= 0; number--) {
       SortedRun run = current.runs()[number];
@@ -99,27 +99,27 @@ public final class RowSnapshot extends ReferenceCounted {
     store.emptyPrefixes.record(from, end, batchNumber);
   }
 
-  RowStoreException recordReadFailure(RocksDBException cause, BlockingPolicy policy) {
+  RowStoreException recordReadFailure(RocksDBException cause, DiskPolicy policy) {
     if (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Incomplete) {
-      policy.requireBlocking();
+      policy.requireDiskAccess();
     }
     return store.recordReadFailure(cause);
   }
 
   /** Returns an iterator over [{@code from}, {@code to}), which holds its own reference. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse) {
-    return iterate(from, to, reverse, BlockingPolicy.ALWAYS);
+    return iterate(from, to, reverse, DiskPolicy.ALWAYS);
   }
 
   /** The iterator must not be used after {@code policy} has changed. */
-  public RowIterator iterate(byte[] from, byte[] to, boolean reverse, BlockingPolicy policy) {
+  public RowIterator iterate(byte[] from, byte[] to, boolean reverse, DiskPolicy policy) {
     return iterate(from, to, reverse, policy, true);
   }
 
   private RowIterator iterate(
-      byte[] from, byte[] to, boolean reverse, BlockingPolicy policy, boolean fillCache) {
+      byte[] from, byte[] to, boolean reverse, DiskPolicy policy, boolean fillCache) {
     if (store.pipeline.hasPendingDeletion(from, to)) {
-      policy.requireBlocking();
+      policy.requireDiskAccess();
       store.pipeline.drain();
     }
     Layers current = getLayers();
@@ -171,7 +171,7 @@ public final class RowSnapshot extends ReferenceCounted {
     store.pipeline.drain();
     CRC32C crc = new CRC32C();
     long checksum = 0;
-    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, BlockingPolicy.ALWAYS, false)) {
+    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, DiskPolicy.ALWAYS, false)) {
       while (rows.next()) {
         byte[] key = rows.getKey();
         byte[] value = rows.getValue();

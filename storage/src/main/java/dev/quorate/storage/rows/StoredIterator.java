@@ -16,7 +16,7 @@ final class StoredIterator implements AutoCloseable {
 
   private final RowSnapshot snapshot;
   private final ReadOptions readOptions;
-  private final BlockingPolicy policy;
+  private final DiskPolicy policy;
   private final Slice lowerBound;
   private final Slice upperBound;
   private final RocksIterator iterator;
@@ -33,7 +33,7 @@ final class StoredIterator implements AutoCloseable {
       RowSnapshot snapshot,
       RocksDB rocksDb,
       ReadOptions readOptions,
-      BlockingPolicy policy,
+      DiskPolicy policy,
       byte[] from,
       byte[] to,
       boolean reverse) {

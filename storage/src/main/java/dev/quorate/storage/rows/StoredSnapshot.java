@@ -30,7 +30,7 @@ final class StoredSnapshot extends ReferenceCounted {
     cacheOnlyOptions = new ReadOptions(readOptions).setReadTier(ReadTier.BLOCK_CACHE_TIER);
   }
 
-  byte @Nullable [] get(byte[] key, BlockingPolicy policy) throws RocksDBException {
+  byte @Nullable [] get(byte[] key, DiskPolicy policy) throws RocksDBException {
     if (mayReadFiles(policy)) {
       return rocksDb.get(readOptions, key);
     }
@@ -41,19 +41,19 @@ final class StoredSnapshot extends ReferenceCounted {
     }
     byte[] value = holder.getValue();
     if (value == null) {
-      policy.requireBlocking();
+      policy.requireDiskAccess();
     }
     // An uncached index block also yields an empty value.
     return value == null || value.length == 0 ? rocksDb.get(cacheOnlyOptions, key) : value;
   }
 
   /** Returns options with which a read fails as incomplete where {@code policy} forbids waiting. */
-  ReadOptions getReadOptions(BlockingPolicy policy) {
+  ReadOptions getReadOptions(DiskPolicy policy) {
     return mayReadFiles(policy) ? readOptions : cacheOnlyOptions;
   }
 
-  private static boolean mayReadFiles(BlockingPolicy policy) {
-    return INLINE_FILE_READS || policy.isBlocking();
+  private static boolean mayReadFiles(DiskPolicy policy) {
+    return INLINE_FILE_READS || policy.mayReadDisk();
   }
 
   @Override

@@ -25,15 +25,15 @@ class CacheOnlyReadTest {
     private static final long serialVersionUID = 1;
   }
 
-  private static final BlockingPolicy NEVER =
-      new BlockingPolicy() {
+  private static final DiskPolicy NEVER =
+      new DiskPolicy() {
         @Override
-        public boolean isBlocking() {
+        public boolean mayReadDisk() {
           return false;
         }
 
         @Override
-        public void requireBlocking() {
+        public void requireDiskAccess() {
           throw new Refusal();
         }
       };
@@ -93,17 +93,17 @@ class CacheOnlyReadTest {
     }
   }
 
-  private <T> T readWithRetry(Function<BlockingPolicy, T> read) {
+  private <T> T readWithRetry(Function<DiskPolicy, T> read) {
     try {
       return read.apply(NEVER);
     } catch (Refusal _) {
       refusalCount++;
-      return read.apply(BlockingPolicy.ALWAYS);
+      return read.apply(DiskPolicy.ALWAYS);
     }
   }
 
   private static int countRows(
-      RowSnapshot snapshot, int table, int first, boolean reverse, BlockingPolicy policy) {
+      RowSnapshot snapshot, int table, int first, boolean reverse, DiskPolicy policy) {
     int rowCount = 0;
     try (RowIterator iterator =
         snapshot.iterate(encodeKey(table, first), encodeKey(table, first + 150), reverse, policy)) {

@@ -5,47 +5,12 @@
 #   compare.sh [ROUNDS] [SECONDS]    default 3 rounds of 30 s
 set -euo pipefail
 benchmark_directory=$(dirname "$(readlink -f "$0")")
-quorate=$benchmark_directory/../bin/quorate
+# shellcheck source=benchmarks/servers.sh
+source "$benchmark_directory/servers.sh"
 ledger=$benchmark_directory/ledger/ledger.sh
 round_count=${1:-3}
 seconds=${2:-30}
 warmup_seconds=${WARMUP:-15}
-base_port=${BASE_PORT:-15400}
-work_directory=$(mktemp -d)
-chmod 755 "$work_directory"
-dev_pid=
-
-start_quorate() {
-    local ready_line
-    "$quorate" dev --data-dir "$work_directory/quorate" --sql-port "$base_port" ${MEMORY:+--memory "$MEMORY"} \
-        >"$work_directory/dev.out" &
-    dev_pid=$!
-    until ready_line=$(grep '^Ready' "$work_directory/dev.out"); do
-        kill -0 "$dev_pid"
-        sleep 0.2
-    done
-    [[ $ready_line =~ Node\ ([0-9]) ]]
-    port=$((base_port + BASH_REMATCH[1] - 1)) user=quorate
-    client_count=${QUORATE_CLIENTS:-128} rate=${QUORATE_RATE:-}
-}
-
-start_postgresql() {
-    "$benchmark_directory/ledger/postgres-peer.sh" start "$work_directory/postgresql" "$base_port" >/dev/null
-    port=$base_port user=postgres
-    client_count=${POSTGRESQL_CLIENTS:-64} rate=${POSTGRESQL_RATE:-}
-}
-
-stop_servers() {
-    if [[ -n $dev_pid ]]; then
-        kill "$dev_pid" || true
-        wait "$dev_pid" || true
-        dev_pid=
-        rm -rf "$work_directory/quorate"
-    fi
-    if [[ -d $work_directory/postgresql ]]; then
-        "$benchmark_directory/ledger/postgres-peer.sh" stop "$work_directory/postgresql"
-    fi
-}
 
 # Prints the machine's total and stolen CPU ticks.
 read_cpu_ticks() { awk '$1 == "cpu" { print $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9, $9 }' /proc/stat; }
@@ -70,11 +35,14 @@ measure_with_jdbc() {
     echo "${output##*$'\n'}"
 }
 
-trap 'stop_servers; rm -rf "$work_directory"' EXIT
 for ((round = 1; round <= round_count; round++)); do
     for system in quorate postgresql; do
-        "start_$system"
-        conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
+        start_servers "$system"
+        if [[ $system == quorate ]]; then
+            client_count=${QUORATE_CLIENTS:-128} rate=${QUORATE_RATE:-}
+        else
+            client_count=${POSTGRESQL_CLIENTS:-64} rate=${POSTGRESQL_RATE:-}
+        fi
         "$ledger" load "$conninfo" "${SHIPMENTS:-1000000}"
         "measure_with_${DRIVER:-pgbench}" >"$work_directory/result" || { cat "$work_directory/result"; exit 1; }
         echo "round=$round system=$system clients=$client_count $(<"$work_directory/result")"

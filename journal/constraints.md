@@ -28,3 +28,14 @@ the opposite order would deadlock with them. A concurrent change to the entry re
 
 `benchmarks/writes.sql` measured 232-319 ms for 50,000 upserts (PostgreSQL: 433-556), and 300-395 ms
 for a deletion that cascades to 50,000 rows (197-223).
+
+**A deferrable unique key is a non-unique index and a later check.** Two rows may share a value for a
+while, so the entries end in the row's locator, and the planner, `ON CONFLICT` and foreign keys do not
+take the index for unique. The check locks the value's prefix, which is no entry's key, and counts the entries under it.
+Of two transactions that insert one value, the second to check waits for the first and then sees both.
+A deferrable primary key is refused, because the key is where the row is stored.
+
+**`MERGE` chooses its clause on the snapshot, and locks only what it writes.** PostgreSQL re-evaluates the
+join for a row that changed meanwhile. Here the join has recorded its reads, so the ordinary rerun does
+that for the whole statement. It also covers a key that was absent and has since been inserted, so two
+concurrent upserts by `MERGE` both succeed, where PostgreSQL fails one with 23505.

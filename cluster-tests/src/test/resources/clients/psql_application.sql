@@ -26,3 +26,5 @@ SELECT count(*) AS customer_count FROM customer \gset
 SELECT id, name, credit * 2 AS doubled FROM customer \gdesc
 \set FETCH_COUNT 2
 SELECT name, credit FROM customer ORDER BY name;
+ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO quorate_reader;
+\ddp

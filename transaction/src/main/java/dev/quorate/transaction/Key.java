@@ -3,12 +3,15 @@ package dev.quorate.transaction;
 import dev.quorate.storage.rows.ByteStrings;
 import java.util.Arrays;
 
-/** A key for hash maps. It is comparable, so that colliding keys cost logarithmic time. */
-final class Key implements Comparable<Key> {
+/**
+ * A key for hash maps, where a ByteBuffer would give consecutive integers few distinct hash codes.
+ * It is comparable, so that colliding keys cost logarithmic time.
+ */
+public final class Key implements Comparable<Key> {
   final byte[] bytes;
   private final int hash;
 
-  Key(byte[] bytes) {
+  public Key(byte[] bytes) {
     this.bytes = bytes;
     // A CRC and the hash maps' bit spreading are both linear, so consecutive keys would share few
     // buckets. The multiplication is not; see journal/bulk-and-scan-speed.md.

@@ -113,6 +113,12 @@ final class Snapshot {
     closeLookup();
   }
 
+  void forgetReadsIfReadCommitted() {
+    if (isolation == Isolation.READ_COMMITTED) {
+      attemptReads.clear();
+    }
+  }
+
   void recordKey(Key key, long columnMask) {
     attemptReads.addKey(key, columnMask);
   }

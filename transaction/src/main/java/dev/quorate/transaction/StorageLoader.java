@@ -49,8 +49,12 @@ public final class StorageLoader {
     }
   }
 
-  /** Makes the keys so far visible to the statement, and moves its snapshot to the last commit. */
+  /**
+   * Makes the keys so far visible to the statement, and moves its snapshot to the last commit. The
+   * statement must have read all its input, which at READ COMMITTED then needs no validation.
+   */
   public void flush() {
+    snapshot.forgetReadsIfReadCommitted();
     if (!batch.isEmpty()) {
       commitBatch();
     }

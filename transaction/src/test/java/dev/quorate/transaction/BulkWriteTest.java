@@ -6,6 +6,8 @@ import dev.quorate.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkWriteTest extends TransactionFixture {
   private static final int KEY_COUNT = 100_000;
@@ -59,6 +61,30 @@ class BulkWriteTest extends TransactionFixture {
     add(next, KEY_COUNT - 1, 1);
     next.commit().join();
     assertThat(readCommittedRows()).containsEntry(KEY_COUNT - 1, (long) KEY_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void changeToTheInputOfALoadFailsItOnlyIfSerializable(Isolation isolation) {
+    commitValue(-1, 0);
+    Transaction publisher = database.begin(isolation);
+    Runnable statement =
+        () ->
+            run(
+                publisher,
+                () -> {
+                  publisher.get(encodeKey(-1), VALUE_COLUMN);
+                  commitValue(-1, 1);
+                  loadKeys(publisher);
+                });
+
+    if (isolation == Isolation.SERIALIZABLE) {
+      assertFails(Reason.SERIALIZATION_FAILURE, statement);
+    } else {
+      statement.run();
+      assertThat(get(publisher, 5)).isEqualTo(5);
+    }
+    publisher.rollback();
   }
 
   private static void loadKeys(Transaction transaction) {

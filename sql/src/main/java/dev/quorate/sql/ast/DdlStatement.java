@@ -170,6 +170,9 @@ public sealed interface DdlStatement extends Statement {
       boolean grantOption)
       implements DdlStatement {}
 
+  /** {@code ALTER DEFAULT PRIVILEGES}; the objects of {@code grant} are those of IN SCHEMA. */
+  record AlterDefaultPrivileges(List<String> roles, Grant grant) implements DdlStatement {}
+
   /** {@code GRANT} or {@code REVOKE} of membership in {@code roles}. */
   record GrantRole(boolean revoke, List<String> roles, List<String> grantees, boolean adminOption)
       implements DdlStatement {}

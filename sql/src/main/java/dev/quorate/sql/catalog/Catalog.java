@@ -5,6 +5,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -126,6 +127,28 @@ public final class Catalog {
 
   public @Nullable Relation findRelation(int schemaOid, String name) {
     return findByName(Relation.class, schemaOid, name);
+  }
+
+  public @Nullable DefaultPrivileges findDefaultPrivileges(
+      int ownerOid, int schemaOid, DefaultPrivileges.Target target) {
+    return findByName(
+        DefaultPrivileges.class,
+        CatalogMaps.GLOBAL_SCOPE,
+        DefaultPrivileges.createName(ownerOid, schemaOid, target));
+  }
+
+  /** Returns the ACL of a new object of {@code ownerOid} in {@code schemaOid}. */
+  public Acl createAcl(int ownerOid, int schemaOid, DefaultPrivileges.Target target) {
+    Acl acl = Acl.ownedBy(ownerOid);
+    for (int scope : new int[] {DefaultPrivileges.ANY_SCHEMA, schemaOid}) {
+      DefaultPrivileges defaults = findDefaultPrivileges(ownerOid, scope, target);
+      if (defaults != null) {
+        for (Map.Entry<Integer, Set<Privilege>> grant : defaults.acl().grants().entrySet()) {
+          acl = acl.grant(grant.getKey(), grant.getValue());
+        }
+      }
+    }
+    return acl;
   }
 
   public @Nullable EnumType findEnum(int schemaOid, String name) {

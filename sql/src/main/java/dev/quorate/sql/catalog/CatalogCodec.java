@@ -28,9 +28,10 @@ final class CatalogCodec {
   private static final int FORMAT_VERSION = 1;
 
   /**
-   * Adds {@link Index#deferral}. Only a record that needs it has it, so older nodes read the rest.
+   * Adds {@link Index#deferral} and {@link DefaultPrivileges}. Only a record that needs it has this
+   * version, so that during a rolling upgrade older nodes read all others.
    */
-  private static final int DEFERRAL_FORMAT_VERSION = 2;
+  private static final int EXTENDED_FORMAT_VERSION = 2;
 
   private static final int HEADER_LENGTH = 2;
 
@@ -44,7 +45,8 @@ final class CatalogCodec {
           View.class,
           Sequence.class,
           Comment[].class,
-          Database.class);
+          Database.class,
+          DefaultPrivileges.class);
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -59,10 +61,11 @@ final class CatalogCodec {
 
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    boolean hasDeferral =
-        record instanceof Table table
-            && table.indexes().stream().anyMatch(index -> index.deferral() != null);
-    output.write(hasDeferral ? DEFERRAL_FORMAT_VERSION : FORMAT_VERSION);
+    boolean isExtended =
+        record instanceof DefaultPrivileges
+            || (record instanceof Table table
+                && table.indexes().stream().anyMatch(index -> index.deferral() != null));
+    output.write(isExtended ? EXTENDED_FORMAT_VERSION : FORMAT_VERSION);
     output.write(KINDS.indexOf(record.getClass()));
     try {
       MAPPER.writeValue(output, record);
@@ -73,12 +76,12 @@ final class CatalogCodec {
   }
 
   static Class<?> getKind(byte[] encoded) {
-    if (encoded[0] < FORMAT_VERSION || encoded[0] > DEFERRAL_FORMAT_VERSION) {
+    if (encoded[0] < FORMAT_VERSION || encoded[0] > EXTENDED_FORMAT_VERSION) {
       throw new IllegalStateException(
           "catalog format version is "
               + encoded[0]
               + "; expected at most "
-              + DEFERRAL_FORMAT_VERSION);
+              + EXTENDED_FORMAT_VERSION);
     }
     return KINDS.get(encoded[1]);
   }

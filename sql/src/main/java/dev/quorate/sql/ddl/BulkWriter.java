@@ -3,16 +3,15 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.ddl.EntrySorter.Entry;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.RowKeys;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.executor.Sorter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
-import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.StorageLoader;
@@ -62,8 +61,7 @@ final class BulkWriter {
   /** The highest key written so far: of each secondary index, and last of the rows. */
   private final byte[][] highestKeys;
 
-  /** Holds rows of key, value and line number. */
-  private final Sorter sorter;
+  private final EntrySorter sorter;
 
   private long transactionalBytes;
   private @Nullable StorageLoader loader;
@@ -82,7 +80,7 @@ final class BulkWriter {
             .toList();
     this.storageIds = storageIds;
     highestKeys = new byte[secondaryIndexes.size() + 1][0];
-    sorter = Sorter.createByFirstColumn(List.of(Types.BYTEA, Types.BYTEA, Types.INT8), context);
+    sorter = new EntrySorter(context);
   }
 
   /** Stores {@code table}, whose storage IDs are all new and lowest for its rows, to be filled. */
@@ -142,7 +140,7 @@ final class BulkWriter {
 
   /** Writes all entries, and makes them visible to the statement. */
   void finish(DuplicateReporter reporter) {
-    for (Object[] entry = sorter.takeRow(); entry != null; ) {
+    for (Entry entry = sorter.takeEntry(); entry != null; ) {
       entry = writeSortedIndex(entry, reporter);
     }
     sorter.close();
@@ -162,28 +160,28 @@ final class BulkWriter {
       highestKeys[indexNumber] = key;
       write(key, value);
     } else {
-      sorter.add(new Object[] {key, value, lineNumber});
+      sorter.add(key, value, lineNumber);
     }
   }
 
   /** Writes the sorted entries of {@code first}'s index, and returns the entry after them. */
-  private Object @Nullable [] writeSortedIndex(Object[] first, DuplicateReporter reporter) {
-    int storageId = KeySpace.getId((byte[]) first[0]);
+  private @Nullable Entry writeSortedIndex(Entry first, DuplicateReporter reporter) {
+    int storageId = KeySpace.getId(first.key());
     Index index =
         expressions.getTable().indexes().stream()
             .filter(candidate -> candidate.storageId() == storageId)
             .findFirst()
             .orElse(null);
     // Only a unique index has equal keys to look for among the entries that are already written.
-    byte[] from = (byte[]) first[0];
+    byte[] from = first.key();
     byte[] to = index != null && index.isUnique() ? KeySpace.DATA.getPrefix(storageId + 1) : from;
     flush();
     try (KeyCursor written = transaction.scanWithoutValidation(from, to, false)) {
       boolean hasWritten = written.next();
       byte[] previousKey = null;
-      Object[] entry = first;
-      while (entry != null && KeySpace.getId((byte[]) entry[0]) == storageId) {
-        byte[] key = (byte[]) entry[0];
+      Entry entry = first;
+      while (entry != null && KeySpace.getId(entry.key()) == storageId) {
+        byte[] key = entry.key();
         while (hasWritten && Arrays.compareUnsigned(written.getKey(), key) < 0) {
           hasWritten = written.next();
         }
@@ -191,9 +189,9 @@ final class BulkWriter {
             || (hasWritten && Arrays.equals(key, written.getKey()))) {
           throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
         }
-        write(key, (byte[]) entry[1]);
+        write(key, entry.value());
         previousKey = key;
-        entry = sorter.takeRow();
+        entry = sorter.takeEntry();
       }
       return entry;
     }
@@ -225,12 +223,12 @@ final class BulkWriter {
     return layout.getRowCodec().decode(Objects.requireNonNull(value));
   }
 
-  private SqlException createDuplicateError(
-      Index index, Object[] entry, DuplicateReporter reporter) {
+  private SqlException createDuplicateError(Index index, Entry entry, DuplicateReporter reporter) {
     // Rows sort before index entries, so the entry's row has been flushed.
-    byte[] value = (byte[]) entry[1];
+    byte[] value = entry.value();
     Object[] row = index.isPrimary() ? layout.getRowCodec().decode(value) : readRow(value);
-    return reporter.createError(context, new IndexWriter(expressions, index), row, (Long) entry[2]);
+    return reporter.createError(
+        context, new IndexWriter(expressions, index), row, entry.lineNumber());
   }
 
   private void write(byte[] key, byte[] value) {

@@ -7,10 +7,12 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
@@ -72,8 +74,8 @@ final class DdlContext {
     return statementContext.getCurrentRole();
   }
 
-  Acl createAcl() {
-    return Acl.ownedBy(getCurrentRole().oid());
+  Acl createAcl(Schema schema, DefaultPrivileges.Target target) {
+    return getCatalog().createAcl(getCurrentRole().oid(), schema.oid(), target);
   }
 
   Table getTable(int oid) {

@@ -51,6 +51,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.Truncate truncate -> Truncation.truncate(context, truncate);
       case DdlStatement.Comment comment -> setComment(context, comment);
       case DdlStatement.Grant grant -> Grants.apply(context, grant);
+      case DdlStatement.AlterDefaultPrivileges alter -> Grants.alterDefaults(context, alter);
       case DdlStatement.GrantRole grant -> RoleDdl.grant(context, grant);
       case DdlStatement.CreateDatabase _, DdlStatement.Drop _ ->
           throw SqlException.unsupported(command)
@@ -97,6 +98,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.Drop drop -> "DROP " + drop.kind();
       case DdlStatement.Reindex _ -> "REINDEX";
       case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
+      case DdlStatement.AlterDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
       case DdlStatement.Comment _ -> "COMMENT";
       case DdlStatement.Grant grant -> grant.revoke() ? "REVOKE" : "GRANT";
       case DdlStatement.GrantRole grant -> grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE";

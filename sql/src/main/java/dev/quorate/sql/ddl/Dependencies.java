@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
@@ -61,6 +62,11 @@ final class Dependencies {
   List<Item> findOwnedItems(Item item) {
     List<Item> owned = new ArrayList<>();
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
+      if (catalog.find(Schema.class, item.oid()) != null) {
+        catalog.list(DefaultPrivileges.class).stream()
+            .filter(defaults -> defaults.schemaOid() == item.oid())
+            .forEach(defaults -> owned.add(Item.of(defaults)));
+      }
       return owned;
     }
     boolean isColumn = item.part() == Part.COLUMN;

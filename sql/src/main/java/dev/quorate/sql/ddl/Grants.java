@@ -4,11 +4,14 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.error.SqlException;
@@ -29,14 +32,7 @@ final class Grants {
   private Grants() {}
 
   static void apply(DdlContext context, DdlStatement.Grant statement) {
-    if (statement.grantOption()) {
-      throw SqlException.unsupported("GRANT OPTION");
-    }
-    List<Integer> granteeOids =
-        statement.grantees().stream()
-            .map(name ->
-                name.equals("public") ? Acl.PUBLIC : context.resolveOwnerOrGrantee(name).oid())
-            .toList();
+    List<Integer> granteeOids = resolveGrantees(context, statement);
     for (CatalogObject target : resolveTargets(context, statement)) {
       if (statement.revoke()
           && (target instanceof EnumType
@@ -45,22 +41,81 @@ final class Grants {
         throw SqlException.unsupported("revoking CONNECT, TEMPORARY or the USAGE of a type");
       }
       if (!(target instanceof EnumType)) {
-        Set<Privilege> privileges = resolvePrivileges(statement.privileges(), target);
+        ObjectKind kind =
+            switch (target) {
+              case Database _ -> ObjectKind.DATABASE;
+              case Schema _ -> ObjectKind.SCHEMA;
+              case Sequence _ -> ObjectKind.SEQUENCE;
+              default -> ObjectKind.TABLE;
+            };
+        Set<Privilege> privileges = resolvePrivileges(statement.privileges(), kind);
         ObjectAlteration.changeAcl(
-            context,
-            target,
-            old -> {
-              Acl acl = old;
-              for (int granteeOid : granteeOids) {
-                acl =
-                    statement.revoke()
-                        ? acl.revoke(granteeOid, privileges)
-                        : acl.grant(granteeOid, privileges);
-              }
-              return acl;
-            });
+            context, target, acl -> changeAcl(acl, statement.revoke(), granteeOids, privileges));
       }
     }
+  }
+
+  /** Executes ALTER DEFAULT PRIVILEGES. */
+  static void alterDefaults(DdlContext context, DdlStatement.AlterDefaultPrivileges statement) {
+    DdlStatement.Grant grant = statement.grant();
+    List<Integer> granteeOids = resolveGrantees(context, grant);
+    List<Role> owners = statement.roles().stream().map(context::resolveOwnerOrGrantee).toList();
+    owners.forEach(context::requireMember);
+    List<Integer> schemaOids =
+        grant.objects().isEmpty()
+            ? List.of(DefaultPrivileges.ANY_SCHEMA)
+            : grant.objects().stream()
+                .map(name -> ObjectLookup.resolve(context, ObjectKind.SCHEMA, name).oid())
+                .toList();
+    if (grant.kind() == ObjectKind.SCHEMA && !grant.objects().isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION,
+          "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
+    }
+    if (schemaOids.contains(Catalog.TEMPORARY_SCHEMA_OID)) {
+      throw SqlException.unsupported("a default privilege in the temporary schema");
+    }
+    if (grant.kind() == ObjectKind.TYPE) {
+      // Every role may use every type.
+      if (grant.revoke()) {
+        throw SqlException.unsupported("revoking the USAGE of types");
+      }
+      return;
+    }
+    Set<Privilege> privileges = resolvePrivileges(grant.privileges(), grant.kind());
+    DefaultPrivileges.Target target = DefaultPrivileges.Target.valueOf(grant.kind() + "S");
+    for (Role owner : owners) {
+      for (int schemaOid : schemaOids) {
+        DefaultPrivileges old =
+            context.getCatalog().findDefaultPrivileges(owner.oid(), schemaOid, target);
+        Acl oldAcl = old == null ? Acl.ownedBy(owner.oid()) : old.acl();
+        Acl acl = changeAcl(oldAcl, grant.revoke(), granteeOids, privileges);
+        if (!acl.grants().isEmpty()) {
+          int oid = old == null ? context.editor.allocateId() : old.oid();
+          context.editor.put(new DefaultPrivileges(oid, schemaOid, target, acl));
+        } else if (old != null) {
+          context.editor.remove(old.oid());
+        }
+      }
+    }
+  }
+
+  private static List<Integer> resolveGrantees(DdlContext context, DdlStatement.Grant statement) {
+    if (statement.grantOption()) {
+      throw SqlException.unsupported("GRANT OPTION");
+    }
+    return statement.grantees().stream()
+        .map(name -> name.equals("public") ? Acl.PUBLIC : context.resolveOwnerOrGrantee(name).oid())
+        .toList();
+  }
+
+  private static Acl changeAcl(
+      Acl old, boolean revokes, List<Integer> granteeOids, Set<Privilege> privileges) {
+    Acl acl = old;
+    for (int granteeOid : granteeOids) {
+      acl = revokes ? acl.revoke(granteeOid, privileges) : acl.grant(granteeOid, privileges);
+    }
+    return acl;
   }
 
   private static List<CatalogObject> resolveTargets(
@@ -89,12 +144,12 @@ final class Grants {
     return targets;
   }
 
-  private static Set<Privilege> resolvePrivileges(List<String> names, CatalogObject target) {
+  private static Set<Privilege> resolvePrivileges(List<String> names, ObjectKind kind) {
     Set<Privilege> applicable =
-        switch (target) {
-          case Database _ -> EnumSet.of(Privilege.CREATE);
-          case Schema _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
-          case Sequence _ -> EnumSet.of(Privilege.USAGE, Privilege.SELECT, Privilege.UPDATE);
+        switch (kind) {
+          case DATABASE -> EnumSet.of(Privilege.CREATE);
+          case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+          case SEQUENCE -> EnumSet.of(Privilege.USAGE, Privilege.SELECT, Privilege.UPDATE);
           default -> EnumSet.range(Privilege.INSERT, Privilege.TRIGGER);
         };
     if (names.isEmpty()) {
@@ -102,7 +157,7 @@ final class Grants {
     }
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
     for (String name : names) {
-      if (!(target instanceof Database && UNIVERSAL_DATABASE_PRIVILEGES.contains(name))) {
+      if (!(kind == ObjectKind.DATABASE && UNIVERSAL_DATABASE_PRIVILEGES.contains(name))) {
         privileges.add(
             applicable.stream()
                 .filter(privilege -> privilege.name().equalsIgnoreCase(name))
@@ -112,9 +167,8 @@ final class Grants {
                         SqlState.INVALID_GRANT_OPERATION,
                         "invalid privilege type "
                             + name.toUpperCase(Locale.ROOT)
-                            + " for \""
-                            + target.name()
-                            + "\"")));
+                            + " for "
+                            + kind.name().toLowerCase(Locale.ROOT))));
       }
     }
     return privileges;

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -64,6 +65,7 @@ final class RoleDdl {
             case Relation relation -> relation.acl();
             case Schema schema -> schema.acl();
             case Database database -> database.acl();
+            case DefaultPrivileges defaults -> defaults.acl();
             case EnumType type -> Acl.ownedBy(type.ownerOid());
             default -> null;
           };

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -21,7 +22,12 @@ final class SchemaDdl {
     context.requireMember(owner);
     String name = statement.name().equals(statement.owner()) ? owner.name() : statement.name();
     if (checkNewName(context, name, statement.ifNotExists())) {
-      context.editor.put(new Schema(context.editor.allocateId(), name, Acl.ownedBy(owner.oid())));
+      Acl acl =
+          context
+              .getCatalog()
+              .createAcl(
+                  owner.oid(), DefaultPrivileges.ANY_SCHEMA, DefaultPrivileges.Target.SCHEMAS);
+      context.editor.put(new Schema(context.editor.allocateId(), name, acl));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.SequenceOption;
 import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -30,7 +31,7 @@ final class SequenceDdl {
           context,
           schema.oid(),
           statement.name().name(),
-          context.createAcl(),
+          context.createAcl(schema, DefaultPrivileges.Target.SEQUENCES),
           Types.INT8,
           null,
           statement.options());
@@ -59,7 +60,10 @@ final class SequenceDdl {
         context,
         table.schemaOid(),
         name,
-        Acl.ownedBy(table.acl().ownerOid()),
+        context
+            .getCatalog()
+            .createAcl(
+                table.acl().ownerOid(), table.schemaOid(), DefaultPrivileges.Target.SEQUENCES),
         type,
         new Sequence.Owner(table.oid(), position, isIdentity),
         options);

@@ -12,22 +12,15 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
-import dev.quorate.transaction.KeyCursor;
-import java.nio.ByteBuffer;
+import dev.quorate.transaction.Key;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
 final class StorageBuilder {
-  /** A long scan keeps its snapshot recent, so that the transaction's reads can be validated. */
-  private static final int REFRESH_INTERVAL_ROWS = 16_384;
-
   private static final int MAX_REMEMBERED_KEY_COUNT = 200_000;
 
   private StorageBuilder() {}
@@ -36,8 +29,8 @@ final class StorageBuilder {
   static void buildIndex(DdlContext context, Table table, Index index) {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
-    scanRows(
-        context, table, columns, (cursor, row) -> output.addIndexEntries(cursor.getKey(), row, 0));
+    TableSweep.visitRows(
+        context, table, columns, (key, _, row) -> output.addIndexEntries(key, row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
@@ -54,10 +47,10 @@ final class StorageBuilder {
 
     ExecutionContext execution = context.createExecutionContext();
     BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
-    scanAllColumns(
+    TableSweep.visitAllColumns(
         context,
         oldTable,
-        oldRow -> {
+        (_, _, oldRow) -> {
           Object[] row = transform.apply(oldRow);
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
@@ -81,15 +74,15 @@ final class StorageBuilder {
     BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
     BitSet columns = output.getKeyColumns();
     int[] positions = columns.stream().toArray();
-    scanRows(
+    TableSweep.visitRows(
         context,
         oldTable,
         columns,
-        (cursor, row) -> {
+        (_, value, row) -> {
           for (int position : positions) {
             checkNotNull(execution, newTable, position, row);
           }
-          output.addEncodedRow(row, cursor.getValue(), 0);
+          output.addEncodedRow(row, value, 0);
         });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     context.discardStorage(oldTable);
@@ -112,17 +105,18 @@ final class StorageBuilder {
     ExecutionContext execution = context.createExecutionContext();
     BitSet columns = new BitSet();
     columns.set(position);
-    scanRows(context, table, columns, (_, row) -> checkNotNull(execution, table, position, row));
+    TableSweep.visitRows(
+        context, table, columns, (_, _, row) -> checkNotNull(execution, table, position, row));
   }
 
   static void validateCheck(DdlContext context, Table table, Constraint.Check check) {
     ExecutionContext execution = context.createExecutionContext();
     Scalar condition = context.createExpressions(table).compileCheck(check.expression());
-    scanRows(
+    TableSweep.visitRows(
         context,
         table,
         Scalars.getSlots(condition),
-        (_, row) -> {
+        (_, _, row) -> {
           if (condition.evaluate(row, execution) instanceof Boolean holds && !holds) {
             String message =
                 "check constraint \""
@@ -143,16 +137,16 @@ final class StorageBuilder {
     ForeignKeyMapping mapping = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
     BitSet columns = new BitSet();
     foreignKey.columns().forEach(columns::set);
-    Set<ByteBuffer> foundKeys = new HashSet<>();
-    scanRows(
+    Set<Key> foundKeys = new HashSet<>();
+    TableSweep.visitRows(
         context,
         table,
         columns,
-        (_, row) -> {
+        (_, _, row) -> {
           ForeignKeyMapping.Reference reference = mapping.fromChildRow(execution, row);
           if (reference == null) {
             mapping.checkNulls(execution, row);
-          } else if (foundKeys.add(ByteBuffer.wrap(reference.key()))) {
+          } else if (foundKeys.add(new Key(reference.key()))) {
             if (context.transaction.get(reference.key(), ColumnMasks.NONE) == null) {
               throw mapping.createMissingParentError(execution, reference);
             }
@@ -175,34 +169,6 @@ final class StorageBuilder {
               + "\" contains null values";
       throw Violations.create(context, SqlState.NOT_NULL_VIOLATION, table, message, null)
           .with(SqlException.Field.COLUMN, column.name());
-    }
-  }
-
-  static void scanAllColumns(DdlContext context, Table table, Consumer<Object[]> visitor) {
-    BitSet columns = new BitSet();
-    table.getLivePositions().forEach(columns::set);
-    scanRows(context, table, columns, (_, row) -> visitor.accept(row));
-  }
-
-  /** Passes {@code visitor} the cursor on each row, and a new array with its {@code columns}. */
-  private static void scanRows(
-      DdlContext context, Table table, BitSet columns, BiConsumer<KeyCursor, Object[]> visitor) {
-    if (context.isKnownEmpty(table)) {
-      return;
-    }
-    TableLayout layout = new TableLayout(table);
-    int[] positions = columns.stream().toArray();
-    try (KeyCursor cursor =
-        context.transaction.scanWithoutValidation(
-            layout.getStartKey(), layout.getEndKey(), false)) {
-      for (long rowCount = 1; cursor.next(); rowCount++) {
-        if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
-          context.transaction.refreshSnapshot();
-        }
-        Object[] row = new Object[table.columns().size()];
-        layout.getRowCodec().decodeColumns(cursor.getValue(), positions, row, 0);
-        visitor.accept(cursor, row);
-      }
     }
   }
 }

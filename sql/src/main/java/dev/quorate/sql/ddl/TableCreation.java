@@ -4,7 +4,9 @@ import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
@@ -84,8 +86,9 @@ final class TableCreation {
     StoredExpressions.requireNoParameters(statement.query());
     ExecutionContext execution = context.createExecutionContext();
     NameResolver resolver = execution.createResolver();
-    DataPlan plan =
-        new DataPlan(DmlPlanner.createBinder(execution, resolver, List.of()), statement.query());
+    Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
+    binder.enableCustomPlans();
+    DataPlan plan = new DataPlan(binder, statement.query());
     for (Column column :
         ColumnDefinitions.fromResult(plan.getQueryPlan().columns(), statement.columnNames())) {
       table = ColumnDefinitions.append(table, column);
@@ -130,7 +133,7 @@ final class TableCreation {
         oid,
         schema.oid(),
         name.name(),
-        context.createAcl(),
+        context.createAcl(schema, DefaultPrivileges.Target.TABLES),
         context.editor.allocateId(),
         List.of(),
         List.of(),

@@ -8,6 +8,7 @@ import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -74,7 +75,7 @@ final class ViewDdl {
               context.editor.allocateId(),
               schema.oid(),
               name,
-              context.createAcl(),
+              context.createAcl(schema, DefaultPrivileges.Target.TABLES),
               columns,
               text,
               references));

@@ -15,9 +15,9 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Representation;
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -141,14 +141,14 @@ public final class ForeignKeyMapping {
       }
       return;
     }
-    Map<ByteBuffer, Reference> byKey = new HashMap<>();
-    references.forEach(reference -> byKey.put(ByteBuffer.wrap(reference.key()), reference));
+    Map<Key, Reference> byKey = new HashMap<>();
+    references.forEach(reference -> byKey.put(new Key(reference.key()), reference));
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(
             childLayout.getStartKey(), childLayout.getEndKey(), false)) {
       while (cursor.next()) {
         Reference actual = fromStoredChild(context, cursor.getValue());
-        Reference match = actual == null ? null : byKey.get(ByteBuffer.wrap(actual.key()));
+        Reference match = actual == null ? null : byKey.get(new Key(actual.key()));
         if (match != null) {
           visitor.accept(match, cursor.getKey());
         }

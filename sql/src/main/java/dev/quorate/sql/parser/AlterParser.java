@@ -43,6 +43,9 @@ final class AlterParser {
 
   static DdlStatement parseAlter(TokenStream tokens) {
     tokens.expect("alter");
+    if (tokens.accept("default", "privileges")) {
+      return RoleParser.parseDefaultPrivileges(tokens);
+    }
     ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
     boolean ifExists = tokens.accept("if", "exists");
     QualifiedName name =

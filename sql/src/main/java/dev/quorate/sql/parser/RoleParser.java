@@ -60,14 +60,7 @@ final class RoleParser {
     boolean option =
         revoke
             && (tokens.accept("grant", "option", "for") || tokens.accept("admin", "option", "for"));
-    List<String> privileges = List.of();
-    if (tokens.accept("all")) {
-      tokens.accept("privileges");
-      tokens.refuse("(", "a column privilege");
-      tokens.require(tokens.isAt("on"));
-    } else {
-      privileges = tokens.parseList(() -> parsePrivilege(tokens));
-    }
+    List<String> privileges = parsePrivileges(tokens);
     if (!tokens.accept("on")) {
       List<String> grantees = parseGrantees(tokens, revoke);
       return new DdlStatement.GrantRole(
@@ -75,6 +68,9 @@ final class RoleParser {
     }
     boolean allInSchema = tokens.accept("all");
     ObjectKind kind = allInSchema ? parsePluralKind(tokens) : parseTargetKind(tokens);
+    if (allInSchema) {
+      tokens.expect("in", "schema");
+    }
     List<QualifiedName> objects =
         tokens.parseList(
             () -> ObjectParser.parseObjectName(tokens, allInSchema ? ObjectKind.SCHEMA : kind));
@@ -87,6 +83,44 @@ final class RoleParser {
         objects,
         grantees,
         parseGrantEnd(tokens, revoke, "grant") || option);
+  }
+
+  /** Parses what follows {@code ALTER DEFAULT PRIVILEGES}. */
+  static DdlStatement parseDefaultPrivileges(TokenStream tokens) {
+    List<String> roles = List.of(DdlStatement.CURRENT_USER);
+    List<QualifiedName> schemas = List.of();
+    while (tokens.isAt("for") || tokens.isAt("in")) {
+      if (tokens.accept("in", "schema")) {
+        schemas = tokens.parseList(() -> ObjectParser.parseObjectName(tokens, ObjectKind.SCHEMA));
+      } else {
+        tokens.expect("for");
+        tokens.expectEither("role", "user");
+        roles = parseRoles(tokens);
+      }
+    }
+    boolean revoke = tokens.expectEither("revoke", "grant");
+    boolean option = revoke && tokens.accept("grant", "option", "for");
+    List<String> privileges = parsePrivileges(tokens);
+    tokens.expect("on");
+    ObjectKind kind =
+        tokens.accept("schemas")
+            ? ObjectKind.SCHEMA
+            : tokens.accept("types") ? ObjectKind.TYPE : parsePluralKind(tokens);
+    List<String> grantees = parseGrantees(tokens, revoke);
+    option |= parseGrantEnd(tokens, revoke, "grant");
+    return new DdlStatement.AlterDefaultPrivileges(
+        roles, new DdlStatement.Grant(revoke, privileges, kind, true, schemas, grantees, option));
+  }
+
+  /** Returns no privileges for {@code ALL}. */
+  private static List<String> parsePrivileges(TokenStream tokens) {
+    if (!tokens.accept("all")) {
+      return tokens.parseList(() -> parsePrivilege(tokens));
+    }
+    tokens.accept("privileges");
+    tokens.refuse("(", "a column privilege");
+    tokens.require(tokens.isAt("on"));
+    return List.of();
   }
 
   private static Option parseOption(TokenStream tokens) {
@@ -135,10 +169,7 @@ final class RoleParser {
     if (tokens.isAt("functions") || tokens.isAt("procedures") || tokens.isAt("routines")) {
       throw tokens.createUnsupportedError("a privilege on routines");
     }
-    ObjectKind kind =
-        tokens.expectEither("tables", "sequences") ? ObjectKind.TABLE : ObjectKind.SEQUENCE;
-    tokens.expect("in", "schema");
-    return kind;
+    return tokens.expectEither("tables", "sequences") ? ObjectKind.TABLE : ObjectKind.SEQUENCE;
   }
 
   private static ObjectKind parseTargetKind(TokenStream tokens) {

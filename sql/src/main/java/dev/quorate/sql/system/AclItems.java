@@ -41,7 +41,9 @@ final class AclItems {
     }
     String owner = catalog.get(Role.class, acl.ownerOid()).name();
     List<String> items = new ArrayList<>();
-    items.add(new Item(owner, ownerPrivileges, owner).toString());
+    if (!ownerPrivileges.isEmpty()) {
+      items.add(new Item(owner, ownerPrivileges, owner).toString());
+    }
     acl.grants()
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {

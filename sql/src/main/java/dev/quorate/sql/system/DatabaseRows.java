@@ -1,6 +1,7 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -26,6 +27,33 @@ final class DatabaseRows {
           .set("nspname", schema.name())
           .set("nspowner", schema.acl().ownerOid())
           .set("nspacl", AclItems.formatAcl(catalog, schema.acl(), AclItems.SCHEMA_PRIVILEGES));
+    }
+  }
+
+  static void writeDefaultPrivileges(Catalog catalog, RowWriter rows) {
+    for (DefaultPrivileges defaults : catalog.list(DefaultPrivileges.class)) {
+      String ownerPrivileges =
+          switch (defaults.target()) {
+            case TABLES -> AclItems.TABLE_PRIVILEGES;
+            case SEQUENCES -> AclItems.SEQUENCE_PRIVILEGES;
+            case SCHEMAS -> AclItems.SCHEMA_PRIVILEGES;
+          };
+      // The entry of a schema only adds to the global one, so it omits the owner.
+      boolean isGlobal = defaults.schemaOid() == DefaultPrivileges.ANY_SCHEMA;
+      rows.addRow()
+          .set("oid", defaults.oid())
+          .set("defaclrole", defaults.acl().ownerOid())
+          .set("defaclnamespace", defaults.schemaOid())
+          .set(
+              "defaclobjtype",
+              switch (defaults.target()) {
+                case TABLES -> "r";
+                case SEQUENCES -> "S";
+                case SCHEMAS -> "n";
+              })
+          .set(
+              "defaclacl",
+              AclItems.formatAcl(catalog, defaults.acl(), isGlobal ? ownerPrivileges : ""));
     }
   }
 

@@ -30,6 +30,7 @@ final class RelationRows {
           .set("relowner", acl.ownerOid())
           .set("relnatts", listColumns(catalog, relation).size())
           .set("reltuples", -1.0);
+      // There are no row types, but clients tell tables from indexes by a reltype that is not 0.
       switch (relation) {
         case Index index ->
             rows.set("relkind", "i")
@@ -40,10 +41,12 @@ final class RelationRows {
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.SEQUENCE_PRIVILEGES));
         case View _ ->
             rows.set("relkind", "v")
+                .set("reltype", relation.oid())
                 .set("relhasrules", true)
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));
         default ->
             rows.set("relkind", "r")
+                .set("reltype", relation.oid())
                 .set("relam", SystemOids.HEAP_ACCESS_METHOD)
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));
       }

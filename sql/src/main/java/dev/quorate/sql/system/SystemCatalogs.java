@@ -16,6 +16,7 @@ public final class SystemCatalogs implements Extension {
   private static final Map<String, BiConsumer<Catalog, RowWriter>> CATALOG_TABLES =
       Map.ofEntries(
           Map.entry("pg_namespace", DatabaseRows::writeNamespaces),
+          Map.entry("pg_default_acl", DatabaseRows::writeDefaultPrivileges),
           Map.entry("pg_authid", DatabaseRows::writeRoles),
           Map.entry("pg_auth_members", DatabaseRows::writeMemberships),
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),

@@ -161,3 +161,7 @@ CREATE TABLE pg_settings (
 CREATE TABLE pg_timezone_names (
   name text, abbrev text, utc_offset interval, is_dst bool
 ) WITH (oid = 12126);
+
+CREATE TABLE pg_default_acl (
+  oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]
+) WITH (oid = 826);

@@ -35,10 +35,6 @@ CREATE TABLE pg_db_role_setting (
   setdatabase oid, setrole oid, setconfig text[]
 ) WITH (oid = 2964);
 
-CREATE TABLE pg_default_acl (
-  oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]
-) WITH (oid = 826);
-
 CREATE TABLE pg_event_trigger (
   oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]
 ) WITH (oid = 3466);

@@ -95,3 +95,8 @@ SELECT 1 UNION SELECT 2 INTO second
   ERROR 42601
 INSERT INTO counted SELECT 1 INTO other
   ERROR 42601
+SELECT relname, reltype > 0 FROM pg_class WHERE relname IN ('whole', 'whole_pkey', 'cheap', 'whole_id_seq') ORDER BY 1
+  cheap|t
+  whole|t
+  whole_id_seq|f
+  whole_pkey|f

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 
 /**
  * Point reads of one snapshot, for a statement that makes thousands. Where the keys of a table or
@@ -54,7 +55,10 @@ public final class AscendingLookup implements AutoCloseable {
 
   @Override
   public void close() {
-    positions.forEach(position -> position.iterator.close());
+    for (Position position : positions) {
+      position.iterator.close();
+      position.upperBound.close();
+    }
     positions.clear();
   }
 
@@ -71,10 +75,21 @@ public final class AscendingLookup implements AutoCloseable {
     return positions.getLast();
   }
 
+  /** Returns the next prefix. The first byte of a key is never 0xFF, so there is one. */
+  private static byte[] getSuccessor(byte[] prefix) {
+    byte[] successor = prefix.clone();
+    int index = PREFIX_BYTES - 1;
+    while (++successor[index] == 0) {
+      index--;
+    }
+    return successor;
+  }
+
   /** An iterator over the keys of one prefix. */
   private final class Position {
     final byte[] prefix;
-    final RocksIterator iterator = snapshot.createSkipLimitedIterator(layers.base());
+    final Slice upperBound;
+    final RocksIterator iterator;
 
     /** Where the previous key was in each run of the write buffer. */
     final int[] runIndexes = new int[layers.runs().length];
@@ -91,6 +106,8 @@ public final class AscendingLookup implements AutoCloseable {
 
     Position(byte[] prefix) {
       this.prefix = prefix;
+      upperBound = new Slice(getSuccessor(prefix));
+      iterator = snapshot.createSkipLimitedIterator(layers.base(), upperBound);
     }
 
     boolean covers(byte[] key) {
@@ -141,10 +158,9 @@ public final class AscendingLookup implements AutoCloseable {
 
     private void readPosition(byte[] start) {
       gapStart = start;
-      byte[] key = iterator.isValid() ? iterator.key() : null;
-      storedKey = key != null && covers(key) ? key : null;
+      storedKey = iterator.isValid() ? iterator.key() : null;
       try {
-        if (key == null) {
+        if (storedKey == null) {
           iterator.status();
         }
       } catch (RocksDBException _) {

@@ -136,8 +136,9 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   /** Returns an iterator that fails instead of stepping over a long run of tombstones. */
-  RocksIterator createSkipLimitedIterator(StoredSnapshot base) {
+  RocksIterator createSkipLimitedIterator(StoredSnapshot base, Slice upperBound) {
     try (ReadOptions limited = new ReadOptions(base.readOptions)) {
+      limited.setIterateUpperBound(upperBound);
       return rocksDb.newIterator(limited.setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT));
     }
   }

@@ -14,6 +14,8 @@ final class History {
   /** Pruning more than this costs the apply thread more than handing the work over does. */
   private static final long MAX_INLINE_PRUNE_BYTES = 1 << 20;
 
+  private static final int MIN_OLD_VIEW_LIMIT = 1_024;
+
   private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
 
   private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
@@ -22,6 +24,8 @@ final class History {
 
   /** The superseded views that may still be in use, oldest first. Used by the apply thread. */
   private final ArrayDeque<View> oldViews = new ArrayDeque<>();
+
+  private int oldViewLimit = MIN_OLD_VIEW_LIMIT;
 
   private volatile Commit last;
   private volatile View currentView;
@@ -101,6 +105,10 @@ final class History {
     last = commit;
   }
 
+  int getOldViewCount() {
+    return oldViews.size();
+  }
+
   /** Makes {@code applied} the current view, and prunes. Called by the apply thread. */
   void advance(AppliedSnapshot applied) {
     View previous = currentView;
@@ -113,6 +121,11 @@ final class History {
     previous.supersededNanos = System.nanoTime();
     previous.close();
     oldViews.addLast(previous);
+    // Without commits nothing freezes the oldest view, and the freed ones would pile up behind it.
+    if (oldViews.size() > oldViewLimit) {
+      oldViews.removeIf(View::isFreed);
+      oldViewLimit = 2 * oldViews.size() + MIN_OLD_VIEW_LIMIT;
+    }
     while (!oldViews.isEmpty() && (oldViews.getFirst().isFreed() || freezeOldestIfTooOld())) {
       oldViews.removeFirst();
     }

@@ -154,4 +154,17 @@ class DurabilityTest extends TransactionFixture {
     assertThat(drawValue(transaction, new SequenceRange(0, 2, -5, max, true))).isEqualTo(-5);
     transaction.rollback();
   }
+
+  @Test
+  void abortsBesideAnOpenTransactionLeaveNoViewsBehind() {
+    get(begin(), 1);
+    for (int count = 0; count < 3_000; count++) {
+      Transaction aborted = begin();
+      put(aborted, 2, count);
+      aborted.rollback();
+      database.waitUntilApplied();
+    }
+
+    assertThat(database.getCoordinator().history.getOldViewCount()).isLessThan(1_100);
+  }
 }

@@ -29,7 +29,10 @@ public final class AdmissionGate {
   /** How long a permit outlasts the last reply to its transaction's client. */
   static final int IDLE_LEASE_TICKS = 5;
 
-  /** How long it outlasts the start of a statement, which may wait in a lock queue that moves. */
+  /**
+   * How long it outlasts the start of a statement, which may wait in a long lock queue. If no
+   * transaction ends during a tick, no queue is moving, and the idle lease applies.
+   */
   static final int STATEMENT_LEASE_TICKS = 40;
 
   /** One transaction's share of the limit. */
@@ -47,6 +50,13 @@ public final class AdmissionGate {
 
     /** Returns the permit, unless it has been returned or has expired. */
     void release() {
+      if (queueLength > 0) {
+        hasTransactionEnded = true;
+      }
+      revoke();
+    }
+
+    private void revoke() {
       if (heldPermits.remove(this)) {
         freePermits.release();
         if (queueLength > 0) {
@@ -65,6 +75,9 @@ public final class AdmissionGate {
 
   /** The size of {@link #waiters}, for the paths that take no monitor. */
   private volatile int queueLength;
+
+  /** Whether one has ended since the last tick. */
+  private volatile boolean hasTransactionEnded;
 
   // Guarded by this monitor.
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -132,11 +145,13 @@ public final class AdmissionGate {
   }
 
   private void handleTick() {
+    int maxTicks = hasTransactionEnded ? STATEMENT_LEASE_TICKS : IDLE_LEASE_TICKS;
+    hasTransactionEnded = false;
     for (Permit permit : List.copyOf(heldPermits)) {
-      int remainingTicks = permit.remainingTicks - 1;
+      int remainingTicks = Math.min(permit.remainingTicks, maxTicks) - 1;
       permit.remainingTicks = remainingTicks;
       if (remainingTicks <= 0) {
-        permit.release();
+        permit.revoke();
       }
     }
     refuseOverdueWaiters();

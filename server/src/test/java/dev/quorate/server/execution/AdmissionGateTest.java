@@ -60,13 +60,26 @@ class AdmissionGateTest {
   }
 
   @Test
-  void blockedStatementLosesItsPermitBeforeAWaiterIsRefused() {
+  void blockedStatementLosesItsPermitEarlyIfNoTransactionEnds() {
     holder.renewForStatement();
     CompletableFuture<Permit> waiter = gate.acquire();
-    runTicks(AdmissionGate.STATEMENT_LEASE_TICKS - 1);
-    assertThat(waiter).isNotDone();
+    runTicks(AdmissionGate.IDLE_LEASE_TICKS);
 
-    runTicks(1);
+    assertThat(waiter).isCompleted();
+  }
+
+  @Test
+  void blockedStatementKeepsItsPermitWhileOtherTransactionsEnd() {
+    holder.release();
+    gate.acquire().resultNow().renewForStatement();
+    CompletableFuture<Permit> waiter = gate.acquire();
+    for (int tick = 0; tick < AdmissionGate.STATEMENT_LEASE_TICKS; tick++) {
+      assertThat(waiter).isNotDone();
+      // Like the end of a transaction whose permit has expired, this frees nothing.
+      holder.release();
+      runTicks(1);
+    }
+
     assertThat(waiter).isCompleted();
   }
 }

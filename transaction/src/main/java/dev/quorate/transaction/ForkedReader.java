@@ -54,6 +54,14 @@ public final class ForkedReader implements KeyReader, AutoCloseable {
     return openCursor(from, to, reverse, null);
   }
 
+  @Override
+  public void recordScan(
+      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    synchronized (transaction) {
+      transaction.recordScan(from, to, columnMask, predicate);
+    }
+  }
+
   private KeyCursor openCursor(byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read) {
     if (rows != null) {
       return cursors.openStored(rows, from, to, reverse);

@@ -18,8 +18,17 @@ public interface KeyReader {
   KeyCursor scan(
       byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate);
 
-  /** Scans the snapshot without recording the read: for the catalog, and for SKIP LOCKED. */
+  /**
+   * Scans the snapshot without recording the read: for the catalog, for SKIP LOCKED, and after
+   * {@link #recordScan}.
+   */
   KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse);
+
+  /**
+   * Records the read of a whole range, as an exhausted {@link #scan} would. Its parts can then be
+   * scanned without validation, and a commit validates one range instead of many.
+   */
+  void recordScan(byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate);
 
   /** Returns a rough count of the stored keys in [{@code from}, {@code to}), for planning. */
   long estimateKeyCount(byte[] from, byte[] to);

@@ -107,6 +107,12 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public void recordScan(
+      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    // Nothing is validated.
+  }
+
+  @Override
   public ForkedReader fork() {
     control.requireBlocking();
     return cursors.addFork(new ForkedReader(this, getSnapshot().rows()));

@@ -222,6 +222,12 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public void recordScan(
+      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    startOperation().recordRange(new RangeRead(from, to, columnMask, predicate));
+  }
+
+  @Override
   public ForkedReader fork() {
     control.requireBlocking();
     return cursors.addFork(new ForkedReader(this, null));

@@ -65,7 +65,7 @@ public record Gather(
       this.gather = gather;
       this.frame = frame;
       this.context = context;
-      List<KeyBounds.Span> spans = gather.scan.computeSpans(frame, context);
+      List<KeyBounds.Span> spans = gather.scan.recordSpans(frame, context);
       reader = context.getReader().fork();
       partitioner = new SpanPartitioner(spans, gather.scan.isReverse(), reader);
       partitionKeyCount = 1 + partitioner.getTotalKeyCount() / gather.partitionCount;

@@ -122,8 +122,8 @@ public final class HashLookup implements Operator {
     public boolean next() {
       while (advance()) {
         context.chargeWork(1);
-        Object[] row = index.getRow(rowNumber);
-        if (keys.compare(row, key) == 0) {
+        Object[] row = index.getMatch(rowNumber, key);
+        if (row != null) {
           layout.restoreRow(row, frame);
           return true;
         }

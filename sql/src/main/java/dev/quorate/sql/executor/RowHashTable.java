@@ -6,21 +6,29 @@ import java.util.Arrays;
 /**
  * An in-memory multimap whose keys are the leading values of its rows. Nulls equal each other.
  * Entries are numbered in insertion order.
+ *
+ * <p>A lookup in a large table costs its cache misses. So one bucket holds both a hash and its
+ * newest entry, and keys are not compared where equal hashes prove them equal.
  */
 final class RowHashTable {
   static final int NONE = -1;
-  private static final int ENTRY_OVERHEAD_BYTES = 24;
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
   private static final int INITIAL_CAPACITY = 8;
 
   private final RowOrder keyOrder;
   private Object[][] rows = new Object[INITIAL_CAPACITY][];
-  private int[] hashes = new int[INITIAL_CAPACITY];
 
-  /** Chain links and bucket heads hold an entry number plus one, so zero ends a chain. */
+  /**
+   * Linear probing over distinct hashes. A bucket is a hash above an entry number plus one, or 0.
+   */
+  private long[] buckets = new long[2 * INITIAL_CAPACITY];
+
+  /** For each entry, the previous one with its hash. */
   private int[] links = new int[INITIAL_CAPACITY];
 
-  private int[] buckets = new int[2 * INITIAL_CAPACITY];
   private int entryCount;
+  private int hashCount;
+  private boolean hasOnlyExactHashes = true;
   private long sizeBytes;
 
   RowHashTable(RowOrder keyOrder) {
@@ -29,18 +37,25 @@ final class RowHashTable {
 
   void add(Object[] row, int hash) {
     if (entryCount == rows.length) {
-      growTable();
+      rows = Arrays.copyOf(rows, 2 * entryCount);
+      links = Arrays.copyOf(links, 2 * entryCount);
     }
+    int bucket = findBucket(hash);
     rows[entryCount] = row;
-    hashes[entryCount] = hash;
-    linkEntry(entryCount++);
+    links[entryCount] = (int) buckets[bucket] - 1;
+    hashCount += buckets[bucket] == 0 ? 1 : 0;
+    buckets[bucket] = (long) hash << Integer.SIZE | ++entryCount;
+    hasOnlyExactHashes &= keyOrder.hasExactHash(row);
     sizeBytes += ENTRY_OVERHEAD_BYTES + Values.estimateRowBytes(row);
+    if (2 * hashCount > buckets.length) {
+      growBuckets();
+    }
   }
 
   /** Returns the newest entry that has {@code key}, or {@link #NONE}. */
   int findFirst(Object[] key, int hash) {
     int entry = findCandidate(NONE, hash);
-    while (entry != NONE && keyOrder.compare(rows[entry], key) != 0) {
+    while (entry != NONE && !hasKey(entry, key)) {
       entry = findCandidate(entry, hash);
     }
     return entry;
@@ -48,11 +63,16 @@ final class RowHashTable {
 
   /** Returns the next older entry than {@code previous}, or the newest, that has {@code hash}. */
   int findCandidate(int previous, int hash) {
-    int entry = (previous == NONE ? buckets[hash & (buckets.length - 1)] : links[previous]) - 1;
-    while (entry != NONE && hashes[entry] != hash) {
-      entry = links[entry] - 1;
+    if (previous == NONE) {
+      return (int) buckets[findBucket(hash)] - 1;
     }
-    return entry;
+    return hashCount == entryCount ? NONE : links[previous];
+  }
+
+  /** Returns whether {@code candidate}, which has the hash of {@code key}, has that key. */
+  boolean hasKey(int candidate, Object[] key) {
+    return (hasOnlyExactHashes && keyOrder.hasExactHash(key))
+        || keyOrder.compare(rows[candidate], key) == 0;
   }
 
   Object[] getRow(int entry) {
@@ -67,20 +87,23 @@ final class RowHashTable {
     return sizeBytes;
   }
 
-  private void linkEntry(int entry) {
-    int bucket = hashes[entry] & (buckets.length - 1);
-    links[entry] = buckets[bucket];
-    buckets[bucket] = entry + 1;
+  /** Returns the bucket that has {@code hash}, or else the empty one that would. */
+  private int findBucket(int hash) {
+    int mask = buckets.length - 1;
+    int bucket = hash & mask;
+    while (buckets[bucket] != 0 && (int) (buckets[bucket] >> Integer.SIZE) != hash) {
+      bucket = (bucket + 1) & mask;
+    }
+    return bucket;
   }
 
-  private void growTable() {
-    int capacity = rows.length * 2;
-    rows = Arrays.copyOf(rows, capacity);
-    hashes = Arrays.copyOf(hashes, capacity);
-    links = new int[capacity];
-    buckets = new int[2 * capacity];
-    for (int entry = 0; entry < entryCount; entry++) {
-      linkEntry(entry);
+  private void growBuckets() {
+    long[] oldBuckets = buckets;
+    buckets = new long[2 * oldBuckets.length];
+    for (long bucket : oldBuckets) {
+      if (bucket != 0) {
+        buckets[findBucket((int) (bucket >> Integer.SIZE))] = bucket;
+      }
     }
   }
 }

@@ -60,6 +60,16 @@ final class RowIndex implements Spillable {
         : overflow.getRow(overflowEntry);
   }
 
+  /** Returns a row that {@link #findCandidate} found for {@code key}, unless it has another key. */
+  Object @Nullable [] getMatch(int rowNumber, Object[] key) {
+    Object[] row = getRow(rowNumber);
+    boolean isMatch =
+        rowNumber < table.getEntryCount()
+            ? table.hasKey(rowNumber, key)
+            : keyOrder.compare(row, key) == 0;
+    return isMatch ? row : null;
+  }
+
   /**
    * Returns the number of the next row whose key has {@code hash}, or {@link RowHashTable#NONE}.
    *

@@ -69,6 +69,14 @@ public final class RowOrder implements Comparator<Object[]> {
     return hash;
   }
 
+  /**
+   * Returns whether the key of {@code row} is one unsigned 32-bit integer. {@link #computeHash} is
+   * a bijection on those.
+   */
+  boolean hasExactHash(Object[] row) {
+    return types.length == 1 && row[0] instanceof Long value && value >>> Integer.SIZE == 0;
+  }
+
   Object[] captureKey(Object[] frame) {
     Object[] key = new Object[slots.length];
     copyKey(frame, key);

@@ -48,18 +48,52 @@ public record TableScan(
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
-    List<KeyBounds.Span> spans =
-        partitionSlot != Slot.NO_INDEX
-                && frame[partitionSlot] instanceof SpanPartitioner.Spans partition
-            ? partition.spans()
-            : computeSpans(frame, context);
-    return new ScanCursor(this, spans, frame, context);
+    if (partitionSlot != Slot.NO_INDEX
+        && frame[partitionSlot] instanceof SpanPartitioner.Spans partition) {
+      return new ScanCursor(this, partition.spans(), false, frame, context);
+    }
+    return new ScanCursor(this, computeSpans(frame, context), isValidated, frame, context);
   }
 
-  /** Returns the spans of {@code bounds} in scan order. */
-  List<KeyBounds.Span> computeSpans(Object[] frame, QueryContext context) {
+  /** Returns the spans to partition, and records their reads on behalf of the partitions. */
+  List<KeyBounds.Span> recordSpans(Object[] frame, QueryContext context) {
+    List<KeyBounds.Span> spans = computeSpans(frame, context);
+    RowPredicate predicate = createPredicate(frame, context);
+    for (KeyBounds.Span span : spans) {
+      if (isValidated && !span.isPoint()) {
+        context.getReader().recordScan(span.from(), span.to(), getSpanMask(), predicate);
+      }
+    }
+    return spans;
+  }
+
+  private List<KeyBounds.Span> computeSpans(Object[] frame, QueryContext context) {
     List<KeyBounds.Span> spans = KeyBounds.computeSpans(bounds, frame, context);
     return isReverse ? spans.reversed() : spans;
+  }
+
+  private long getSpanMask() {
+    return secondaryIndex == null ? reader.columnMask() : ColumnMasks.ALL;
+  }
+
+  /** The predicate outlives the statement, so it keeps only the outer values that it reads. */
+  private @Nullable RowPredicate createPredicate(Object[] frame, QueryContext context) {
+    Scalar condition = validationFilter;
+    if (condition == null || context.getReader().isReadOnly()) {
+      return null;
+    }
+    TableReader rowReader = reader;
+    Object[] parameters = context.getParameters();
+    BitSet slots = Scalars.getSlots(condition);
+    Object[] outerValues = new Object[Math.max(slots.length(), reader.getValueSlot() + 1)];
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      outerValues[slot] = frame[slot];
+    }
+    return (key, value) -> {
+      Object[] privateFrame = outerValues.clone();
+      rowReader.loadRow(key, value, privateFrame);
+      return condition.test(privateFrame, new DetachedContext(parameters));
+    };
   }
 
   @Override
@@ -75,18 +109,25 @@ public record TableScan(
     private final QueryContext context;
     private final KeyReader transaction;
     private final long spanMask;
+    private final boolean recordsRanges;
     private int nextSpanIndex;
     private @Nullable KeyCursor keys;
     private @Nullable RowPredicate predicate;
 
-    ScanCursor(TableScan scan, List<KeyBounds.Span> spans, Object[] frame, QueryContext context) {
+    ScanCursor(
+        TableScan scan,
+        List<KeyBounds.Span> spans,
+        boolean recordsRanges,
+        Object[] frame,
+        QueryContext context) {
       this.scan = scan;
+      this.recordsRanges = recordsRanges;
       this.reader = scan.reader;
       this.spans = spans;
       this.frame = frame;
       this.context = context;
       this.transaction = context.getReader();
-      this.spanMask = scan.secondaryIndex == null ? reader.columnMask() : ColumnMasks.ALL;
+      this.spanMask = scan.getSpanMask();
     }
 
     @Override
@@ -107,7 +148,7 @@ public record TableScan(
           if (value != null && loadEntry(span.from(), value) && passesFilter()) {
             return true;
           }
-        } else if (scan.isValidated) {
+        } else if (recordsRanges) {
           keys = transaction.scan(span.from(), span.to(), scan.isReverse, spanMask, getPredicate());
         } else {
           keys = transaction.scanWithoutValidation(span.from(), span.to(), scan.isReverse);
@@ -174,25 +215,10 @@ public record TableScan(
     }
 
     private @Nullable RowPredicate getPredicate() {
-      if (predicate == null && scan.validationFilter != null && !transaction.isReadOnly()) {
-        predicate = createPredicate(scan.validationFilter, reader, frame, context.getParameters());
+      if (predicate == null) {
+        predicate = scan.createPredicate(frame, context);
       }
       return predicate;
-    }
-
-    /** The predicate outlives the statement, so it keeps only the outer values that it reads. */
-    private static RowPredicate createPredicate(
-        Scalar condition, TableReader reader, Object[] frame, Object[] parameters) {
-      BitSet slots = Scalars.getSlots(condition);
-      Object[] outerValues = new Object[Math.max(slots.length(), reader.getValueSlot() + 1)];
-      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-        outerValues[slot] = frame[slot];
-      }
-      return (key, value) -> {
-        Object[] privateFrame = outerValues.clone();
-        reader.loadRow(key, value, privateFrame);
-        return condition.test(privateFrame, new DetachedContext(parameters));
-      };
     }
 
     @Override

@@ -19,6 +19,8 @@ import java.util.Objects;
  * they stay out of the scan's column mask, and a concurrent change to them forces no rerun.
  */
 final class LockPlanner {
+  private static final double MIN_PARALLEL_COST_PER_ROW = 1.5 * Costs.SCANNED_ROW;
+
   private final Planner planner;
 
   LockPlanner(Planner planner) {
@@ -37,7 +39,13 @@ final class LockPlanner {
     if (rowLock.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED) {
       planner.access.skipValidation(table);
     }
-    Plan input = planner.planNode(node.input(), request.withRequiredSlots(inputSlots));
+    Request inputRequest = request.withRequiredSlots(inputSlots);
+    Plan input = planner.planNode(node.input(), inputRequest);
+    // Locks are taken by one thread, so only a scan that discards rows gains from several.
+    if (rowLock.waitPolicy() == Query.WaitPolicy.WAIT
+        && input.totalCost() > input.rowCount() * MIN_PARALLEL_COST_PER_ROW) {
+      input = planner.parallel.parallelize(input, node.input(), inputRequest);
+    }
     BitSet revealedSlots =
         Objects.requireNonNullElse(rowLock.revealedSlots(), request.requiredSlots());
     LockRows.Lock lock =

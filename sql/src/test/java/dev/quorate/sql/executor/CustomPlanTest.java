@@ -175,6 +175,31 @@ class CustomPlanTest {
   }
 
   @Test
+  void predicateOfAScanWithManyPartitionsIsKeptForValidation() {
+    session.execute("SET parallel_setup_cost = 0");
+    session.execute("BEGIN; INSERT INTO note SELECT sum(amount) FROM parent WHERE ratio > 0.5");
+    try (TestSession other = database.connect()) {
+      other.execute("UPDATE parent SET amount = amount + 1 WHERE id = 15001");
+    }
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE child SET parent_id = parent_id + 20000 WHERE code % 7 = 1 RETURNING *",
+        "DELETE FROM child USING parent WHERE id = parent_id AND amount = 2 RETURNING id, line",
+        "INSERT INTO child SELECT parent_id + 1000, line + 2, code FROM child RETURNING *"
+      })
+  void parallelScanOfAWriteDoesNotSeeItsWrites(String sql) {
+    session.execute(SERIAL + "; BEGIN");
+    List<String> expected = session.query(sql).stream().sorted().toList();
+    session.execute("ROLLBACK; " + PARALLEL + "; SET work_mem = '64kB'; BEGIN");
+    assertThat(explainQuery(sql)).contains("Gather");
+    assertThat(session.query(sql).stream().sorted().toList()).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
   void interruptStopsEveryThread() {
     session.execute(PARALLEL);
     String sql =

@@ -83,3 +83,6 @@ coordinator's broken clock plus a second fault): no seed bounds the outage under
 clock, a broken clock alone, or mild drift. The only other relaxation in that commit is that a
 `MalformedDataException` from `onLogDamaged` now counts as a crash instead of failing the seed, which
 matches a new, deliberate halt in the replica.
+
+That exclusion has since been removed: followers now check the coordinator's clock, and even seeds draw
+`CLOCK_DRIFT` again. See [the outage bound](outage-bound.md).

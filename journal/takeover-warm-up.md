@@ -38,3 +38,30 @@ average of 25 to 36 from other work. The runs alternated, with three switchovers
 The median fell from 180 to 114 ms. The third run with the warm-up had the highest load average and
 is worse than its counterpart, so the noise is as large as the gain. What remains is the first
 election, the forwarding server and planning the application's own statements.
+
+## A longer warm-up gains nothing
+
+The next guess was that the optimizing compiler sets the recovery of p99. A second version ran prepared statements
+from eight interleaved sessions through `LocalBackend`, with lock waits and both parameter formats. It is the commit
+"Try a long warm-up through the prepared-statement path", which the next one removes.
+
+Four switchovers to nodes that had never coordinated, at 4,800 writes a second on 18 cores with no steal, and with
+class loading logged. The first of each run is left out, because one began with a backlog.
+
+| Warm-up transactions | Write outage, ms | Longest latency, ms |
+|---|---|---|
+| 250 | 93, 94, 96 | 198, 157, 151 |
+| 20,000 | 104, 110, 104 | 159, 158, 138 |
+
+In both, p99 stayed high for about a second. An earlier comparison seemed to favor the long warm-up, but its first
+trials began with a backlog of seconds on a cold cluster, and its second ones handed back to a warm node. The benchmark
+now has an initial warm-up, and hands over to each node in turn.
+
+## Rehearsing the election
+
+The class loading log showed where a cold takeover goes: 20 ms in `Coordinator` and its collaborators before the first
+heartbeat, and 12 ms in the queue library. On a host with a load average of 80, the first took so long that the voters
+gave up on their candidate, and a second term was needed. `ElectionWarmUp` now runs three terms among three state
+machines in memory at startup.
+
+ELECTIONMEASURE

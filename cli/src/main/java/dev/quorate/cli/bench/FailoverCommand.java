@@ -54,7 +54,7 @@ final class FailoverCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       description = {
         "KILL, PAUSE (until the trial ends), TERMINATE, SWITCHOVER, or KILL_WITH_LAG: a kill with a"
-            + " batch and 150 more transactions open, and two followers 10,000 events behind."
+            + " batch and 150 more transactions open, and two followers over 10,000 events behind."
       })
   Fault fault = Fault.KILL;
 

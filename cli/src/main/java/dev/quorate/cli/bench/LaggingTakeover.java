@@ -1,6 +1,7 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.replication.ReplicaSettings;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -61,6 +62,8 @@ final class LaggingTakeover {
     for (int nodeId : laggardIds) {
       cluster.pause(nodeId);
     }
+    // Until the coordinator stops sending, the laggards' sockets buffer the events.
+    Thread.sleep(ReplicaSettings.DEFAULTS.electionTimeoutMillis());
     long targetLsn = cluster.getStatus(coordinatorId).orElseThrow().commitLsn() + LAG_EVENT_COUNT;
     long deadlineNanos = run.getElapsedNanos() + TIMEOUT.toNanos();
     while (cluster.getStatus(coordinatorId).orElseThrow().commitLsn() < targetLsn) {

@@ -31,6 +31,12 @@ public final class TemporaryStorage {
   private static final byte[] KEY_RANGE = {0};
   private static final byte[] SEQUENCE = {1};
 
+  /** A key range that a loader writes, so that a scan may not see its keys yet. */
+  private static final byte[] LOADED_KEY_RANGE = {2};
+
+  /** Frequent range deletions slow every read of the row store, so small tables avoid them. */
+  private static final int MAX_DELETED_KEY_COUNT = 1_000;
+
   private TemporaryStorage() {}
 
   /** Returns the claims of the process IDs in [{@code fromProcessId}, {@code toProcessId}). */
@@ -51,8 +57,27 @@ public final class TemporaryStorage {
     return claims;
   }
 
-  public static void claimKeyRange(Transaction transaction, Claim claim) {
-    transaction.put(claim.toKey(), KEY_RANGE, ColumnMasks.ALL);
+  /** Claims a key range before a loader fills it. */
+  public static void claimForLoading(Transaction transaction, Claim claim) {
+    transaction.put(claim.toKey(), LOADED_KEY_RANGE, ColumnMasks.ALL);
+  }
+
+  /** Frees the keys of the temporary {@code storageId} at commit. */
+  public static void discardKeys(Transaction transaction, int storageId) {
+    byte[] from = KeySpace.DATA.getPrefix(storageId);
+    byte[] to = KeySpace.DATA.getPrefix(storageId + 1);
+    List<byte[]> keys = new ArrayList<>();
+    transaction.exposeWrites();
+    try (KeyCursor cursor = transaction.scanWithoutValidation(from, to, false)) {
+      while (keys.size() <= MAX_DELETED_KEY_COUNT && cursor.next()) {
+        keys.add(cursor.getKey());
+      }
+    }
+    if (keys.size() > MAX_DELETED_KEY_COUNT) {
+      transaction.discardRange(from, to);
+    } else {
+      keys.forEach(transaction::delete);
+    }
   }
 
   /** Deletes {@code claim} and frees its storage; returns false if there is no such claim. */
@@ -63,6 +88,8 @@ public final class TemporaryStorage {
     }
     if (kind[0] == SEQUENCE[0]) {
       transaction.dropSequence(claim.id());
+    } else if (kind[0] == KEY_RANGE[0]) {
+      discardKeys(transaction, claim.id());
     } else {
       transaction.discardRange(
           KeySpace.DATA.getPrefix(claim.id()), KeySpace.DATA.getPrefix(claim.id() + 1));

@@ -247,7 +247,7 @@ final class BulkWriter {
   private int markStorageAsPending(Transaction side) {
     for (int id : storageIds) {
       if (expressions.getTable().isTemporary()) {
-        TemporaryStorage.claimKeyRange(
+        TemporaryStorage.claimForLoading(
             side, new TemporaryStorage.Claim(context.getSession().getProcessId(), id));
       } else {
         side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL);

@@ -14,6 +14,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -32,6 +33,7 @@ final class DdlContext {
   final CatalogEditor editor;
   final Transaction transaction;
   private final ExecutionContext statementContext;
+  private final boolean isTemporaryOnly;
   private final Set<Integer> emptyTableOids = new HashSet<>();
 
   /**
@@ -45,6 +47,7 @@ final class DdlContext {
       boolean isTemporaryOnly) {
     this.statementContext = statementContext;
     this.transaction = transaction;
+    this.isTemporaryOnly = isTemporaryOnly;
     if (isTemporaryOnly) {
       editor = store.startEditingTemporaryObjects(transaction, statementContext.getSession());
     } else {
@@ -187,8 +190,12 @@ final class DdlContext {
 
   /** Frees the keys of {@code storageId} at commit. */
   void discardStorage(int storageId) {
-    transaction.discardRange(
-        KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1));
+    if (isTemporaryOnly) {
+      TemporaryStorage.discardKeys(transaction, storageId);
+    } else {
+      transaction.discardRange(
+          KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1));
+    }
   }
 
   /** Frees the rows and the index entries of {@code table} at commit. */

@@ -47,6 +47,10 @@ class TemporaryTableTest extends DatabaseTest {
     session.execute("BEGIN; CREATE TEMP TABLE scratch AS " + LARGE_QUERY + "; ROLLBACK");
     session.execute("CREATE TEMP TABLE staging ON COMMIT DROP AS " + LARGE_QUERY);
 
+    session.execute("CREATE TEMP TABLE small AS SELECT 1 AS n; BEGIN; INSERT INTO small SELECT 2");
+    session.execute("ALTER TABLE small ADD PRIMARY KEY (n), ALTER n TYPE text; DROP TABLE small");
+    session.execute("COMMIT");
+
     assertThat(countKeys(KeySpace.DATA, 0, -1)).isZero();
     assertThat(other.query("SELECT * FROM quorate_temporary_storage")).isEmpty();
   }

@@ -21,6 +21,8 @@ final class KeyCeilings {
   /** Bounds the writer's search for a table's last key. Past it, the table gets no ceiling. */
   private static final int MAX_SKIPPED_KEY_COUNT = 10_000;
 
+  private static final int MAX_CEILING_COUNT = 65_536;
+
   /** No snapshot from {@code batchNumber} on has a key of the table above {@code key}. */
   private record Ceiling(long batchNumber, byte @Nullable [] key) {}
 
@@ -41,7 +43,7 @@ final class KeyCeilings {
 
   /** Raises the ceilings to cover {@code batch}, which is sorted, before it becomes visible. */
   void update(RowBatch batch, long batchNumber) {
-    if (batch.hasRangeDeletion()) {
+    if (batch.hasRangeDeletion() || ceilingsByPrefix.size() > MAX_CEILING_COUNT) {
       // Dropped tables would otherwise keep their entries.
       ceilingsByPrefix.clear();
     }
@@ -71,14 +73,28 @@ final class KeyCeilings {
                 .setIterateUpperBound(upperBound)
                 .setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT);
         RocksIterator iterator = rocksDb.newIterator(options)) {
-      iterator.seekToLast();
-      iterator.status();
+      // RocksDB searches backward past the lower bound, through every dropped table before it.
+      if (!isEmpty(iterator)) {
+        iterator.seekToLast();
+        iterator.status();
+      }
       byte[] storedKey = iterator.isValid() ? iterator.key() : start;
       boolean isBufferedHigher = buffered.hasEntry() && buffered.compareTo(storedKey) < 0;
       return new Ceiling(batchNumber, isBufferedHigher ? buffered.getKey() : storedKey);
     } catch (RocksDBException e) {
       // The search met too many tombstones, or damage that a reader of those keys will report.
       return new Ceiling(batchNumber, null);
+    }
+  }
+
+  private static boolean isEmpty(RocksIterator iterator) {
+    iterator.seekToFirst();
+    try {
+      iterator.status();
+      return !iterator.isValid();
+    } catch (RocksDBException _) {
+      // The table starts with many tombstones, as a queue does.
+      return false;
     }
   }
 

@@ -74,6 +74,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setTableFormatConfig(tableConfig)
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+            // After each range deletion, the next read sorts all of those in the memtable again.
+            .setMemtableMaxRangeDeletions(256)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setAllowConcurrentMemtableWrite(false)

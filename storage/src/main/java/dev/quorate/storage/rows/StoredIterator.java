@@ -12,6 +12,7 @@ import org.rocksdb.Slice;
  * the tombstones outside the range. Reading it while it is not on a row would crash the process.
  */
 final class StoredIterator implements AutoCloseable {
+  private static final int COPY_BUFFER_BYTES = 256;
 
   private final RowSnapshot snapshot;
   private final ReadOptions readOptions;
@@ -19,8 +20,10 @@ final class StoredIterator implements AutoCloseable {
   private final Slice lowerBound;
   private final Slice upperBound;
   private final RocksIterator iterator;
-  private final IteratorAccess row;
   private final boolean reverse;
+
+  /** Receives short keys and values, because JNI allocates an array more slowly than Java does. */
+  private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
 
   private boolean started;
   private boolean exhausted;
@@ -44,7 +47,6 @@ final class StoredIterator implements AutoCloseable {
     iterator =
         rocksDb.newIterator(
             readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
-    row = new IteratorAccess(iterator);
   }
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
@@ -62,7 +64,7 @@ final class StoredIterator implements AutoCloseable {
       iterator.seekToFirst();
     }
     started = true;
-    if (!row.isValid()) {
+    if (!iterator.isValid()) {
       exhausted = true;
       try {
         iterator.status();
@@ -74,11 +76,13 @@ final class StoredIterator implements AutoCloseable {
   }
 
   byte[] getKey() {
-    return row.getKey();
+    int length = iterator.key(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
   }
 
   byte[] getValue() {
-    return row.getValue();
+    int length = iterator.value(copyBuffer);
+    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();
   }
 
   @Override

@@ -43,6 +43,4 @@ for ((round = 1; round <= round_count; round++)); do
         stop_servers
     done
 done
-awk -F'\t' '!($2 in seen) { seen[$2]; names[count++] = $2 } { millis[$1, $2] = millis[$1, $2] " " $3 }
-    END { for (i = 0; i < count; i++) print names[i] ":" millis["quorate", names[i]] " against" millis["postgresql", names[i]] }' \
-    "$work_directory/results"
+print_results

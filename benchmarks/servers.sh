@@ -43,4 +43,11 @@ start_servers() {
     conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
 }
 
+# Summarizes the file of results, whose lines are a system, a name and a figure, separated by tabs.
+print_results() {
+    awk -F'\t' '!($2 in seen) { seen[$2]; names[count++] = $2 } { figures[$1, $2] = figures[$1, $2] " " $3 }
+        END { for (i = 0; i < count; i++) print names[i] ":" figures["quorate", names[i]] " against" figures["postgresql", names[i]] }' \
+        "$work_directory/results"
+}
+
 trap 'stop_servers; rm -rf "$work_directory"' EXIT

@@ -9,11 +9,11 @@ import java.util.PriorityQueue;
 /**
  * Merges inputs that all write the same slots, and that are each sorted by {@code order}.
  *
- * @param layout the slots that later operators read, starting with those of {@code order}
+ * @param layout the slots that later operators read
  */
 public record MergeAppend(List<Operator> inputs, RowLayout layout, RowOrder order)
     implements Operator {
-  private record Head(Object[] row, int inputIndex) {}
+  private record Head(Object[] key, Object[] row, int inputIndex) {}
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -21,7 +21,7 @@ public record MergeAppend(List<Operator> inputs, RowLayout layout, RowOrder orde
       private final List<Cursor> sources = new ArrayList<>();
       private final PriorityQueue<Head> heads =
           new PriorityQueue<>(
-              Comparator.comparing(Head::row, order).thenComparingInt(Head::inputIndex));
+              Comparator.comparing(Head::key, order).thenComparingInt(Head::inputIndex));
 
       @Override
       public boolean next() {
@@ -46,7 +46,7 @@ public record MergeAppend(List<Operator> inputs, RowLayout layout, RowOrder orde
 
       private void readHead(int inputIndex) {
         if (sources.get(inputIndex).next()) {
-          heads.add(new Head(layout.captureRow(frame), inputIndex));
+          heads.add(new Head(order.captureKey(frame), layout.captureRow(frame), inputIndex));
         }
       }
 

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Plans UNION ALL: as a merge if only its first rows are read and indexes have their order. */
+/** Plans UNION ALL: as a merge if every input can be had in the requested order without a sort. */
 final class AppendPlanner {
   private final Planner planner;
 
@@ -39,7 +39,6 @@ final class AppendPlanner {
   private @Nullable Plan tryPlanMerge(LogicalNode.Append append, Request request) {
     List<Scalar> keys = OrderKey.getValues(request.order());
     if (keys.isEmpty()
-        || request.rowGoal() == Request.ALL_ROWS
         || planner.isOverBudget()
         || append.hasSideEffects()
         || !keys.stream().allMatch(Slot.class::isInstance)) {
@@ -48,7 +47,7 @@ final class AppendPlanner {
     Request inputRequest = request.requiring(keys);
     List<Plan> inputs = new ArrayList<>();
     for (LogicalNode node : append.inputs()) {
-      inputs.add(planner.planNode(node, inputRequest));
+      inputs.add(planner.planInParallel(node, inputRequest));
       if (!inputs.getLast().satisfiesOrder(inputRequest)) {
         return null;
       }

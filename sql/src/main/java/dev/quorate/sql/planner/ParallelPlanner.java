@@ -5,6 +5,7 @@ import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.Gather;
 import dev.quorate.sql.executor.Join;
 import dev.quorate.sql.executor.Measured;
+import dev.quorate.sql.executor.MergeAppend;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Project;
 import dev.quorate.sql.executor.RowLayout;
@@ -61,25 +62,26 @@ final class ParallelPlanner {
             new Gather(plan.operator(), scan, layout, helperCount, partitionCount, false), 1));
   }
 
-  /**
-   * Returns whether {@code operator} only concatenates partitions, of which some run in parallel.
-   */
+  /** Returns whether {@code operator} only combines partitions, of which some run in parallel. */
   static boolean isGathered(Operator operator) {
     return switch (Measured.unwrap(operator)) {
       case Gather _ -> true;
       case Append append -> append.inputs().stream().anyMatch(ParallelPlanner::isGathered);
+      case MergeAppend merge -> merge.inputs().stream().anyMatch(ParallelPlanner::isGathered);
       default -> false;
     };
   }
 
   /**
-   * Returns {@code operator} with {@code step} applied to each partition that it concatenates.
+   * Returns {@code operator} with {@code step} applied to each partition that it combines. If they
+   * are sorted, {@code step} must keep their order.
    *
    * @param layout the slots that {@code step} produces
    * @param isReducing whether larger partitions give fewer rows in all
    */
   static Operator pushStep(
       Operator operator, UnaryOperator<Operator> step, RowLayout layout, boolean isReducing) {
+    UnaryOperator<Operator> push = input -> pushStep(input, step, layout, isReducing);
     return switch (Measured.unwrap(operator)) {
       case Gather gather -> {
         long maxCount =
@@ -92,11 +94,9 @@ final class ParallelPlanner {
             Math.min(gather.partitionCount(), maxCount),
             isReducing);
       }
-      case Append append ->
-          new Append(
-              append.inputs().stream()
-                  .map(input -> pushStep(input, step, layout, isReducing))
-                  .toList());
+      case Append append -> new Append(append.inputs().stream().map(push).toList());
+      case MergeAppend merge ->
+          new MergeAppend(merge.inputs().stream().map(push).toList(), layout, merge.order());
       default -> step.apply(operator);
     };
   }

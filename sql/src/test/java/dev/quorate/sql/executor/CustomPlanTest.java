@@ -106,6 +106,8 @@ class CustomPlanTest {
         "SELECT code, max(parent_id) FROM child GROUP BY 1 ORDER BY 1",
         "SELECT line, code % 3, count(*) FROM child GROUP BY ROLLUP (1, 2) ORDER BY 1, 2, 3",
         "SELECT id FROM parent EXCEPT SELECT code FROM child ORDER BY 1",
+        "SELECT day FROM parent EXCEPT ALL SELECT parent_id FROM child ORDER BY 1 DESC",
+        "SELECT day FROM parent UNION ALL SELECT parent_id FROM child ORDER BY 1",
         "SELECT id, amount, count(code) FROM parent LEFT JOIN child ON parent_id = id GROUP BY 1 ORDER BY 1",
         "SELECT id, parent_id, line FROM parent JOIN child ON code = day ORDER BY 1, 2, 3",
         "SELECT count(id), count(line) FROM (SELECT * FROM parent WHERE day < 9) p FULL JOIN child ON code = id",

@@ -24,6 +24,9 @@ final class SpanPartitioner {
   private static final int MIN_ATTEMPT_COUNT = 24;
   private static final int MAX_ATTEMPT_COUNT = 4096;
 
+  /** An estimate costs more than a seek, so the spans of a long list count as equal. */
+  private static final int MAX_ESTIMATED_SPAN_COUNT = 64;
+
   private record Piece(KeyBounds.Span span, long keyCount, int failureCount) {
     boolean mayBisect() {
       return failureCount
@@ -41,7 +44,8 @@ final class SpanPartitioner {
     this.reader = reader;
     for (KeyBounds.Span span : spans) {
       reader.countWork(1);
-      pieces.add(new Piece(span, Math.max(estimateKeyCount(span), 1), 0));
+      long keyCount = spans.size() > MAX_ESTIMATED_SPAN_COUNT ? 1 : estimateKeyCount(span);
+      pieces.add(new Piece(span, Math.max(keyCount, 1), 0));
     }
     totalKeyCount = pieces.stream().mapToLong(Piece::keyCount).sum();
   }

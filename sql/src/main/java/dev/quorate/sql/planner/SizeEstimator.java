@@ -1,5 +1,8 @@
 package dev.quorate.sql.planner;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.executor.KeyBounds;
@@ -8,6 +11,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.KeyReader;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,10 @@ final class SizeEstimator {
 
   private static final int CALIBRATION_ROW_COUNT = 256;
   private static final Object[] NO_SLOTS = {};
+
+  /** By table identity. Measuring takes longer than all the rest of planning a simple statement. */
+  private static final Cache<Table, Double> OVERESTIMATES =
+      Caffeine.newBuilder().weakKeys().expireAfterWrite(Duration.ofSeconds(2)).build();
 
   private record RangeKey(KeyCodec codec, List<Scalar> conjuncts) {}
 
@@ -42,7 +50,13 @@ final class SizeEstimator {
         _ -> {
           double rowCount = estimateKeyCount(table.getLayout());
           if (isCalibrated && rowCount > Costs.MIN_TABLE_ROWS) {
-            rowCount /= measureOverestimate(table.getLayout());
+            // Not Cache.get: a measurement may wait for the disk, or be abandoned.
+            Double factor = OVERESTIMATES.getIfPresent(table.getTable());
+            if (factor == null) {
+              factor = measureOverestimate(table.getLayout());
+              OVERESTIMATES.put(table.getTable(), factor);
+            }
+            rowCount /= factor;
           }
           return Math.max(rowCount, Costs.MIN_TABLE_ROWS);
         });

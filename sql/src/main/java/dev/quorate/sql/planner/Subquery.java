@@ -8,6 +8,7 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subquery in an expression, before it is planned. It equals only itself. Its slots are the outer
@@ -20,6 +21,9 @@ public final class Subquery implements Scalar {
   private final Scalar value;
   private final BitSet freeSlots;
   private final boolean hasSideEffects;
+
+  /** Kept, because BETWEEN repeats a subquery, and nested ones would be visited exponentially. */
+  private @Nullable Boolean isThreadSafe;
 
   /** {@code value} is what {@code kind} combines over the rows of {@code node}. */
   public Subquery(Subplan.Kind kind, DataType type, LogicalNode node, Scalar value) {
@@ -40,7 +44,11 @@ public final class Subquery implements Scalar {
 
   /** Returns whether the partitions of a parallel plan may run this subquery. */
   boolean isThreadSafe() {
-    return !hasSideEffects && ParallelPlanner.isThreadSafe(new LogicalNode.Filter(node, value));
+    if (isThreadSafe == null) {
+      isThreadSafe =
+          !hasSideEffects && ParallelPlanner.isThreadSafe(new LogicalNode.Filter(node, value));
+    }
+    return isThreadSafe;
   }
 
   Subplan.Kind getKind() {

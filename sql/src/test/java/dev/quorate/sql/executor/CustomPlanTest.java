@@ -11,11 +11,14 @@ import dev.quorate.sql.error.SqlState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +143,18 @@ class CustomPlanTest {
   }
 
   @Test
+  void longListIsPartitioned() {
+    session.execute(PARALLEL);
+    String ids =
+        IntStream.range(0, 300)
+            .mapToObj(n -> String.valueOf(2 + 3 * n))
+            .collect(Collectors.joining(", "));
+    String sql = "SELECT count(*), sum(line) FROM child WHERE parent_id IN (" + ids + ")";
+    assertThat(explainQuery(sql)).contains("Gather");
+    assertThat(session.query(sql)).containsExactly("600|900");
+  }
+
+  @Test
   void firstErrorInScanOrderIsReported() {
     session.execute(PARALLEL);
     String sql = "SELECT sum(CASE WHEN id > 9000 THEN (id || 'x')::int END) FROM parent";
@@ -199,6 +214,18 @@ class CustomPlanTest {
     session.execute("ROLLBACK; " + PARALLEL + "; SET work_mem = '64kB'; BEGIN");
     assertThat(explainQuery(sql)).contains("Gather");
     assertThat(session.query(sql).stream().sorted().toList()).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  @Timeout(60)
+  void nestedRepetitionOfSubqueriesIsPlannedQuickly() {
+    String condition = "true";
+    for (int depth = 0; depth < 40; depth++) {
+      condition = "(SELECT " + condition + ") BETWEEN true AND true";
+    }
+    session.execute(PARALLEL);
+    assertThat(session.query("SELECT count(*) FROM parent WHERE day < 0 OR " + condition))
+        .containsExactly("20000");
   }
 
   @Test

@@ -37,6 +37,8 @@ final class Applier {
   /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
   private static final int BATCH_TARGET_BYTES = 4 << 20;
 
+  private static final ByteBuffer DECODED = ByteBuffer.allocate(0);
+
   private final RowStore store;
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
   private final Consumer<Change> changeWriter = this::writeChange;
@@ -167,8 +169,9 @@ final class Applier {
                   buffer.logged.getCount(),
                   buffer.logged.getChecksum()));
     }
-    for (ByteBuffer buffered : buffer.payloads) {
-      Payload.decodeChanges(buffered, changeWriter);
+    // Each payload becomes garbage once it is decoded, which matters in a large transaction.
+    for (int index = 0; index < buffer.payloads.size(); index++) {
+      Payload.decodeChanges(buffer.payloads.set(index, DECODED), changeWriter);
     }
     Payload.decodeChanges(payload, changeWriter);
     outcomes.record(event.getTransactionId(), true, snapshot.rows());

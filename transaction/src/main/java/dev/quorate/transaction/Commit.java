@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commit {
   private static final long UNASSIGNED = Long.MAX_VALUE;
+  private static final int MAX_INLINE_SORT_COUNT = 32_768;
   private static final int LINEAR_SEARCH_LIMIT = 64;
   private static final int KEY_WORD_COUNT = 2;
   private static final Comparator<Version> KEY_ORDER =
@@ -58,6 +59,11 @@ final class Commit {
 
   boolean isDurable() {
     return durability.state() == Future.State.SUCCESS;
+  }
+
+  /** Returns whether {@link #collectVersions} would first sort for too long for an event loop. */
+  boolean needsLongSort() {
+    return changes.size() > MAX_INLINE_SORT_COUNT && sortedVersions == null;
   }
 
   /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */

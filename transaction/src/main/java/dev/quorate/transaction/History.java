@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The term's recent commits, in log order. A snapshot is a {@link View} of the row store plus the
@@ -33,11 +34,11 @@ final class History {
   /** Raised before the commits up to it lose their versions. */
   private volatile long prunedSequence;
 
-  /** The horizon of the last prune that was started. Used by the apply thread. */
-  private Commit lastHorizon;
+  /** The horizon of the last prune that was started. Written by the apply thread. */
+  private volatile Commit lastHorizon;
 
-  /** The last background prune. Prunes run one at a time, in order. Used by the apply thread. */
-  private CompletableFuture<Void> pruning = CompletableFuture.completedFuture(null);
+  /** The last background prune. Prunes run one at a time, in order. Written by the apply thread. */
+  private volatile CompletableFuture<Void> pruning = CompletableFuture.completedFuture(null);
 
   private volatile Commit lastPruned;
 
@@ -91,6 +92,20 @@ final class History {
     viewWaiters.add(waiter);
     wakeViewWaiters();
     return waiter.published();
+  }
+
+  /**
+   * Returns what a large statement must wait for, or null. The memory of a commit is in no
+   * transaction's account, but stays in use until it is applied and pruned.
+   */
+  @Nullable CompletableFuture<?> getCleanupBackpressure() {
+    Commit applied = currentView.base;
+    if (last.cumulativeBytes - applied.cumulativeBytes > limits.historyBytes()) {
+      return awaitView(applied.sequence + 1);
+    }
+    boolean hasPruneBacklog =
+        lastHorizon.cumulativeBytes - lastPruned.cumulativeBytes > limits.historyBytes();
+    return hasPruneBacklog && !pruning.isDone() ? pruning : null;
   }
 
   /** Links {@code commit} before its record is logged. The caller holds the commit mutex. */
@@ -165,9 +180,8 @@ final class History {
       return;
     }
     prunedSequence = horizon.sequence;
-    long backlogBytes = lastHorizon.cumulativeBytes - lastPruned.cumulativeBytes;
-    if (pruning.isDone() || backlogBytes > limits.historyBytes()) {
-      pruning.join();
+    if (pruning.isCompletedExceptionally()) {
+      throw new IllegalStateException("pruning failed", pruning.exceptionNow());
     }
     if (pruning.isDone()
         && horizon.cumulativeBytes - lastHorizon.cumulativeBytes <= MAX_INLINE_PRUNE_BYTES) {

@@ -114,10 +114,23 @@ final class ReadWriteTransaction extends BaseTransaction {
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       snapshot.startAttempt(false);
     }
+    awaitCleanup(snapshot);
     if (isolation == Isolation.READ_COMMITTED) {
       confirmation = null;
     }
     writes.expose();
+  }
+
+  /** Makes a long statement wait until earlier large commits have given back their memory. */
+  private void awaitCleanup(Snapshot current) {
+    CompletableFuture<?> cleanup;
+    while (control.isBlocking()
+        && (cleanup = coordinator.history.getCleanupBackpressure()) != null) {
+      control.awaitShared(cleanup);
+      // The snapshot's own view may be what keeps those commits from being pruned.
+      current.requireView(0);
+      current.catchUpIfLagging();
+    }
   }
 
   private void awaitLogCapacity() {
@@ -171,6 +184,7 @@ final class ReadWriteTransaction extends BaseTransaction {
     control.countWork(1);
     Snapshot current = getSnapshot();
     if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {
+      awaitCleanup(current);
       current.catchUpIfLagging();
     }
     return current;

@@ -1,7 +1,6 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * position, and a commit is the last such move.
  */
 final class Snapshot {
+  private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
+
   /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
   private static final int LOOKUP_THRESHOLD_READS = 64;
 
   private final History history;
   private final RowTable rows;
   private final Isolation isolation;
-  private final DiskPolicy policy;
+  private final StatementControl control;
   private final ReadSet earlierReads = new ReadSet();
   private final ReadSet attemptReads = new ReadSet();
 
@@ -49,11 +50,11 @@ final class Snapshot {
   private int storedReadCount;
   private @Nullable AscendingLookup lookup;
 
-  Snapshot(History history, RowTable rows, Isolation isolation, DiskPolicy policy) {
-    this.policy = policy;
+  Snapshot(History history, RowTable rows, Isolation isolation, StatementControl control) {
     this.history = history;
     this.rows = rows;
     this.isolation = isolation;
+    this.control = control;
     view = history.acquireView();
     position = history.getLast();
     // The view must still be current after the position was read, or freezing could lose commits.
@@ -147,10 +148,10 @@ final class Snapshot {
     // Checked after the chain was read: a view is frozen before its versions are pruned.
     if (view.frozenCommits != null) {
       List<Version> versions = collectVersions(key, RangeRead.getSuccessor(key), columnMask);
-      return versions.isEmpty() ? view.rows.get(key, policy) : versions.getLast().value();
+      return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
     }
     dependOnChanges(version, columnMask);
-    return version == null ? view.rows.get(key, policy) : version.value();
+    return version == null ? view.rows.get(key, control) : version.value();
   }
 
   /**
@@ -262,10 +263,10 @@ final class Snapshot {
   }
 
   private byte @Nullable [] readStored(byte[] key) {
-    if (lookup == null && policy.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
+    if (lookup == null && control.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
       lookup = new AscendingLookup(view.rows);
     }
-    return lookup == null ? view.rows.get(key, policy) : lookup.get(key);
+    return lookup == null ? view.rows.get(key, control) : lookup.get(key);
   }
 
   private void closeLookup() {
@@ -302,7 +303,13 @@ final class Snapshot {
     }
     List<Version> versions = new ArrayList<>();
     for (Commit commit : commits) {
+      if (commit.needsLongSort()) {
+        control.requireBlocking();
+      }
       commit.collectVersions(from, to, versions);
+    }
+    if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {
+      control.requireBlocking();
     }
     for (Version version : versions) {
       if (version.conflictsWith(columnMask)) {

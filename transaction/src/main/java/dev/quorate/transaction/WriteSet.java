@@ -18,7 +18,12 @@ final class WriteSet {
   private static final long MAX_ENCODED_BYTES = 1536 << 20;
 
   private static final int EVENT_TARGET_BYTES = 256 << 10;
-  private static final long VERSION_OVERHEAD_BYTES = 80;
+
+  /** The objects of one write, here and in the applier. */
+  private static final long WRITE_OVERHEAD_BYTES = 160;
+
+  /** The applier holds this many copies of a change while it is committed. */
+  private static final int APPLIED_COPY_COUNT = 2;
 
   final Commit commit;
 
@@ -191,6 +196,10 @@ final class WriteSet {
 
   private static long getHeapSize(Change change) {
     byte[] value = change.value();
-    return VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+    byte[] oldValue = change instanceof Version version ? version.oldValue : null;
+    return WRITE_OVERHEAD_BYTES
+        + (value == null ? 0 : value.length)
+        + (oldValue == null ? 0 : oldValue.length)
+        + (long) APPLIED_COPY_COUNT * Payload.getEncodedSize(change);
   }
 }

@@ -1,9 +1,11 @@
 package dev.quorate.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.transaction.TransactionException.Reason;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,33 @@ class BulkWriteTest extends TransactionFixture {
       assertThat(get(publisher, 5)).isEqualTo(5);
     }
     publisher.rollback();
+  }
+
+  @Test
+  void longStatementWaitsUntilALargeCommitIsApplied() {
+    database.setStalled(true);
+    Transaction writer = begin();
+    run(
+        writer,
+        () -> {
+          for (int id = 0; id < 3 * KEY_COUNT; id++) {
+            writer.put(encodeKey(id), encodeValue(id), ColumnMasks.ALL);
+          }
+        });
+    CompletableFuture<?> commit = writer.commit();
+    Transaction reader = begin();
+    reader.setBlocking(false);
+    assertThat(get(reader, 7)).isEqualTo(7);
+    assertThatThrownBy(() -> scan(reader, 0, 2, false)).isInstanceOf(WouldBlockException.class);
+
+    reader.setBlocking(true);
+    CompletableFuture<Map<Integer, Long>> rows =
+        CompletableFuture.supplyAsync(() -> scan(reader, 0, 2, false));
+    assertThat(rows).failsWithin(Duration.ofMillis(200));
+    database.setStalled(false);
+    commit.join();
+    assertThat(rows.join()).containsOnlyKeys(0, 1);
+    reader.rollback();
   }
 
   private static void loadKeys(Transaction transaction) {

@@ -157,11 +157,11 @@ class ConcurrencyTest extends TransactionFixture {
     assertFails(Reason.TOO_LARGE, () -> putRange(first, 0, 10_000));
     first.rollback();
     Transaction third = begin();
-    putRange(second, 0, 4_000);
-    assertFails(Reason.OUT_OF_MEMORY, () -> putRange(third, 4_000, 8_000));
+    putRange(second, 0, 2_400);
+    assertFails(Reason.OUT_OF_MEMORY, () -> putRange(third, 2_400, 4_800));
     third.rollback();
     second.commit().join();
-    assertThat(readCommittedRows()).hasSize(4_000);
+    assertThat(readCommittedRows()).hasSize(2_400);
   }
 
   private static void putRange(Transaction transaction, int from, int to) {

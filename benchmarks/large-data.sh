@@ -9,7 +9,7 @@
 #
 # LIMIT_MIB is each node's limit in a cgroup (version 1) below the caller's, which needs root.
 # Environment: RATE (transactions a second, of which four in five are writes; default 15000), CLIENTS (256),
-# MEMORY_PERCENT (--memory as a share of LIMIT_MIB, 75), RETAINED_SHIPMENTS (300000), BENCH_OPTIONS, SQL_PORT (5441).
+# MEMORY_PERCENT (--memory as a share of LIMIT_MIB, 75), RETAINED_SHIPMENTS (300000), PROTOCOL (pipelined), SQL_PORT (5441).
 set -euo pipefail
 quorate=${QUORATE:-$(dirname "$(readlink -f "$0")")/../bin/quorate}
 command=${1:?usage: large-data.sh load|run|faults|check DIRECTORY ...}
@@ -20,6 +20,7 @@ declare -a pids
 
 get_address() { echo "127.0.0.1:$((first_port + $1 - 1 + ${2:-0}))"; }
 get_status_field() { curl -s -m 2 "$(get_address "$1" 200)/status" | sed -nE "s/.*\"$2\":\"?([a-z0-9]+).*/\1/p" || true; }
+get_coordinator_address() { get_address "$(get_status_field 1 coordinator_id)"; }
 get_millis() { date +%s%3N; }
 get_mebibytes() { du -sm "$1" 2>/dev/null | cut -f1 || true; }
 list_hosts() { for node in "${nodes[@]}"; do get_address "$node"; done | paste -sd,; }
@@ -71,12 +72,12 @@ limit_memory() {
     find "$directory" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 }
 
+# Arguments: HOSTS SECONDS. A closed loop first compiles the nodes' code, which would otherwise leave a backlog.
 start_bench() {
-    local options
-    read -ra options <<<"${BENCH_OPTIONS:-}"
-    "$quorate" bench run --hosts "$(list_hosts)" --rate "${RATE:-15000}" --clients "${CLIENTS:-256}" --seconds "$1" \
-        --retain-shipments "${RETAINED_SHIPMENTS:-300000}" --skip-invariants --timeline "$directory/$command.csv" \
-        "${options[@]}" 2>"$directory/$command.log" &
+    local run=("$quorate" bench run --hosts "$1" --clients "${CLIENTS:-256}" --protocol "${PROTOCOL:-pipelined}" --skip-invariants)
+    "${run[@]}" --warmup 0 --seconds 25 >"$directory/warm-up.log" 2>&1
+    "${run[@]}" --warmup 20 --seconds "$2" --rate "${RATE:-15000}" --retain-shipments "${RETAINED_SHIPMENTS:-300000}" \
+        --timeline "$directory/$command.csv" 2>"$directory/$command.log" &
     bench_pid=$!
 }
 
@@ -95,7 +96,7 @@ time_recovery() {
     start_millis=$(get_millis)
     start_node "$1"
     wait_until_ready "$1"
-    commit_lsn=$(get_status_field "$(get_status_field "$1" coordinator_id)" commit_lsn)
+    commit_lsn=$(get_status_field $(($1 % 5 + 1)) commit_lsn)
     until (($(get_status_field "$1" applied_lsn) + 0 >= commit_lsn)); do sleep 0.1; done
     echo "$2 of node $1 under load: $(($(get_millis) - start_millis)) ms"
 }
@@ -104,21 +105,21 @@ case $command in
 load)
     mkdir "$directory"
     start_cluster --bootstrap
-    "$quorate" bench load --hosts "$(get_address "$(get_status_field 1 coordinator_id)")" --shipments "${3:?SHIPMENTS is required}"
+    "$quorate" bench load --hosts "$(get_coordinator_address)" --shipments "${3:?SHIPMENTS is required}"
     print_usage
     ;;
 run)
     limit_memory "${3:-}"
     start_cluster
-    start_bench "${4:?SECONDS is required}"
+    start_bench "$(get_coordinator_address)" "${4:?SECONDS is required}"
     until timeout $(($4 / 30 + 10)) tail --pid="$bench_pid" -f /dev/null; do print_usage; done
     wait "$bench_pid"
     ;;
 faults)
     limit_memory "${3:-}"
     start_cluster
-    start_bench "${4:?SECONDS is required}"
-    sleep 45
+    start_bench "$(list_hosts)" "${4:?SECONDS is required}"
+    sleep 30
     coordinator=$(get_status_field 1 coordinator_id)
     kill_node "$coordinator"
     sleep 5

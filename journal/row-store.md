@@ -21,8 +21,8 @@ A standalone loop wrote the ledger's keys over 6.6 million rows. Microseconds fo
 
 Huge pages were the first guess, and did nothing. A small memtable only moves the cost into compaction. Sorting
 helps once a batch is dense enough that neighbours share a skip-list path, which makes the applier self-regulating:
-the further it falls behind, the cheaper each write. A memtable of our own would save perhaps 13 µs on each replica,
-and was not built. Nor was parallel apply, which would give up the atomic batch.
+the further it falls behind, the cheaper each write. A memtable of our own was estimated to save 13 µs on each replica.
+It was built later, as the [write buffer](write-buffer.md), and saved 25.
 
 ## Point reads
 

@@ -64,3 +64,31 @@ and 7.5 for its drain. On the coordinator, the applier fell from 60 to 16 µs in
 
 **Deferring apply was removed.** It was expected to save a third, as it had before the buffer. It saved 1.3 µs, and
 made takeovers and first reads wait. The commit "Defer apply by up to 10 ms on a replica with no readers" has it.
+
+### Settings
+
+The same method, in three runs of 12 s at 14,000 to 17,500 a second (steal 2%):
+
+| Follower | Applier | Row writer |
+|---|---|---|
+| 32 MiB buffers, size ratio 8 (chosen) | 10.3, 8.8, 9.6 | 5.8, 7.1, 6.4 |
+| 4 MiB buffers | 10.1, 8.0, 9.5 | 10.5, 9.6, 10.6 |
+| 88 MiB buffers (with 4 KiB blocks, which neither thread touches) | 10.5, 8.5, 10.3 | 4.0, 3.3, 8.2 |
+| Size ratio 2 | 10.1, 8.1, 9.3 | 8.2, 5.9, 5.1 |
+
+A run holds few drains, so the row writer's figures are coarse. Larger buffers are a little cheaper, but when both are
+full the applier waits for a whole drain, and the watchdog allows it 2 s. The ratio does not matter to the writer, so
+it is set for readers, who search each run.
+
+## What went wrong
+
+- Range deletions at first took effect only at the drain, since nothing may read a discarded range. Tests that count
+  a dropped table's keys do read it. Now such a deletion starts a drain at once, and a scan of its range waits for it.
+- Two lookups that were added at the same time read RocksDB directly: the last key of a table, and the iterator for
+  ascending keys. Anything that reads RocksDB must read the runs too.
+
+## What is left
+
+Each of the two threads now takes under 10 µs, so the pipeline should carry 100,000 transactions a second; no load
+that high was run. The coordinator's applier also prunes the history, and takes 16 to 18 µs. A commit is still decoded
+and sorted only at its commit record, so a takeover waits for a huge one.

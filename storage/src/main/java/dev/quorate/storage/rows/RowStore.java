@@ -1,6 +1,8 @@
 package dev.quorate.storage.rows;
 
+import java.io.File;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -58,7 +60,8 @@ public final class RowStore extends ReferenceCounted {
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
     long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-    RowStoreOptions options = new RowStoreOptions(memoryBytes - cacheBytes);
+    RowStoreOptions options =
+        new RowStoreOptions(memoryBytes - cacheBytes, sumFileSizes(directory));
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
       return new RowStore(options, rocksDb, cacheBytes, bufferBytes, onFreed);
@@ -66,6 +69,11 @@ public final class RowStore extends ReferenceCounted {
       options.close();
       throw new RowStoreException(e);
     }
+  }
+
+  private static long sumFileSizes(Path directory) {
+    File[] files = directory.toFile().listFiles();
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */
@@ -132,7 +140,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Reads one key of the checkpoint in {@code directory} without changing its files. */
   public static byte @Nullable [] getFromCheckpoint(Path directory, byte[] key) {
-    try (RowStoreOptions options = new RowStoreOptions(0);
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
         RocksDB checkpoint = RocksDB.openReadOnly(options.get(), directory.toString())) {
       return checkpoint.get(key);
     } catch (RocksDBException e) {

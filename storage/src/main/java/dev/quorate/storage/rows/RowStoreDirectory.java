@@ -1,12 +1,11 @@
 package dev.quorate.storage.rows;
 
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -52,9 +51,7 @@ public final class RowStoreDirectory {
   private RowStore openCurrent() throws IOException {
     long opened = generation;
     Files.createDirectories(getPath(opened));
-    try (FileChannel channel = FileChannel.open(root)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(root);
     return RowStore.open(getPath(opened), memoryBytes, () -> deleteIfSuperseded(opened));
   }
 
@@ -62,10 +59,8 @@ public final class RowStoreDirectory {
     if (candidate == generation) {
       return;
     }
-    try (Stream<Path> paths = Files.walk(getPath(candidate))) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+    try {
+      DurableFiles.deleteRecursively(getPath(candidate));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package dev.quorate.storage.rows;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
@@ -20,7 +22,10 @@ import org.rocksdb.TablePropertiesCollectorFactory;
  */
 final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final int MEMTABLE_COUNT = 4;
+  private static final long MAX_MEMTABLE_BYTES = 160 * MIB;
+
+  /** The ratio for small rows that compress well. */
+  private static final int STORED_BYTES_PER_FILTER_BYTE = 16;
 
   /** Compresses to about one page of the disk, and needs a quarter of the default's index. */
   private static final int BLOCK_BYTES = 16 << 10;
@@ -49,13 +54,17 @@ final class RowStoreOptions implements AutoCloseable {
 
   private final Options options;
 
-  RowStoreOptions(long memoryBytes) {
-    long maxMemtableBytes = Math.clamp(memoryBytes / 4 / MEMTABLE_COUNT, 4 * MIB, 160 * MIB);
+  /** {@code storedBytes} is the size of the store's files. */
+  RowStoreOptions(long memoryBytes, long storedBytes) {
+    // Few large memtables mean fewer files for a read to probe, and less compaction.
+    int memtableCount = Math.clamp(memoryBytes / 4 / MAX_MEMTABLE_BYTES, 2, 4);
+    long maxMemtableBytes =
+        Math.clamp(memoryBytes / 4 / memtableCount, 8 * MIB, MAX_MEMTABLE_BYTES);
     // Replicas receive the same writes. With equal memtables they would all flush and compact at
     // the same moment, and a quorum could not route around the ones that are busy.
     long memtableBytes =
         ThreadLocalRandom.current().nextLong(maxMemtableBytes * 2 / 3, maxMemtableBytes);
-    long cacheBytes = Math.max(8 * MIB, memoryBytes - MEMTABLE_COUNT * memtableBytes);
+    long cacheBytes = Math.max(8 * MIB, memoryBytes - memtableCount * memtableBytes);
     blockCache = new HyperClockCache(cacheBytes, 0, -1, false);
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()
@@ -73,14 +82,16 @@ final class RowStoreOptions implements AutoCloseable {
             .setCreateIfMissing(true)
             .setTableFormatConfig(tableConfig)
             .setWriteBufferSize(memtableBytes)
-            .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+            .setMaxWriteBufferNumber(memtableCount)
             // After each range deletion, the next read sorts all of those in the memtable again.
             .setMemtableMaxRangeDeletions(256)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setAllowConcurrentMemtableWrite(false)
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
-            .setMaxBytesForLevelBase(2 * memtableBytes)
+            .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
+            // A filter that cannot stay cached costs a disk read, and so saves none.
+            .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes)
             // Files end at table boundaries, so a table's settled rows are not compacted again.
             .setSstPartitionerFactory(partitioner)
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
@@ -91,13 +102,21 @@ final class RowStoreOptions implements AutoCloseable {
             .setDelayedWriteRate(128 * MIB)
             // Small syncs keep compaction from delaying the log's fdatasync.
             .setBytesPerSync(MIB)
-            .setMaxOpenFiles(4096)
+            .setMaxOpenFiles(computeMaxOpenFiles())
             // The last reader of an obsolete file or memtable may be an event loop.
             .setAvoidUnnecessaryBlockingIO(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(2);
     options.setTablePropertiesCollectorFactory(List.of(deletionCollector));
+  }
+
+  /** Client connections may take three quarters of the process's limit, and the log needs some. */
+  private static int computeMaxOpenFiles() {
+    long processLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Math.clamp(processLimit / 6, 64, 1 << 16);
   }
 
   Options get() {

@@ -84,7 +84,7 @@ class CacheOnlyReadTest {
         store.write(batch);
       }
     }
-    try (RowStoreOptions options = new RowStoreOptions(0);
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
         RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
         CompactRangeOptions compaction = new CompactRangeOptions()) {
       compaction.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);

@@ -34,5 +34,33 @@ and says nothing of several at once.
 
 Charging by length would refuse a 60 MB string literal, which is cheap. So a statement over 16 KB
 reserves 4 bytes for each character and 100 for each delimiter outside quotes, from a quarter of the
-heap, while it is parsed and while it runs. What named prepared statements retain between executions
-is bounded only by their count.
+heap, while it is parsed and while it runs.
+
+## What sessions retain
+
+Limits for each session (10,000 statements, 256 MB, 1,000 portals) bound nothing with thousands of sessions.
+`SessionMemory` gives a node's prepared statements, parameter values and cursor buffers an eighth of the heap.
+
+Charging each session for its statements would refuse the main workload: 6,800 sessions with 21 statements of an
+estimated 3 KB come to 430 MB, although the engine's cache gives them all the same 21 objects. So statements are
+counted by reference, and a session pays 256 bytes for each. Cursor rows may take only the first half of the budget,
+and then go to files, of which a node has at most 1,024.
+
+## Many large values at once
+
+Three nodes with `--memory 1g`, and 60 concurrent clients of a follower. Sixty writes that each returned 20 MB of
+rows ended two nodes with an `OutOfMemoryError`: each buffered 8 MB, in a buffer that doubles, and then copied it.
+No single limit was exceeded.
+
+`LargeValueBudget` now makes a running statement reserve four times its largest value, row or chunk, from a quarter
+of the heap. A write that cannot reserve its 8 MB streams earlier. A worker keeps its reservation until the client has
+read the last chunk, so slow readers count. After the change no node exited in any of these cases:
+
+| 60 clients at once, 18 MB values | Succeeded | The others |
+|---|---|---|
+| A literal in a query; a Bind value, for a read or a forwarded write | 4 to 7 | Connection closed by the message budget, or 53200 |
+| `repeat`, on an event loop; the same on a worker that then sleeps | 21; 2 | 53200 |
+| Computed or stored values as a result, read promptly or after 2 to 3 s | 2 to 5 | 53200 |
+| 20 MB of small rows from a write | 60 | |
+
+Not counted: the final reply of a write, up to 8 MB, while a client is slow to read it. It is in direct memory by then.

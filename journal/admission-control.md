@@ -1,0 +1,104 @@
+# Admission control and overload
+
+## Problem
+
+34,000 TLS connections offered 12,000 writes a second on cold nodes. The cluster fell to 2,750 a second with a p99 of
+44 s, and stayed there although the load was one that it carries over 256 connections. At most 4,096 read-write
+transactions were admitted, and a further one waited 2 s for 53000. Idle transactions counted too, so 4,096 of them
+stopped all writes.
+
+Unless a section says otherwise, the figures here come from 18 cores of a virtual machine whose other cores ran at a
+load average of 25 to 100. It carried only 4,000 writes a second from 256 JDBC clients with TLS, spread over the nodes,
+and repeated runs differ by up to 40%. Commit 36e1d8f has the switches.
+
+## What the profile showed
+
+The guess was lock convoys: a global mutex for deadlock detection, and long walks through the history. Neither
+was visible in the profile. The cores were busy with the cost of waiting:
+
+| With 34,000 sessions behind a backlog | Share |
+|---|---|
+| Keep-alive messages, 4 a second for each session, in a follower's event loops | 44% |
+| The same in the coordinator's | 23% |
+| With keep-alives nearly off and a limit of 512: first statements, mostly refused, and their rollbacks, in the client | 53% |
+
+That is a feedback loop. A cold start or a failover leaves every client waiting. Waiting then costs 136,000 TLS
+messages and up to 17,000 refusals a second, every round trip slows down, and the hot rows, which are held across
+a round trip, cap the throughput below the offered load.
+
+## A lower limit makes it worse
+
+34,000 connections in a closed loop, two passes over the settings, 2.5 s each.
+
+| Admission | Lock grants | Keep-alive, ms | Writes a second |
+|---|---|---|---|
+| 4,096 | FIFO | 250 | 1,621 / 1,135 |
+| 4,096 | FIFO | 600 | 3,415 / 1,353 |
+| 4,096 | Earliest waiter | 600 | 3,389 / 4,184 |
+| 1,024 | Earliest waiter | 600 | 555 / 2,736 |
+| 256, not counting lock waiters | Earliest waiter | 600 | 219 / 1,544 |
+| 256 | Earliest waiter | 250 | 288 / 622 |
+| 256 | Earliest waiter | 600 | 568 / 982 |
+| 256 | Earliest waiter | 5,000 | 1,981 / 876 |
+
+This was the surprise. Admitted transactions share the event loops and the client's threads with everything that is
+refused, so a small limit gives them a small share. A limit also caps distant clients: with a 5 ms delay after each
+statement, 3,000 pgbench clients ran at 2,566 and 5,236 with a limit of 512, and at 7,950 and 9,846 with 4,096.
+
+A controller that moves the limit until 30% of the open transactions wait for locks was built too. It adjusted only
+while transactions queued, rose above the number of clients as they connected, and never came down, so its runs
+measured nothing. It was not repaired: it can only choose one of the fixed limits above, and a lower one also makes
+writers of quiet tables queue behind those of one hot row.
+
+## The order of lock grants
+
+With thousands admitted, a transaction that holds one busy row waits through the whole queue of another, and so the
+first row is held for seconds. The textbook cure is the low limit that failed above. The alternative is to let such
+a transaction skip the queue.
+
+- **By the number of transactions that it blocks**, as MySQL does. Each grant would scan the queue, and a
+  transaction that blocks no one can starve. Not built.
+- **By the earliest wait, inherited (chosen).** A transaction is numbered at its first lock wait, and takes the lowest
+  number of those that it blocks. Deadlock detection already visits exactly those blockers. No one starves, and a
+  request passes only requests of its own mode, so reordering cannot create a deadlock. A queue of up to four stays
+  FIFO, as in PostgreSQL.
+
+| Writes a second, pgbench | Admission | FIFO | Earliest waiter |
+|---|---|---|---|
+| `HOT_PERCENT=100`, 5 ms after each statement, 1,500 clients | 4,096 | 1,292 / 1,676 / 1,394 | 1,631 / 1,858 / 1,819 |
+| | 256, not counting lock waiters | 1,069 / 1,312 / 1,984 | 1,705 / 1,327 / 1,885 |
+| | 256 | 1,718 / 1,659 / 1,838 | 1,686 / 1,543 / 1,605 |
+| Default, 3,000 clients, one run | 4,096 | 10,511 | 15,137 |
+| `HOT_PERCENT=100`, one run | 4,096 | 6,025 | 8,189 |
+| Default, 5 ms, one run | 4,096 | 7,950 | 9,846 |
+
+The first three rows ran on the busy cores, and the limit of 256 made pgbench abort 568 clients with 53000 during the
+first pass. They show that the new order with the high limit reaches what FIFO reaches only with a limit tuned to the
+workload. The last three rows are weak evidence: in the same sweeps, the broken controller, which also amounted to
+4,096, gave FIFO 10,226, 7,111 and 8,456 against 8,256, 7,450 and 6,197.
+
+Each granted wait also searched the whole queue for its own request, while it held the lock. That is now one comparison.
+
+## Decision
+
+| Change | Reason |
+|---|---|
+| The limit stays at 4,096 | The tables above |
+| Long lock queues serve the earliest waiter and its blockers | The same |
+| The keep-alive interval grows from 250 to 700 ms as 500 to 1,400 sessions of a node wait | It must stay under a socket timeout of 1 s, or clients would reconnect, which costs far more |
+| A transaction waits 5 s for admission, not 2 | 34,000 waiting clients are refused at all only below 6,000 a second, not 15,000 |
+| The benchmark client waits up to 1 s after 53000, not 20 ms | The error's hint always asked for a delay |
+| A permit is a lease | See below |
+
+**Leases.** While transactions queue, one that has been idle for 0.5 s, or in one statement for 4 s, loses its permit
+and goes on without one. If no transaction ends at all, the shorter time applies to both. Opening 5,000 idle
+transactions delayed one of them by 513 ms, and later writes took 8 to 23 ms. Before the last rule, 5,000 updates
+behind one idle holder kept an unrelated write out for 4,074 ms. One lease from admission, with no renewal, would be
+simpler, but it admits the limit once for each lease time whatever the capacity, and so never refuses.
+
+## What is left
+
+- Under sustained overload the waiting is uneven. With 4,000 closed-loop clients the median was 173 ms and the p99 11 s,
+  because transactions on the hottest rows do most of it. Serving a lock holder's next statement first would help
+  only where the coordinator's loops are the queue; here it was in the clients and the followers.
+- A waiting session still costs 1.4 keep-alive messages a second, even if its driver has no socket timeout.

@@ -58,7 +58,7 @@ or handler removal.
 
 Event loops that block on the disk, the growth of `History` and of the fenced IDs, the SCRAM salt of
 an unknown role, and four differences from PostgreSQL in the protocol. The second review lists what
-became of each.
+became of each. The salt and the growth of `History` have since been fixed.
 
 ## Second review
 

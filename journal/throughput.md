@@ -85,5 +85,5 @@ compressed pointers decide whether a large transaction fits.
 - **Reads on the coordinator** wait for its apply thread, though its version chains could serve them at once.
 - **Overload.** With 34,000 connections, throughput fell to 3,300 and stayed there. The first guess was the data set:
   with 20,000 shipments, each batch locked a quarter of the table. With a million it fell to 2,750, so that was wrong.
-  The next guess, not yet profiled, is that the 4,096 admitted transactions convoy on the hot rows. A lower fixed limit
-  would let a few hundred idle transactions block everyone, so the limit should follow the share that waits for locks.
+  The next guess, convoys among the 4,096 admitted transactions, was a part of it; see
+  [admission-control.md](admission-control.md).

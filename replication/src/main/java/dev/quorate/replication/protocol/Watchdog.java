@@ -125,9 +125,15 @@ final class Watchdog {
     applyTimer.update(nowMillis, trailsPeers, peersAreReady ? -1 : node.applyFeed.getConsumedLsn());
 
     // This timer also spans a series of different stalls, each shorter than its own timeout.
-    // An applier that is merely slow does not start it: that is what backpressure is for.
+    // An applier that is merely slow does not start it: that is what backpressure is for. But once
+    // a stall has started it, only progress that lets a write commit restarts it.
+    boolean stallContinues =
+        nowMillis < backlogGraceEndMillis
+            && trailsPeers
+            && node.applyFeed.getAllowanceMillis() == 0;
     if (backpressure == Backpressure.ALL_WORK
-        && getApplyStallMillis(nowMillis) >= node.settings.electionTimeoutMillis() / 2) {
+        && (stallContinues
+            || getApplyStallMillis(nowMillis) >= node.settings.electionTimeoutMillis() / 2)) {
       backlogGraceEndMillis = nowMillis + node.settings.getHeartbeatIntervalMillis() * 4;
     }
     boolean delaysWrites = commitLsn < writtenLsn || nowMillis < backlogGraceEndMillis;

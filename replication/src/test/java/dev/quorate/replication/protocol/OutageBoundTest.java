@@ -141,6 +141,20 @@ class OutageBoundTest {
   }
 
   @Test
+  void progressThatEndsNoBackpressureRestartsNoTimeout() {
+    scenario.getNode(1).setApplierStalled(true);
+    scenario.commitTransactions(1, 5);
+    scenario.getNode(1).setDiskStalled(true);
+    fillApplyBacklog();
+    Workload.start(scenario.cluster, 30);
+    scenario.cluster.resetOutage();
+    scenario.runFor(1_500);
+    scenario.getNode(1).setApplierStalled(false);
+    scenario.waitForCoordinator(2, 3, 4, 5);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(2_500);
+  }
+
+  @Test
   void slightClockDriftCausesNoElection() {
     scenario.getNode(1).setClockRate(0.96);
     scenario.runFor(60_000);

@@ -59,6 +59,8 @@ slower. Reverted.
 
 ## Not tried
 
+[Bulk writes](bulk-writes.md) later took up the first two.
+
 - Bulk batches lock and version every key, although no other transaction can name their storage.
   Skipping that would remove `RowTable` from a load, but needs its own visibility rule.
 - ADD PRIMARY KEY rewrites the table, because rows are stored in key order. It decodes, encodes and

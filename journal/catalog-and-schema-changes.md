@@ -66,6 +66,7 @@ with the old script gave 1,703, 2,393, 2,374, 1,686 and 625, before the sort had
 Sorting gains nothing measurable for a non-unique index at this size, which fits in the memtable; it is
 kept because one path serves both. What remains is about 3 µs a key through locks, log and five appliers.
 Ingesting sorted files would avoid that, but the log would no longer describe the data. It was not built.
+[Bulk writes](bulk-writes.md) later removed the locks, and the sort of ordered input.
 
 ## COPY into an empty table
 

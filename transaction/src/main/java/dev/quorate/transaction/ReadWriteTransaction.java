@@ -478,8 +478,7 @@ final class ReadWriteTransaction extends BaseTransaction {
     cursors.closeFrom(0);
     if (!hasEffects() && !writes.hasLoggedEvent()) {
       CompletableFuture<?> barrier = getReplyBarrier();
-      end();
-      return Objects.requireNonNullElse(barrier, COMPLETED);
+      return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
     Commit commit = writes.commit;
     commit.alteredTableIds = schema.getAlteredTableIds();
@@ -498,21 +497,12 @@ final class ReadWriteTransaction extends BaseTransaction {
         coordinator.sequences.forget(sequenceId);
       }
     }
-    // The reply waits for the release, or the session's next statement could meet these locks.
-    CompletableFuture<Void> finished = commit.durability;
-    if (locks.getLockCount() > MAX_INLINE_RELEASE_COUNT) {
-      ended = true;
-      finished =
-          CompletableFuture.allOf(
-              finished, CompletableFuture.runAsync(this::end, Coordinator.BACKGROUND));
-    } else {
-      end();
-    }
-    return finished.exceptionally(failure -> {
-      throw new TransactionException(
-          Reason.OUTCOME_UNKNOWN,
-          "the coordinator changed while transaction " + id + " was committing");
-    });
+    return end(false, commit.durability)
+        .exceptionally(failure -> {
+          throw new TransactionException(
+              Reason.OUTCOME_UNKNOWN,
+              "the coordinator changed while transaction " + id + " was committing");
+        });
   }
 
   @Override
@@ -521,15 +511,28 @@ final class ReadWriteTransaction extends BaseTransaction {
       return COMPLETED;
     }
     cursors.closeFrom(0);
-    writes.undo(0);
     CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
-    end();
-    return idRevealed ? logged.handle((result, failure) -> null) : COMPLETED;
+    return end(true, idRevealed ? logged.handle((result, failure) -> null) : COMPLETED);
   }
 
-  private void end() {
+  /**
+   * The result also waits for the release, or the session's next statement could meet its locks.
+   */
+  private CompletableFuture<?> end(boolean undoesWrites, CompletableFuture<?> outcome) {
     ended = true;
+    if (locks.getLockCount() <= MAX_INLINE_RELEASE_COUNT) {
+      release(undoesWrites);
+      return outcome;
+    }
+    return CompletableFuture.allOf(
+        outcome, CompletableFuture.runAsync(() -> release(undoesWrites), Coordinator.BACKGROUND));
+  }
+
+  private void release(boolean undoesWrites) {
+    if (undoesWrites) {
+      writes.undo(0);
+    }
     locks.releaseAll();
     memory.release();
     if (snapshot != null) {

@@ -200,7 +200,7 @@ public interface Transaction extends KeyReader {
 
   /**
    * Ends the transaction without blocking; it does nothing to one that has ended. The result never
-   * fails. It completes at once unless the ID was revealed, and then when the outcome is final.
+   * fails. It completes when the locks are released, and if the ID was revealed, the outcome final.
    */
   CompletableFuture<?> rollback();
 }

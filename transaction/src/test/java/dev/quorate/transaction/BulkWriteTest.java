@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkWriteTest extends TransactionFixture {
   private static final int KEY_COUNT = 100_000;
@@ -45,24 +46,18 @@ class BulkWriteTest extends TransactionFixture {
     publisher.rollback();
   }
 
-  @Test
-  void largeCommitHasReleasedItsLocksWhenItIsAcknowledged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void largeTransactionHasReleasedItsLocksWhenItsEndCompletes(boolean commits) {
     Transaction writer = begin();
-    run(
-        writer,
-        () -> {
-          for (int id = 0; id < KEY_COUNT; id++) {
-            writer.put(encodeKey(id), encodeValue(id), ColumnMasks.ALL);
-          }
-        });
-    writer.commit().join();
+    putKeys(writer, KEY_COUNT);
+    (commits ? writer.commit() : writer.rollback()).join();
 
     Transaction next = begin();
     assertThat(next.runStatement(() -> next.tryLock(encodeKey(KEY_COUNT - 1), LockMode.EXCLUSIVE)))
         .isTrue();
-    add(next, KEY_COUNT - 1, 1);
-    next.commit().join();
-    assertThat(readCommittedRows()).containsEntry(KEY_COUNT - 1, (long) KEY_COUNT);
+    assertThat(get(next, KEY_COUNT - 1)).isEqualTo(commits ? Long.valueOf(KEY_COUNT - 1) : null);
+    next.rollback();
   }
 
   @ParameterizedTest
@@ -93,13 +88,7 @@ class BulkWriteTest extends TransactionFixture {
   void longStatementWaitsUntilALargeCommitIsApplied() {
     database.setStalled(true);
     Transaction writer = begin();
-    run(
-        writer,
-        () -> {
-          for (int id = 0; id < 3 * KEY_COUNT; id++) {
-            writer.put(encodeKey(id), encodeValue(id), ColumnMasks.ALL);
-          }
-        });
+    putKeys(writer, 3 * KEY_COUNT);
     CompletableFuture<?> commit = writer.commit();
     Transaction reader = begin();
     reader.setBlocking(false);
@@ -114,6 +103,16 @@ class BulkWriteTest extends TransactionFixture {
     commit.join();
     assertThat(rows.join()).containsOnlyKeys(0, 1);
     reader.rollback();
+  }
+
+  private static void putKeys(Transaction transaction, int keyCount) {
+    run(
+        transaction,
+        () -> {
+          for (int id = 0; id < keyCount; id++) {
+            transaction.put(encodeKey(id), encodeValue(id), ColumnMasks.ALL);
+          }
+        });
   }
 
   private static void loadKeys(Transaction transaction) {

@@ -96,21 +96,6 @@ public record Index(
         deferral);
   }
 
-  public Index withStorageId(int newStorageId) {
-    return new Index(
-        oid,
-        schemaOid,
-        name,
-        tableOid,
-        newStorageId,
-        kind,
-        keys,
-        includedColumns,
-        predicate,
-        valid,
-        deferral);
-  }
-
   public Index withDefinition(List<Key> newKeys, @Nullable String newPredicate) {
     return new Index(
         oid,
@@ -126,33 +111,31 @@ public record Index(
         deferral);
   }
 
+  public Index withStorageId(int newStorageId) {
+    return withState(newStorageId, valid, deferral);
+  }
+
   public Index withValid(boolean newValid) {
+    return withState(storageId, newValid, deferral);
+  }
+
+  public Index withDeferral(Constraint.@Nullable Timing newDeferral) {
+    return withState(storageId, valid, newDeferral);
+  }
+
+  private Index withState(
+      int newStorageId, boolean newValid, Constraint.@Nullable Timing newDeferral) {
     return new Index(
         oid,
         schemaOid,
         name,
         tableOid,
-        storageId,
+        newStorageId,
         kind,
         keys,
         includedColumns,
         predicate,
         newValid,
-        deferral);
-  }
-
-  public Index withDeferral(Constraint.@Nullable Timing newDeferral) {
-    return new Index(
-        oid,
-        schemaOid,
-        name,
-        tableOid,
-        storageId,
-        kind,
-        keys,
-        includedColumns,
-        predicate,
-        valid,
         newDeferral);
   }
 }

@@ -1,10 +1,11 @@
 /**
- * INSERT, UPDATE and DELETE, with the indexes and constraints that they maintain.
+ * INSERT, UPDATE, DELETE and MERGE, with the indexes and constraints that they maintain.
  *
  * <p>Constraints hold at every isolation level because they rest on locks, not on snapshots:
  *
  * <ul>
  *   <li>A writer locks a unique key, present or not, and checks its newest version.
+ *   <li>The check of a deferrable unique key locks its value, and then counts its entries.
  *   <li>A referencing row holds a key-share lock on the referenced key. Removing that key takes an
  *       exclusive lock, after which a refreshed snapshot shows every referencing row.
  *   <li>An index entry is written only under the lock of its row.

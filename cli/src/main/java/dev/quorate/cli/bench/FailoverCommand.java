@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -142,6 +144,8 @@ final class FailoverCommand implements Callable<Integer> {
     LedgerRun run =
         new LedgerRun(
             target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
+    Map<Long, Long> writeEndsByStart = new ConcurrentHashMap<>();
+    run.setWriteListener(writeEndsByStart::put);
     LaggingTakeover lagging =
         fault == Fault.KILL_WITH_LAG ? new LaggingTakeover(cluster, victimId) : null;
     FutureTask<Long> injection =
@@ -171,10 +175,22 @@ final class FailoverCommand implements Callable<Integer> {
     long recoveryNanos = result.timeline().findRecoveryNanos(faultNanos, P99_LIMIT_MILLIS);
     return new Trial(
         result,
-        run.measureMillisToFirstWrite(findElectionStart(cluster, victimTerm + 1)),
+        measureMillisToFirstWrite(
+            run, writeEndsByStart, findElectionStart(cluster, victimTerm + 1)),
         recoveryNanos < 0 ? Double.POSITIVE_INFINITY : (recoveryNanos - faultNanos) / 1e6,
         String.valueOf(
             cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().lastTakeover()));
+  }
+
+  /** Counts only writes that began after {@code start}: an older one may just have been settled. */
+  private static double measureMillisToFirstWrite(
+      LedgerRun run, Map<Long, Long> writeEndsByStart, Instant start) {
+    long startNanos = run.getElapsedNanos() - Duration.between(start, Instant.now()).toNanos();
+    return writeEndsByStart.entrySet().stream()
+        .filter(write -> write.getKey() >= startNanos)
+        .mapToDouble(write -> (write.getValue() - startNanos) / 1e6)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Reads from the nodes' logs when the first of them stood for {@code term}. */

@@ -10,13 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +47,7 @@ final class LedgerRun {
       new HostFailures(() -> workerThreads.forEach(LockSupport::unpark));
   private volatile long originNanos;
   private volatile Runnable batchListener = () -> {};
+  private BiConsumer<Long, Long> writeListener = (_, _) -> {};
   private @Nullable Path startFile;
 
   LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
@@ -74,11 +75,11 @@ final class LedgerRun {
     return System.nanoTime() - originNanos;
   }
 
-  /** Returns the time from {@code start}, which is in an outage, to the next acknowledged write. */
-  double measureMillisToFirstWrite(Instant start) {
-    long startNanos = getElapsedNanos() - Duration.between(start, Instant.now()).toNanos();
-    Long endNanos = measurements.findOutageEndNanos(startNanos);
-    return endNanos == null ? Double.POSITIVE_INFINITY : (endNanos - startNanos) / 1e6;
+  /**
+   * Sets the receiver of the elapsed nanoseconds at which each committed write started and ended.
+   */
+  void setWriteListener(BiConsumer<Long, Long> writeListener) {
+    this.writeListener = writeListener;
   }
 
   /**
@@ -156,6 +157,9 @@ final class LedgerRun {
         boolean committed = worker.client().run(transaction);
         measurements.recordTransaction(
             transaction, committed, arrivalNanos, startNanos, getElapsedNanos());
+        if (committed && !(transaction instanceof LedgerTransaction.Track)) {
+          writeListener.accept(startNanos, getElapsedNanos());
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

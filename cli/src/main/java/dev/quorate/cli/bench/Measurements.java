@@ -2,20 +2,16 @@ package dev.quorate.cli.bench;
 
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
-import org.jspecify.annotations.Nullable;
 
 /** Collects what all clients observe. Times are nanoseconds from the start of the run. */
 final class Measurements {
   private static final long MAX_LATENCY_MICROS = 3_600_000_000L;
-  private static final long MIN_OUTAGE_NANOS = 10_000_000;
 
   /** The errors with one SQLSTATE. */
   record ErrorGroup(SQLException first, LongAdder count) {}
@@ -65,7 +61,6 @@ final class Measurements {
   private final AtomicLong lastWriteNanos = new AtomicLong();
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
-  private final NavigableSet<Long> outageEndNanos = new ConcurrentSkipListSet<>();
   private final Map<String, ErrorGroup> errors = new ConcurrentSkipListMap<>();
 
   void recordTransaction(
@@ -97,16 +92,7 @@ final class Measurements {
 
   /** Ends the current gap between write acknowledgments. */
   void recordWriteGap(long nowNanos) {
-    long gapNanos = nowNanos - lastWriteNanos.getAndAccumulate(nowNanos, Math::max);
-    longestGapNanos.accumulate(gapNanos);
-    if (gapNanos >= MIN_OUTAGE_NANOS) {
-      outageEndNanos.add(nowNanos);
-    }
-  }
-
-  /** Returns when the first outage after {@code startNanos} ended, or null if none has. */
-  @Nullable Long findOutageEndNanos(long startNanos) {
-    return outageEndNanos.ceiling(startNanos);
+    longestGapNanos.accumulate(nowNanos - lastWriteNanos.getAndAccumulate(nowNanos, Math::max));
   }
 
   /** Counts a transaction that arrived during the run and was never started. */

@@ -23,7 +23,11 @@ final class SizeEstimator {
   /** The spans of a longer list are sampled. */
   private static final int MAX_MEASURED_SPAN_COUNT = 16;
 
-  private static final int CALIBRATION_ROW_COUNT = 256;
+  private static final int MAX_CALIBRATION_ROW_COUNT = 256;
+
+  /** About twenty blocks, which bounds the bytes that are read of a table of very large rows. */
+  private static final int MAX_CALIBRATION_ESTIMATE = 4_000;
+
   private static final Object[] NO_SLOTS = {};
 
   /** By table identity. Measuring takes longer than all the rest of planning a simple statement. */
@@ -72,9 +76,11 @@ final class SizeEstimator {
         reader.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
       byte[] firstKey = rows.next() ? rows.getKey() : null;
       for (int rowCount = 1; firstKey != null && rows.next(); rowCount++) {
-        if (rowCount == CALIBRATION_ROW_COUNT) {
-          double factor = (double) reader.estimateKeyCount(firstKey, rows.getKey()) / rowCount;
-          return factor < 2 ? 1 : factor;
+        if (Integer.bitCount(rowCount) == 1) {
+          long estimate = reader.estimateKeyCount(firstKey, rows.getKey());
+          if (rowCount == MAX_CALIBRATION_ROW_COUNT || estimate >= MAX_CALIBRATION_ESTIMATE) {
+            return estimate < 2 * rowCount ? 1 : (double) estimate / rowCount;
+          }
         }
       }
     }

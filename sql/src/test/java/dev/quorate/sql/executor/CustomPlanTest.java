@@ -44,12 +44,17 @@ class CustomPlanTest {
           CREATE INDEX parent_day ON parent (day);
           CREATE TABLE child (parent_id int, line int, code int, PRIMARY KEY (parent_id, line));
           CREATE TABLE note (total numeric);
+          CREATE TABLE document AS SELECT n, string_agg(md5(n || '-' || k), '') AS body
+            FROM generate_series(1, 100) n, generate_series(1, 2000) k GROUP BY n;
           INSERT INTO parent SELECT n, CASE WHEN n % 2000 = 0 THEN 'open' ELSE 'closed and archived' END, n / 20,
             nullif(n % 997, 5) / 8.0, 1.0 / n FROM generate_series(1, 20000) n;
           INSERT INTO child SELECT n, line, nullif(n * 31 % 5003, 7)
             FROM generate_series(1, 20000) n, generate_series(1, n % 3) line WHERE n % 1000 < 900
           """);
     }
+    // Estimates of files are coarser than those of the write buffer.
+    database.getStorage().waitUntilApplied();
+    database.getStorage().getDatabase().flush();
   }
 
   @AfterAll
@@ -152,6 +157,14 @@ class CustomPlanTest {
     String sql = "SELECT count(*), sum(line) FROM child WHERE parent_id IN (" + ids + ")";
     assertThat(explainQuery(sql)).contains("Gather");
     assertThat(session.query(sql)).containsExactly("600|900");
+  }
+
+  @Test
+  void fewLargeRowsAreNotTakenForMany() {
+
+    assertThat(explainQuery("SELECT max(body) FROM document"))
+        .contains("rows=1000")
+        .doesNotContain("Gather");
   }
 
   @Test

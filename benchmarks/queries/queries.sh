@@ -4,8 +4,8 @@
 #   queries.sh load CONNINFO [ORDER_COUNT]                     default 1,000,000 orders, at least 10,000
 #   queries.sh run QUORATE_CONNINFO POSTGRES_CONNINFO [REGEX]  the queries whose names match REGEX
 #
-# Each line gives the best and the worst of three rounds, in milliseconds, after one warm-up round.
-# A round repeats a fast query in one session, and takes the median.
+# Each line gives the best and the worst of three rounds, in milliseconds, after two warm-up rounds.
+# A round repeats a fast query in one session, and takes the median. Warm-up repeats it ten times as often.
 set -euo pipefail
 directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 usage='usage: queries.sh load CONNINFO [ORDER_COUNT] | run QUORATE_CONNINFO POSTGRES_CONNINFO [REGEX]'
@@ -21,11 +21,11 @@ time_query() {
 # Arguments: NAME QUERY. Prints one row of the table.
 compare_query() {
     local repeat_counts=(1 1) times=('' '') round index milliseconds
-    for round in 0 1 2 3; do
+    for round in -1 0 1 2 3; do
         for index in 0 1; do
             milliseconds=$(time_query "${servers[index]}" "$2" "${repeat_counts[index]}" "$output_directory/$index")
-            ((round == 0)) || times[index]+=" $milliseconds"
-            repeat_counts[index]=$((1 + 40 / (${milliseconds%.*} + 1)))
+            ((round <= 0)) || times[index]+=" $milliseconds"
+            repeat_counts[index]=$((1 + (round < 0 ? 400 : 40) / (${milliseconds%.*} + 1)))
         done
     done
     cmp -s "$output_directory"/{0,1} || { echo "results differ for $1" >&2; exit 1; }

@@ -79,7 +79,7 @@ final class SizeEstimator {
         if (Integer.bitCount(rowCount) == 1) {
           long estimate = reader.estimateKeyCount(firstKey, rows.getKey());
           if (rowCount == MAX_CALIBRATION_ROW_COUNT || estimate >= MAX_CALIBRATION_ESTIMATE) {
-            return estimate < 2 * rowCount ? 1 : (double) estimate / rowCount;
+            return estimate < 2L * rowCount ? 1 : (double) estimate / rowCount;
           }
         }
       }

@@ -22,6 +22,7 @@ public final class ForkedReader implements KeyReader, AutoCloseable {
   private final @Nullable RowSnapshot rows;
 
   private @Nullable AscendingLookup lookup;
+  private Runnable throttle = () -> {};
   private long unreportedRowCount;
 
   ForkedReader(BaseTransaction transaction, @Nullable RowSnapshot rows) {
@@ -78,11 +79,17 @@ public final class ForkedReader implements KeyReader, AutoCloseable {
     }
   }
 
+  /** Runs {@code newThrottle}, which may pause this reader alone, after every few thousand rows. */
+  public void setThrottle(Runnable newThrottle) {
+    throttle = newThrottle;
+  }
+
   @Override
   public void countWork(int rowCount) {
     unreportedRowCount += rowCount;
     if (unreportedRowCount >= REPORT_INTERVAL_ROWS) {
       reportWork();
+      throttle.run();
     }
   }
 

@@ -156,6 +156,7 @@ public record Gather(
 
       Partition(SpanPartitioner.Spans spans) {
         ownFrame[gather.scan.partitionSlot()] = spans;
+        ownReader.setThrottle(HelperThreads::yieldIfContended);
       }
 
       void fillBuffer() {

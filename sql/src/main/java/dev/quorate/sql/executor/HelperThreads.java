@@ -1,15 +1,20 @@
 package dev.quorate.sql.executor;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * The threads that help statements to run parallel plans. They number half of the cores, so that
- * reports leave the rest to short statements and replication. No statement waits for one.
+ * The threads that help statements to run parallel plans. They number half of the cores, and pause
+ * when they compete for them, so that reports do not delay short statements and replication. No
+ * statement waits for one to be free.
  */
 public final class HelperThreads {
   private static final Semaphore PERMITS =
@@ -18,7 +23,40 @@ public final class HelperThreads {
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sql-helper-", 0).daemon().factory());
 
+  /**
+   * Linux's counters for the reading thread. The second is its time in run queues, in nanoseconds.
+   */
+  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+
+  private static final int PAUSE_FACTOR = 20;
+  private static final long MAX_PAUSE_NANOS = 20_000_000;
+
+  /** The last reading of each helper. Other threads have none. */
+  private static final ThreadLocal<Long> QUEUED_NANOS = new ThreadLocal<>();
+
   private HelperThreads() {}
+
+  /**
+   * On a helper, pauses in proportion to the time that it has waited for a core since the last
+   * call. A low kernel priority would do the same, but could hold up the JVM's safepoints.
+   */
+  static void yieldIfContended() {
+    Long previousNanos = QUEUED_NANOS.get();
+    if (previousNanos != null) {
+      LockSupport.parkNanos(
+          Math.min(PAUSE_FACTOR * (readQueuedNanos() - previousNanos), MAX_PAUSE_NANOS));
+      QUEUED_NANOS.set(readQueuedNanos());
+    }
+  }
+
+  private static long readQueuedNanos() {
+    try {
+      return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", 3)[1]);
+    } catch (IOException _) {
+      // A kernel without these counters leaves only the limit on the number of helpers.
+      return 0;
+    }
+  }
 
   /**
    * Runs {@code task} on this thread, and on as many as {@code maxHelperCount} free helpers. It
@@ -38,6 +76,7 @@ public final class HelperThreads {
 
   private static void runAndRelease(Runnable task) {
     try {
+      QUEUED_NANOS.set(readQueuedNanos());
       task.run();
     } finally {
       PERMITS.release();

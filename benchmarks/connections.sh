@@ -39,6 +39,8 @@ get_status_field() { curl -sS "http://127.0.0.1:$(($(get_port "$1") + 200))/stat
 
 hosts=$(for node in "${nodes[@]}"; do echo "127.0.0.1:$(get_port "$node")"; done | paste -sd,)
 "$root/bin/quorate" bench load --hosts "$hosts" --shipments 1000000
+# A node frees the buffers of the load about 10 s after it.
+sleep 15
 for node in "${nodes[@]}"; do
     heap[node]=$(get_live_heap_bytes "$node") resident[node]=$(get_resident_bytes "$node")
 done

@@ -96,6 +96,24 @@ transactions delayed one of them by 513 ms, and later writes took 8 to 23 ms. Be
 behind one idle holder kept an unrelated write out for 4,074 ms. One lease from admission, with no renewal, would be
 simpler, but it admits the limit once for each lease time whatever the capacity, and so never refuses.
 
+## Result
+
+17,000 TLS connections, a cold start at the full rate, one run each. The old behaviour is the switches' commit with its
+defaults; the new build also has other work of the same hour, so not all of the gain belongs to these changes.
+
+| Offered writes a second | Old | New |
+|---|---|---|
+| 2,800 | Backlog gone after 7 s | The same |
+| 5,200, over the capacity | Peaks at 4,224, and decays to 1,980 in the last 10 of 39 s | Peaks at 6,335, and holds 4,430 |
+
+These cores could not run the full job, and neither run shows a recovery that the old code would have missed.
+
+**The reconnect storm.** A profile of logins put pgjdbc at about 8 ms of CPU for each: 28% in SCRAM's key derivation
+and 45% in TLS. For 6,800 that is 54 s of CPU in the benchmark's two processes, beside the nodes. With 2,000 connections
+and 400 writes a second, at a load average of 90 to 105, a kill caused one election and a write outage of 225 ms, but
+the longest wait was 5,805 ms. With 17,000 connections, already overloaded, writes stopped for about 4 s, and a node
+logged that the first candidate did not win.
+
 ## What is left
 
 - Under sustained overload the waiting is uneven. With 4,000 closed-loop clients the median was 173 ms and the p99 11 s,

@@ -53,7 +53,13 @@ that was listed before its session was found missing is safe to free at any late
 
 ## Found on the way
 
-The same trick fixed an older bug. The differential script for deferrable unique keys showed that
+Rereading the failover paths found two holes in "settings already roll back". A transaction's lost first
+statement is repeated without restoring them, so `CREATE TEMP TABLE IF NOT EXISTS ... AS` found its own
+definition and left an empty table; a test reproduced that. And after 08007 the session cannot know which
+definitions are right, so it now drops them all. Skipping the schema lock for `DROP TABLE IF EXISTS` also
+skipped its move to the newest schema, so it missed a table created since the snapshot.
+
+Keeping state with the settings fixed an older bug. The differential script for deferrable unique keys showed that
 `ROLLBACK TO SAVEPOINT` left `SET CONSTRAINTS` in force. The modes are now a local setting too.
 
 `SELECT ... INTO` passed the engine's tests and failed on a cluster with 42P02, because the simple

@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import liquibase.Liquibase;
 import liquibase.Scope;
 import liquibase.database.jvm.JdbcConnection;
@@ -11,9 +13,13 @@ import liquibase.resource.ClassLoaderResourceAccessor;
 
 /** Updates a schema with Liquibase, rolls a change back, and drops what a snapshot finds. */
 final class LiquibaseApplication {
+  /** Held here because java.util.logging forgets the level of an unreferenced logger. */
+  private static final Logger LIQUIBASE_LOGGER = Logger.getLogger("liquibase");
+
   private LiquibaseApplication() {}
 
   static String runApplication(Endpoint endpoint) throws Exception {
+    LIQUIBASE_LOGGER.setLevel(Level.SEVERE);
     Transcript transcript = new Transcript();
     // Liquibase otherwise sends usage statistics to its vendor.
     Scope.child(

@@ -120,9 +120,21 @@ final class TransactionBlock {
         .prepareCommit()
         .thenCompose(_ -> transaction.commit())
         .thenApply(reply -> {
-          close(reply.error() == null);
+          SqlException error = reply.error();
+          if (error != null && error.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+            forgetTemporaryObjectsIfChanged();
+          }
+          close(error == null);
           return reply;
         });
+  }
+
+  /** After a commit in doubt, either the old or the new definitions may name freed storage. */
+  private void forgetTemporaryObjectsIfChanged() {
+    String before = settingsAtStart.current().getTemporaryObjects();
+    if (!before.equals(session.getSessionSettings().session().getTemporaryObjects())) {
+      settingsAtStart = settingsAtStart.withTemporaryObjects("", "");
+    }
   }
 
   /** Follows an error. Unless a savepoint may still be needed, locks are released right away. */

@@ -114,6 +114,22 @@ class FailoverTest {
   }
 
   @Test
+  void lostFirstStatementRunsAgainWithoutItsTemporaryTable() throws Exception {
+    // In a new term, the reply waits until the first block of OIDs is durable.
+    cluster.failOverTo(COORDINATOR);
+    cluster.database.setStalled(true);
+    execute(observer, "BEGIN");
+    Future<Integer> creation =
+        startInBackground(
+            () -> execute(observer, "CREATE TEMP TABLE IF NOT EXISTS scratch AS SELECT 7 AS n"));
+    assertWaiting(creation);
+
+    cluster.failOverTo(COORDINATOR);
+    creation.get();
+    assertThat(queryValue(observer, "SELECT sum(n) FROM scratch")).isEqualTo("7");
+  }
+
+  @Test
   void commitInDoubtThatWasLostGetsSerializationFailure() throws Exception {
     execute(connection, "BEGIN; " + INCREMENT);
     Future<?> commit = startStalledCommit("COMMIT");
@@ -220,7 +236,8 @@ class FailoverTest {
 
   @Test
   void lostQuorumReportsAnUnknownOutcomeWithItsIdAndRefusesNewWork() throws Exception {
-    execute(connection, "BEGIN; " + INCREMENT);
+    execute(connection, "CREATE TEMP TABLE scratch (n int)");
+    execute(connection, "BEGIN; TRUNCATE scratch; " + INCREMENT);
     String transactionId = queryValue(connection, "SELECT pg_current_xact_id()");
     Future<?> commit = startStalledCommit("COMMIT");
     cluster.announceElection(true);
@@ -228,6 +245,10 @@ class FailoverTest {
     assertSqlState("08007", commit::get);
     assertThatThrownBy(commit::get).hasMessageContaining(transactionId);
     assertSqlState("57P03", () -> execute(connection, INCREMENT));
+
+    cluster.database.setStalled(false);
+    cluster.announceCoordinator(COORDINATOR);
+    assertSqlState("42P01", () -> execute(connection, "TABLE scratch"));
   }
 
   @Test

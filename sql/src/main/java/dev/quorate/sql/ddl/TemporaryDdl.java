@@ -72,6 +72,8 @@ public final class TemporaryDdl {
           areTemporary(context, List.of(comment.name()));
       case DdlStatement.Drop drop when RELATION_KINDS.contains(drop.kind()) -> {
         // DROP IF EXISTS of a missing table commonly precedes the creation of a temporary one.
+        // As taking the lock would, this reruns the statement if the schema has changed.
+        context.getTransaction().refreshSnapshot();
         NameResolver resolver = context.createResolver();
         yield drop.names().stream()
             .map(resolver::findRelation)

@@ -33,6 +33,15 @@ class TemporaryTableTest extends DatabaseTest {
   }
 
   @Test
+  void dropIfExistsFindsATableThatIsNewerThanTheSnapshot() {
+    session.execute("BEGIN; SELECT 1");
+    other.execute("CREATE TABLE shared (id int)");
+    session.execute("DROP TABLE IF EXISTS shared; COMMIT");
+
+    assertThat(other.getSqlState("TABLE shared")).isEqualTo("42P01");
+  }
+
+  @Test
   void largeBuildSurvivesAnotherSessionsSchemaChangeAndAFailover() {
     session.execute("BEGIN; CREATE TEMP TABLE scratch AS " + LARGE_QUERY);
     other.execute("CREATE TABLE shared (id int)");

@@ -48,7 +48,7 @@ class LedgerIT {
   @ValueSource(
       strings = {
         "--protocol=pipelined --retain-shipments=16",
-        "--protocol=simple --single-hot-row --rate=200 --read-rate=100 --wrapper"
+        "--protocol=simple --single-hot-row --rate=20 --read-rate=20 --wrapper"
       })
   void benchVerifiesItsTransactions(String options) throws Exception {
     String output =

@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -44,17 +45,8 @@ public final class StatementMemory {
     }
   }
 
-  /** Delimiters outside string literals stand in for the nodes of the syntax tree. */
   public static long estimateBytes(String sql) {
-    long delimiterCount = 0;
-    boolean isInLiteral = false;
-    for (int index = 0; index < sql.length(); index++) {
-      char character = sql.charAt(index);
-      isInLiteral ^= character == '\'';
-      if (!isInLiteral && character > ' ' && !Character.isLetterOrDigit(character)) {
-        delimiterCount++;
-      }
-    }
-    return (long) sql.length() * BYTES_PER_CHARACTER + delimiterCount * BYTES_PER_DELIMITER;
+    return (long) sql.length() * BYTES_PER_CHARACTER
+        + Parser.countDelimiters(sql) * BYTES_PER_DELIMITER;
   }
 }

@@ -29,8 +29,10 @@ final class ConnectionLimit {
     long fileLimit =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
-    maxSessionCount = (int) Math.min(maxConnections, fileLimit - fileLimit / 4);
-    if (maxSessionCount < maxConnections) {
+    // Half of the process IDs stay free, so that allocating one takes few attempts.
+    int requestedCount = Math.min(maxConnections, SessionRegistry.IDS_PER_NODE / 2);
+    maxSessionCount = (int) Math.min(requestedCount, fileLimit - fileLimit / 4);
+    if (maxSessionCount < requestedCount) {
       LOGGER.info(
           "accepting at most {} connections, three quarters of the open file limit of {}",
           maxSessionCount,

@@ -8,15 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The sessions of this node by process ID. It is thread-safe. */
 final class SessionRegistry {
-  /** A process ID is the node's ID followed by seven digits, so it shows where a session is. */
-  private static final int IDS_PER_NODE = 10_000_000;
+  /**
+   * The ranges of all node IDs are disjoint, because a node frees the temporary storage of every
+   * process ID in its range that has no session.
+   */
+  static final int IDS_PER_NODE = 500_000;
 
   private final int firstProcessId;
   private final AtomicInteger counter = new AtomicInteger();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
 
   SessionRegistry(int nodeId) {
-    firstProcessId = nodeId % (Integer.MAX_VALUE / IDS_PER_NODE) * IDS_PER_NODE;
+    firstProcessId = Math.multiplyExact(nodeId, IDS_PER_NODE);
   }
 
   /** Returns the start of this node's range of process IDs, which no session gets. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.error.SqlState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementMemoryTest {
   private final StatementMemory memory = new StatementMemory(1 << 20);
@@ -27,5 +29,15 @@ class StatementMemoryTest {
         .extracting("state")
         .isEqualTo(SqlState.OUT_OF_MEMORY);
     assertThat(memory.runWithin(sql, () -> "ran")).isEqualTo("ran");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-- don't\n", "/* ' */", "$$'$$,", "E'\\'',", "\"'\","})
+  void apostropheThatStartsNoLiteralHidesNoTokens(String prefix) {
+    String sql = "SELECT " + prefix + "1,".repeat(20_000);
+
+    assertThatThrownBy(() -> memory.runWithin(sql, () -> "ran"))
+        .extracting("state")
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 }

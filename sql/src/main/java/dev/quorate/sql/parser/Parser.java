@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -54,6 +55,27 @@ public final class Parser {
   /** Parses exactly one type name, such as the input of {@code regtype}. */
   public static TypeName parseTypeName(String sql) {
     return parseFragment(sql, TypeParser::parseType);
+  }
+
+  /**
+   * Counts the punctuation, operators and parameters, which stand in for the nodes of the syntax
+   * tree. It stops at a token that is invalid, as parsing does.
+   */
+  public static long countDelimiters(String sql) {
+    Lexer lexer = new Lexer(sql);
+    long count = 0;
+    try {
+      for (Token.Kind kind = lexer.advance(); kind != Token.Kind.END; kind = lexer.advance()) {
+        count +=
+            switch (kind) {
+              case PUNCTUATION, OPERATOR, PARAMETER -> 1;
+              default -> 0;
+            };
+      }
+    } catch (SqlException _) {
+      // The parser reports it.
+    }
+    return count;
   }
 
   private static <T> T parseFragment(String sql, Function<TokenStream, T> rule) {

@@ -64,7 +64,8 @@ final class KeyCeilings {
       return new Ceiling(batchNumber, null);
     }
     // The buffer is read first, so that a key that drains meanwhile is found in RocksDB.
-    RunCursor buffered = new RunCursor(pipeline.getRuns(), start, end, true);
+    SortedRun[] runs = pipeline.getRuns();
+    RunCursor buffered = new RunCursor(runs, start, end, true);
     try (Slice lowerBound = new Slice(start);
         Slice upperBound = new Slice(end);
         ReadOptions options =
@@ -79,8 +80,8 @@ final class KeyCeilings {
         iterator.status();
       }
       byte[] storedKey = iterator.isValid() ? iterator.key() : start;
-      boolean isBufferedHigher = buffered.hasEntry() && buffered.compareTo(storedKey) < 0;
-      return new Ceiling(batchNumber, isBufferedHigher ? buffered.getKey() : storedKey);
+      boolean isBufferedHigher = buffered.hasEntry() && buffered.compareTo(runs, storedKey) < 0;
+      return new Ceiling(batchNumber, isBufferedHigher ? buffered.getKey(runs) : storedKey);
     } catch (RocksDBException e) {
       // The search met too many tombstones, or damage that a reader of those keys will report.
       return new Ceiling(batchNumber, null);

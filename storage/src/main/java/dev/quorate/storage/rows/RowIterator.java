@@ -1,8 +1,13 @@
 package dev.quorate.storage.rows;
 
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A scan of one key range, which merges the write buffer's entries with RocksDB's rows. */
+/**
+ * A scan of one key range, which merges the write buffer's entries with RocksDB's rows. Between
+ * calls it refers to no write buffer, so a suspended scan does not keep a drained one on the heap.
+ */
 public final class RowIterator implements AutoCloseable {
   /** The time to step over a few hundred tombstones. */
   private static final long SLOW_SEEK_NANOS = 100_000;
@@ -17,44 +22,48 @@ public final class RowIterator implements AutoCloseable {
   }
 
   private final RowSnapshot snapshot;
-  private final RunCursor buffered;
-  private final StoredIterator stored;
   private final byte[] from;
   private final byte[] to;
   private final boolean reverse;
+  private final DiskPolicy policy;
+  private final boolean fillCache;
 
+  /** Identifies the layers of the snapshot that {@link #buffered} and {@link #stored} read. */
+  private StoredSnapshot base;
+
+  private RunCursor buffered;
+  private StoredIterator stored;
   private Position position = Position.BEFORE_FIRST;
 
   /** The key that {@link #stored} is on, or null at its end or if the key has not been copied. */
   private byte @Nullable [] storedKey;
 
   private boolean storedKeyConsumed = true;
+  private byte @Nullable [] bufferedKey;
+  private byte @Nullable [] bufferedValue;
 
   RowIterator(
       RowSnapshot snapshot,
-      RunCursor buffered,
-      StoredIterator stored,
       byte[] from,
       byte[] to,
-      boolean reverse) {
-    snapshot.retain();
+      boolean reverse,
+      DiskPolicy policy,
+      boolean fillCache) {
     this.snapshot = snapshot;
-    this.buffered = buffered;
-    this.stored = stored;
     this.from = from;
     this.to = to;
     this.reverse = reverse;
+    this.policy = policy;
+    this.fillCache = fillCache;
+    openCursors(snapshot.getLayers(), snapshot.skipEmptyPrefix(from), to);
+    snapshot.retain();
   }
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   public boolean next() {
     return switch (position) {
       case BEFORE_FIRST -> reverse ? findRow() : findFirstRow();
-      case BUFFERED -> {
-        buffered.advance();
-        yield findRow();
-      }
-      case STORED -> findRow();
+      case BUFFERED, STORED -> findRow();
       case AFTER_LAST, CLOSED -> false;
       case FAILED -> throw new IllegalStateException("an earlier step of the iterator failed");
     };
@@ -70,6 +79,7 @@ public final class RowIterator implements AutoCloseable {
   }
 
   private boolean findRow() {
+    SortedRun[] runs = buffered.hasEntry() ? followLayers() : WriteBuffer.NO_RUNS;
     // Stays so if the read throws.
     position = Position.FAILED;
     while (true) {
@@ -82,29 +92,57 @@ public final class RowIterator implements AutoCloseable {
       if (storedKeyConsumed) {
         storedKey = stored.next() ? stored.getKey() : null;
       }
-      int order = !buffered.hasEntry() ? 1 : storedKey == null ? -1 : buffered.compareTo(storedKey);
+      int order =
+          !buffered.hasEntry() ? 1 : storedKey == null ? -1 : buffered.compareTo(runs, storedKey);
       storedKeyConsumed = order >= 0;
       if (order > 0) {
         position = storedKey == null ? Position.AFTER_LAST : Position.STORED;
         return storedKey != null;
       }
-      if (!buffered.isDeletion()) {
+      bufferedValue = buffered.getValue(runs);
+      bufferedKey = bufferedValue == null ? null : buffered.getKey(runs);
+      buffered.advance(runs);
+      if (bufferedValue != null) {
         position = Position.BUFFERED;
         return true;
       }
-      buffered.advance();
     }
+  }
+
+  /**
+   * Returns the snapshot's runs. If a drain has replaced them, seeks past the current row again.
+   */
+  private SortedRun[] followLayers() {
+    RowSnapshot.Layers layers = snapshot.getLayers();
+    if (layers.base() != base) {
+      byte[] key = position == Position.BEFORE_FIRST ? null : getKey();
+      stored.close();
+      openCursors(
+          layers,
+          key == null || reverse
+              ? snapshot.skipEmptyPrefix(from)
+              : Arrays.copyOf(key, key.length + 1),
+          key != null && reverse ? key : to);
+    }
+    return layers.runs();
+  }
+
+  private void openCursors(RowSnapshot.Layers layers, byte[] start, byte[] end) {
+    base = layers.base();
+    buffered = new RunCursor(layers.runs(), start, end, reverse);
+    stored = snapshot.createStoredIterator(base, start, end, reverse, policy, fillCache);
+    storedKeyConsumed = true;
   }
 
   public byte[] getKey() {
     if (!isOnStoredRow()) {
-      return buffered.getKey();
+      return Objects.requireNonNull(bufferedKey);
     }
     return storedKey != null ? storedKey : stored.getKey();
   }
 
   public byte[] getValue() {
-    return isOnStoredRow() ? stored.getValue() : buffered.getValue();
+    return isOnStoredRow() ? stored.getValue() : Objects.requireNonNull(bufferedValue);
   }
 
   private boolean isOnStoredRow() {

@@ -122,17 +122,18 @@ public final class RowSnapshot extends ReferenceCounted {
       policy.requireDiskAccess();
       store.pipeline.drain();
     }
-    Layers current = getLayers();
-    byte[] start = skipEmptyPrefix(from);
-    ReadOptions readOptions =
-        new ReadOptions(current.base().getReadOptions(policy)).setFillCache(fillCache);
-    return new RowIterator(
-        this,
-        new RunCursor(current.runs(), start, to, reverse),
-        new StoredIterator(this, rocksDb, readOptions, policy, start, to, reverse),
-        from,
-        to,
-        reverse);
+    return new RowIterator(this, from, to, reverse, policy, fillCache);
+  }
+
+  StoredIterator createStoredIterator(
+      StoredSnapshot base,
+      byte[] from,
+      byte[] to,
+      boolean reverse,
+      DiskPolicy policy,
+      boolean fillCache) {
+    ReadOptions readOptions = new ReadOptions(base.getReadOptions(policy)).setFillCache(fillCache);
+    return new StoredIterator(this, rocksDb, readOptions, policy, from, to, reverse);
   }
 
   /** Returns an iterator that fails instead of stepping over a long run of tombstones. */
@@ -168,8 +169,7 @@ public final class RowSnapshot extends ReferenceCounted {
    * @param onProgress called after each row with its size in bytes; it may sleep, or throw to stop
    */
   public long computeChecksum(IntConsumer onProgress) {
-    // A scan of hours must not keep a write buffer in memory.
-    store.pipeline.drain();
+
     CRC32C crc = new CRC32C();
     long checksum = 0;
     try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, DiskPolicy.ALWAYS, false)) {

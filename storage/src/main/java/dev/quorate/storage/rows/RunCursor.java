@@ -1,94 +1,100 @@
 package dev.quorate.storage.rows;
 
-/** Visits the newest entry of each key of a range in several runs, deletions included. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the newest entry of each key of a range in several runs, deletions included. It keeps no
+ * reference to the runs, so each method takes the array that the constructor was given.
+ */
 final class RunCursor {
   private final SearchKey from;
   private final SearchKey to;
   private final int step;
 
   /** The runs that have more keys in the range, oldest first, and the next index in each. */
-  private final SortedRun[] runs;
+  private final int[] runNumbers;
 
   private final int[] indexes;
   private int runCount;
 
-  /** The index in {@link #runs} of the current entry's run. */
+  /** The index in {@link #runNumbers} of the current entry's run. */
   private int current;
 
-  /** Starts on the first entry. {@code allRuns} is ordered oldest first. */
-  RunCursor(SortedRun[] allRuns, byte[] from, byte[] to, boolean reverse) {
+  /** Starts on the first entry. {@code runs} is ordered oldest first. */
+  RunCursor(SortedRun[] runs, byte[] from, byte[] to, boolean reverse) {
     this.from = new SearchKey(from);
     this.to = new SearchKey(to);
     step = reverse ? -1 : 1;
-    runs = new SortedRun[allRuns.length];
-    indexes = new int[allRuns.length];
-    for (SortedRun run : allRuns) {
-      keepIfInRange(run, reverse ? run.findLowerBound(this.to) - 1 : run.findLowerBound(this.from));
+    runNumbers = new int[runs.length];
+    indexes = new int[runs.length];
+    for (int runNumber = 0; runNumber < runs.length; runNumber++) {
+      SortedRun run = runs[runNumber];
+      keepIfInRange(
+          run,
+          runNumber,
+          reverse ? run.findLowerBound(this.to) - 1 : run.findLowerBound(this.from));
     }
-    selectCurrent();
+    selectCurrent(runs);
   }
 
   boolean hasEntry() {
     return runCount > 0;
   }
 
-  boolean isDeletion() {
-    return runs[current].pages.isDeletion(getAddress());
+  byte[] getKey(SortedRun[] runs) {
+    SortedRun run = runs[runNumbers[current]];
+    return run.pages.getKey(run.getAddress(indexes[current]));
   }
 
-  byte[] getKey() {
-    return runs[current].pages.getKey(getAddress());
-  }
-
-  /** Returns the value of an entry that is not a deletion. */
-  byte[] getValue() {
-    return runs[current].pages.getValue(getAddress());
+  /** Returns null for a deletion. */
+  byte @Nullable [] getValue(SortedRun[] runs) {
+    return runs[runNumbers[current]].getValue(indexes[current]);
   }
 
   /** Returns a negative number if the entry comes before {@code key} in the scan's direction. */
-  int compareTo(byte[] key) {
-    return step * Integer.signum(runs[current].pages.compareKey(getAddress(), key));
+  int compareTo(SortedRun[] runs, byte[] key) {
+    SortedRun run = runs[runNumbers[current]];
+    return step * Integer.signum(run.pages.compareKey(run.getAddress(indexes[current]), key));
   }
 
-  void advance() {
-    SortedRun currentRun = runs[current];
+  void advance(SortedRun[] runs) {
+    SortedRun currentRun = runs[runNumbers[current]];
     int currentIndex = indexes[current];
     int previousCount = runCount;
     runCount = 0;
-    for (int number = 0; number < previousCount; number++) {
-      SortedRun run = runs[number];
-      int index = indexes[number];
-      if (number == current || run.compare(index, currentRun, currentIndex) == 0) {
-        keepIfInRange(run, index + step);
+    for (int slot = 0; slot < previousCount; slot++) {
+      int runNumber = runNumbers[slot];
+      int index = indexes[slot];
+      if (slot == current || runs[runNumber].compare(index, currentRun, currentIndex) == 0) {
+        keepIfInRange(runs[runNumber], runNumber, index + step);
       } else {
-        keep(run, index);
+        keep(runNumber, index);
       }
     }
-    selectCurrent();
+    selectCurrent(runs);
   }
 
-  private long getAddress() {
-    return runs[current].getAddress(indexes[current]);
-  }
-
-  private void keepIfInRange(SortedRun run, int index) {
+  private void keepIfInRange(SortedRun run, int runNumber, int index) {
     if (index >= 0
         && index < run.size
         && (step > 0 ? run.compare(index, to) < 0 : run.compare(index, from) >= 0)) {
-      keep(run, index);
+      keep(runNumber, index);
     }
   }
 
-  private void keep(SortedRun run, int index) {
-    runs[runCount] = run;
+  private void keep(int runNumber, int index) {
+    runNumbers[runCount] = runNumber;
     indexes[runCount++] = index;
   }
 
-  private void selectCurrent() {
+  private void selectCurrent(SortedRun[] runs) {
     current = 0;
-    for (int number = 1; number < runCount; number++) {
-      if (step * runs[number].compare(indexes[number], runs[current], indexes[current]) <= 0) {
-        current = number;
+    for (int slot = 1; slot < runCount; slot++) {
+      int order =
+          runs[runNumbers[slot]].compare(
+              indexes[slot], runs[runNumbers[current]], indexes[current]);
+      if (step * order <= 0) {
+        current = slot;
       }
     }
   }

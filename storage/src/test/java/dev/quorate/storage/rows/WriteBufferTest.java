@@ -2,6 +2,7 @@ package dev.quorate.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -204,6 +205,52 @@ class WriteBufferTest {
         assertThat(iterator.next()).isTrue();
         assertThat(Arrays.equals(iterator.getValue(), expected)).isTrue();
         assertThat(Arrays.equals(snapshot.get(encodeInt(key)), expected)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void scanContinuesAcrossDrainsAtAnyRow() {
+    Random random = new Random(2);
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    try (RowStore store = RowStore.open(directory, 0)) {
+      for (int round = 0; round < 400; round++) {
+        store.write(generateBatch(random, rows));
+        boolean reverse = random.nextBoolean();
+        var expected = List.copyOf(new TreeMap<>(reverse ? rows.descendingMap() : rows).entrySet());
+        try (RowSnapshot snapshot = store.createSnapshot();
+            RowIterator iterator = snapshot.iterate(new byte[0], new byte[] {3}, reverse)) {
+          int drainIndex = random.nextInt(expected.size() + 1);
+          for (int index = 0; index < expected.size(); index++) {
+            if (index == drainIndex) {
+              store.write(generateBatch(random, rows));
+              store.pipeline.drain();
+            }
+            assertThat(iterator.next()).isTrue();
+            assertThat(Arrays.equals(iterator.getKey(), expected.get(index).getKey())).isTrue();
+            assertThat(Arrays.equals(iterator.getValue(), expected.get(index).getValue())).isTrue();
+          }
+          assertThat(iterator.next()).isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void suspendedScanDoesNotKeepADrainedBuffer() {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      writeKeys(store, 1, 2, 3);
+      var pages = new WeakReference<>(store.pipeline.getRuns()[0].pages);
+      try (RowSnapshot snapshot = store.createSnapshot();
+          RowIterator iterator = snapshot.iterate(encodeInt(0), encodeInt(9), false)) {
+        assertThat(iterator.next()).isTrue();
+        store.flush();
+        System.gc();
+
+        assertThat(pages.get()).isNull();
+        assertThat(iterator.getKey()).isEqualTo(encodeInt(1));
+        assertThat(iterator.next()).isTrue();
+        assertThat(iterator.getKey()).isEqualTo(encodeInt(2));
       }
     }
   }

@@ -96,7 +96,7 @@ abstract class Lock {
       if (!requests.hasPrevious()) {
         return;
       }
-    } while (!requests.previous().owner().equals(request.owner()));
+    } while (!requests.previous().equals(request));
     requests.remove();
     long waitNumber = request.owner().getWaitNumber();
     while (requests.hasPrevious()) {

@@ -34,6 +34,7 @@ final class LockOwner {
   private Lock.@Nullable Request request;
 
   private final LockGroup group;
+  private volatile boolean isReleased;
 
   /**
    * The priority in lock queues: the number of the earliest wait of this transaction, or of one
@@ -64,6 +65,13 @@ final class LockOwner {
 
   void setTimeout(long timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Returns the request that keeps this owner from releasing its locks, if there is one. */
+  Lock.@Nullable Request getBlockingRequest() {
+    Lock.Request groupRequest = group.request;
+    // Read second: after the release, the request may belong to the group's next transaction.
+    return isReleased ? null : groupRequest;
   }
 
   LockGroup getGroup() {
@@ -208,6 +216,7 @@ final class LockOwner {
   }
 
   void releaseAll() {
+    isReleased = true;
     cancelRequest();
     for (RowEntry entry : entries) {
       rows.release(entry, this);

@@ -96,7 +96,7 @@ final class RowTable {
           return request.owner().cancelRequest();
         }
         boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
-        Lock.Request blockerRequest = blocker.getGroup().request;
+        Lock.Request blockerRequest = blocker.getBlockingRequest();
         if (blockerRequest != null && visited.add(blocker)) {
           if (hasInherited) {
             synchronized (blockerRequest.entry()) {

@@ -95,4 +95,15 @@ class LockOrderTest extends TransactionFixture {
     assertThat(sharedWaits).allMatch(CompletableFuture::isDone);
     assertThat(holderWait).isNotDone();
   }
+
+  /** Detection can still refer to a holder when its session's next transaction starts to wait. */
+  @Test
+  void endedTransactionIsNotBlockedByTheRestOfItsGroup() {
+    LockOwner locks = ((ReadWriteTransaction) otherHolder).locks;
+    waitFor(otherHolder.beginInSameLockGroup(), HOT_ROW, LockMode.UPDATE);
+    assertThat(locks.getBlockingRequest()).isNotNull();
+
+    otherHolder.rollback();
+    assertThat(locks.getBlockingRequest()).isNull();
+  }
 }

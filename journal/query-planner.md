@@ -86,3 +86,5 @@ includes a loopback round trip, which took 55-220 µs by itself, so the two are 
 The executor adds 30 ns a row, as the series shows. The other 0.5 µs a row of a scan is in the
 storage layer, and the profile puts its native time in RocksDB's `next`. That is the floor under
 every line above.
+
+[Custom plans](custom-plans.md) and [parallel queries](parallel-queries.md) came later, and changed most of these figures.

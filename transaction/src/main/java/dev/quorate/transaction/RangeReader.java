@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * as in a join in key order, one iterator is kept and steps from each range to the next.
  */
 final class RangeReader {
-  /** The length of the key prefix that names a table or an index. */
-  private static final int PREFIX_BYTES = 5;
 
   private static final int MIN_ASCENDING_RANGE_COUNT = 32;
   private static final int MAX_STEP_COUNT = 32;
@@ -52,7 +50,7 @@ final class RangeReader {
 
   boolean hasSamePrefix(byte[] otherKey) {
     int mismatch = Arrays.mismatch(runStart, otherKey);
-    return mismatch < 0 || mismatch >= PREFIX_BYTES;
+    return mismatch < 0 || mismatch >= ReadSet.PREFIX_BYTES;
   }
 
   void startRange(RowSnapshot newSnapshot, byte[] from, byte[] newTo, boolean reverse) {
@@ -82,7 +80,9 @@ final class RangeReader {
    * simpler, but the step past the last range could then cross any number of tombstones.
    */
   private byte @Nullable [] computeSharedEnd() {
-    for (int index = Arrays.mismatch(runStart, to) - 1; index >= PREFIX_BYTES - 1; index--) {
+    for (int index = Arrays.mismatch(runStart, to) - 1;
+        index >= ReadSet.PREFIX_BYTES - 1;
+        index--) {
       if (to[index] != (byte) 0xff) {
         byte[] end = Arrays.copyOf(to, index + 1);
         end[index]++;

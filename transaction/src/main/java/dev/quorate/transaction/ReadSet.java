@@ -16,7 +16,7 @@ final class ReadSet {
   private static final int MAX_RANGE_READS = 1_024;
 
   /** The length of the key prefix that names a table or an index. */
-  private static final int PREFIX_BYTES = 5;
+  static final int PREFIX_BYTES = 5;
 
   private record KeyRead(Key key, long columnMask) {}
 

@@ -30,6 +30,7 @@ final class Follower implements Role {
   private long coordinatorCommitLsn;
   private long round;
   private boolean heartbeatUnanswered;
+  private boolean handedOver;
   private long reportedDurableLsn;
   private long reportedAppliedLsn;
 
@@ -89,7 +90,7 @@ final class Follower implements Role {
 
   @Override
   public void exit() {
-    if (isEngaged()) {
+    if (isEngaged() && !handedOver) {
       node.failover.onSupportEnded(supportedId, coordinatorId != Member.NO_NODE);
     }
   }
@@ -172,6 +173,7 @@ final class Follower implements Role {
 
   private void onResignation(Resignation resignation) {
     node.resignedTerm = node.state.getTerm();
+    handedOver = resignation.successorId() != Member.NO_NODE;
     String reason = "coordinator " + coordinatorId + " resigned";
     if (resignation.successorId() == Member.NO_NODE) {
       stand(reason, coordinatorId);

@@ -77,9 +77,9 @@ final class FollowerGroup {
   }
 
   /**
-   * Returns the LSN that a majority, and at least one responsive follower, has applied. A follower
-   * that is not heard may be healthy, so it does not count as lagging: it would otherwise let one
-   * hung applier stop the writes of a coordinator that reaches a bare majority.
+   * Returns the LSN that at least one responsive follower has applied, and that the appliers of a
+   * majority could have reached. By the applied LSNs alone, one hung applier would stop the writes
+   * of a coordinator that feeds a bare majority.
    */
   long getAppliedLsn(long ownAppliedLsn) {
     long commitLsn = node.log.getCommitLsn();
@@ -88,9 +88,7 @@ final class FollowerGroup {
       bestLsn = stream.isResponsive() ? Math.max(bestLsn, stream.getAppliedLsn()) : bestLsn;
     }
     return Math.min(
-        bestLsn,
-        getMajorityValue(
-            ownAppliedLsn, stream -> stream.isResponsive() ? stream.getAppliedLsn() : commitLsn));
+        bestLsn, getMajorityValue(ownAppliedLsn, stream -> commitLsn - stream.getApplyBacklog()));
   }
 
   int getMajority() {

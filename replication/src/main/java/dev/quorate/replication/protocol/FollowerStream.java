@@ -96,6 +96,15 @@ final class FollowerStream {
     return appliedLsn;
   }
 
+  /**
+   * Returns how many committed events wait for the follower's applier. Those that it lacks do not
+   * count, nor any of a follower that is not heard: the fault may be this coordinator's.
+   */
+  long getApplyBacklog() {
+    long heldLsn = Math.min(durableLsn, node.log.getCommitLsn());
+    return isResponsive() ? Math.max(0, heldLsn - appliedLsn) : 0;
+  }
+
   long getRound() {
     return round;
   }

@@ -149,11 +149,9 @@ final class Watchdog {
 
   /** Returns true if apply lag would delay writes under a successor too. */
   private boolean isMajorityLagging() {
-    long minAppliedLsn = node.log.getCommitLsn() - node.settings.maxApplyLagEvents();
+    long maxBacklog = node.settings.maxApplyLagEvents();
     return blocksEveryMajority(
-        1
-            + followers.countVoters(
-                stream -> stream.isResponsive() && stream.getAppliedLsn() < minAppliedLsn));
+        1 + followers.countVoters(stream -> stream.getApplyBacklog() > maxBacklog));
   }
 
   private boolean blocksEveryMajority(int nodeCount) {

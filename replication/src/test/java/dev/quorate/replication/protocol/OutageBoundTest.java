@@ -6,6 +6,7 @@ import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.ReplicaStatus.Role;
+import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Simulation;
@@ -186,6 +187,26 @@ class OutageBoundTest {
     scenario.getNode(2).setApplierStalled(true);
     scenario.runFor(5_000);
     assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followersThatReceiveNoEventsDoNotCountAsLagging(int hungNodeId) {
+    Workload.start(scenario.cluster, 3);
+    scenario.cluster.resetOutage();
+    scenario.network.addCut((from, to, bulk) -> bulk && from == 1 && to >= 4);
+    scenario.getNode(hungNodeId).setApplierStalled(true);
+    scenario.runFor(5_000);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(2_500);
+  }
+
+  @Test
+  void coordinatorThatHandedOverIsNoSuspect() throws RequestRefusedException {
+    scenario.getProcess(1).getReplica().startHandover(2);
+    scenario.waitForCoordinator(2);
+    scenario.runFor(100);
+    scenario.getNode(2).kill();
+    assertThat(scenario.waitForCoordinator(1, 3, 4, 5)).isEqualTo(1);
   }
 
   @Test

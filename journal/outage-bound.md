@@ -61,5 +61,3 @@ add up the worst case.
 **One very large commit** is applied as a whole, and a successor serves only after it. Bounding that needs either a
 limit on transactions, which would refuse index builds that work today, or an applier that sorts and copies the rows
 as their events arrive. Neither is built. The successor no longer gets extra time once two followers have finished.
-
-LARGEMEASURE

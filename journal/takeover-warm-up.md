@@ -63,5 +63,3 @@ The class loading log showed where a cold takeover goes: 20 ms in `Coordinator` 
 heartbeat, and 12 ms in the queue library. On a host with a load average of 80, the first took so long that the voters
 gave up on their candidate, and a second term was needed. `ElectionWarmUp` now runs three terms among three state
 machines in memory at startup.
-
-ELECTIONMEASURE

@@ -26,10 +26,15 @@ record Attempt(
   /** The node ID of a session whose node the JDBC wrapper chooses. */
   static final int WRAPPER = 0;
 
+  /** The client ID of a session that only reads, and ends before the next fault. */
+  static final int TEMPORARY_CLIENT = -1;
+
   enum Kind {
     AUTOCOMMIT,
     READ_ONLY,
-    READ_WRITE
+    READ_WRITE,
+    /** A read-write transaction at that isolation level, which no conflict aborts with 40001. */
+    READ_COMMITTED
   }
 
   enum Result {

@@ -9,10 +9,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Checks that clients were served when they had to be, and only then. */
 final class AvailabilityChecker {
   static final Duration MAX_OUTAGE = Duration.ofSeconds(3);
+
+  /** The documented 5 s, and 2 s to notice that the coordinator or its quorum is lost. */
+  static final Duration MAX_WAIT_WITHOUT_QUORUM = Duration.ofSeconds(7);
+
+  private static final String FOREIGN_KEY_VIOLATION = "23503";
 
   private final History history;
   private final Violations violations;
@@ -41,13 +47,24 @@ final class AvailabilityChecker {
         violations.add(Promise.SESSION_SURVIVAL, "%s", attempt);
       }
       for (QuorumLoss loss : history.quorumLosses) {
-        if (loss.nodeIds().contains(attempt.nodeId())
-            && attempt.startNanos() > loss.startNanos()
-            && attempt.endNanos() < loss.endNanos()
-            && (attempt.isAcknowledgedWrite() || (loss.affectsReads() && attempt.hasRead()))) {
-          violations.add(Promise.QUORUM, "%s during %s", attempt, loss);
+        if (loss.nodeIds().contains(attempt.nodeId())) {
+          checkQuorumLoss(attempt, loss);
         }
       }
+    }
+  }
+
+  private void checkQuorumLoss(Attempt attempt, QuorumLoss loss) {
+    if (attempt.startNanos() > loss.startNanos()
+        && attempt.endNanos() < loss.endNanos()
+        && (attempt.isAcknowledgedWrite() || (loss.affectsReads() && attempt.hasRead()))) {
+      violations.add(Promise.QUORUM, "%s during %s", attempt, loss);
+    }
+    long waitNanos =
+        Math.min(attempt.endNanos(), loss.endNanos())
+            - Math.max(attempt.startNanos(), loss.startNanos());
+    if (loss.affectsReads() && waitNanos > MAX_WAIT_WITHOUT_QUORUM.toNanos()) {
+      violations.add(Promise.BOUNDED_WAIT, "%s during %s", attempt, loss);
     }
   }
 
@@ -86,6 +103,8 @@ final class AvailabilityChecker {
   private boolean isPermitted(Attempt attempt, String sqlState) {
     if (sqlState.equals("40001") || sqlState.equals("40P01")) {
       return attempt.kind() == Kind.READ_WRITE
+          || (attempt.kind() == Kind.READ_COMMITTED
+              && (sqlState.equals("40P01") || overlapsUnplannedFailover(attempt)))
           || attempt.nodeId() == Attempt.WRAPPER
           || wasFaultySince(attempt, attempt.startNanos());
     }
@@ -95,12 +114,26 @@ final class AvailabilityChecker {
           attempt,
           attempt.nodeId() == Attempt.WRAPPER ? attempt.startNanos() : attempt.sessionStartNanos());
     }
-    return sqlState.equals(OutcomeChecker.DUPLICATE_KEY) && attempt.idempotencyKey() != null;
+    return switch (sqlState) {
+      case OutcomeChecker.DUPLICATE_KEY -> attempt.idempotencyKey() != null;
+      case RecordingSession.QUERY_CANCELED -> history.timeoutClientIds.contains(attempt.clientId());
+      case FOREIGN_KEY_VIOLATION -> attempt.kind() == Kind.READ_COMMITTED;
+      default -> false;
+    };
+  }
+
+  private boolean overlapsUnplannedFailover(Attempt attempt) {
+    return findRounds(attempt.startNanos(), attempt.endNanos())
+        .anyMatch(round -> round.isFailover() && !round.fault().isHandover());
   }
 
   private boolean wasFaultySince(Attempt attempt, long sinceNanos) {
-    return history.rounds.stream()
-        .filter(round -> round.startNanos() < attempt.endNanos() && round.endNanos() > sinceNanos)
+    return findRounds(sinceNanos, attempt.endNanos())
         .anyMatch(round -> round.isFaulty(attempt.nodeId()));
+  }
+
+  private Stream<Round> findRounds(long startNanos, long endNanos) {
+    return history.rounds.stream()
+        .filter(round -> round.startNanos() < endNanos && round.endNanos() > startNanos);
   }
 }

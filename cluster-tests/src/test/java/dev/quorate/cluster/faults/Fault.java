@@ -36,7 +36,14 @@ enum Fault {
    * Commits on exactly three nodes, gives one of them an old or empty disk, and lets it reach only
    * the two nodes that lack those commits.
    */
-  FORM_STALE_MAJORITY(Election.PERMITTED);
+  FORM_STALE_MAJORITY(Election.PERMITTED),
+  /** Kills three nodes for longer than a statement may wait on the other two. */
+  KILL_MAJORITY(Election.PERMITTED),
+  /** Adds a sixth node, reads from it, promotes it, kills the coordinator, and removes the node. */
+  KILL_COORDINATOR_OF_SIX(Election.EXPECTED),
+  SWITCH_OVER(Election.EXPECTED),
+  /** Sends SIGTERM. */
+  STOP_COORDINATOR(Election.EXPECTED);
 
   enum Election {
     EXPECTED,
@@ -48,5 +55,10 @@ enum Fault {
 
   Fault(Election election) {
     this.election = election;
+  }
+
+  /** Returns whether the coordinator lets open transactions finish before it is replaced. */
+  boolean isHandover() {
+    return this == SWITCH_OVER || this == STOP_COORDINATOR;
   }
 }

@@ -1,18 +1,12 @@
 package dev.quorate.cluster.faults;
 
-import dev.quorate.cluster.faults.Attempt.Result;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.DoubleSummaryStatistics;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -24,7 +18,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs every fault in seeded orders, each order on a new cluster, and prints a summary. */
-@Command(name = "scripts/fault-test", showDefaultValues = true, sortOptions = false)
+@Command(
+    name = "scripts/fault-test",
+    showDefaultValues = true,
+    sortOptions = false,
+    subcommands = RemoteFaultRun.class)
 public final class FaultCampaign implements Callable<Integer> {
   @Option(names = "--failovers", description = "Start runs until this many failovers are planned.")
   int targetFailoverCount = 200;
@@ -49,13 +47,7 @@ public final class FaultCampaign implements Callable<Integer> {
   /** The failovers of finished runs, and the expected ones of runs in progress. */
   private long plannedFailoverCount;
 
-  private final Map<Fault, List<Duration>> outages = new EnumMap<>(Fault.class);
-  private final Map<Result, Long> attemptCounts = new EnumMap<>(Result.class);
-  private final DoubleSummaryStatistics loadAverages = new DoubleSummaryStatistics();
-  private final List<Long> failedSeeds = new ArrayList<>();
-  private long failoverCount;
-  private long roundCount;
-  private long statusQueryCount;
+  private final CampaignSummary summary = new CampaignSummary();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new FaultCampaign()).execute(arguments));
@@ -63,15 +55,14 @@ public final class FaultCampaign implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    long startNanos = System.nanoTime();
     try (ExecutorService threads = Executors.newFixedThreadPool(clusterCount)) {
       Callable<Boolean> worker = this::executeRuns;
       for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(clusterCount, worker))) {
         result.get();
       }
     }
-    printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
-    return failedSeeds.isEmpty() ? 0 : 1;
+    summary.printSummary();
+    return summary.hasPassed() ? 0 : 1;
   }
 
   private boolean executeRuns() throws IOException, InterruptedException {
@@ -103,46 +94,9 @@ public final class FaultCampaign implements Callable<Integer> {
   }
 
   private synchronized void addResult(long seed, FaultRun run) {
-    History history = run.history();
     if (run.getFailoverCount() > 0) {
       plannedFailoverCount += run.getFailoverCount() - getExpectedFailoverCount();
     }
-    failoverCount += run.getFailoverCount();
-    roundCount += history.rounds.size();
-    statusQueryCount += history.outcomeQueries.size() + (long) history.idempotencyQueries.size();
-    history.attempts.forEach(attempt -> attemptCounts.merge(attempt.result(), 1L, Long::sum));
-    run.getOutages()
-        .forEach((round, outage) ->
-            outages.computeIfAbsent(round.fault(), _ -> new ArrayList<>()).add(outage));
-    loadAverages.accept(ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
-    if (run.failure().isEmpty()) {
-      System.out.printf("seed %d passed, with %d failovers%n", seed, run.getFailoverCount());
-    } else {
-      failedSeeds.add(seed);
-      System.out.printf("seed %d FAILED, see %s%n%s%n", seed, run.directory(), run.failure());
-    }
-  }
-
-  private void printSummary(Duration duration) {
-    System.out.printf("%n%-32s %6s %10s %10s%n", "Write outage", "rounds", "median ms", "max ms");
-    outages.forEach((fault, durations) -> {
-      Collections.sort(durations);
-      System.out.printf(
-          "%-32s %6d %10d %10d%n",
-          fault,
-          durations.size(),
-          durations.get(durations.size() / 2).toMillis(),
-          durations.getLast().toMillis());
-    });
-    System.out.printf(
-        "%d runs, %d faults and %d failovers in %d s, at load average %.0f to %.0f%n",
-        startedRunCount.get(),
-        roundCount,
-        failoverCount,
-        duration.toSeconds(),
-        loadAverages.getMin(),
-        loadAverages.getMax());
-    System.out.printf("Transactions: %s; outcome queries: %d%n", attemptCounts, statusQueryCount);
-    System.out.println(failedSeeds.isEmpty() ? "PASSED" : "FAILED: seeds " + failedSeeds);
+    summary.addRun(seed, run);
   }
 }

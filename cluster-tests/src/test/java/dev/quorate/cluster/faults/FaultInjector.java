@@ -37,6 +37,7 @@ final class FaultInjector {
   private final History history;
   private final SplittableRandom seeds;
   private final String clusterId;
+  private int highestNodeId;
 
   // The state of the current round.
   private final Set<Integer> faultyNodeIds = new TreeSet<>();
@@ -59,6 +60,7 @@ final class FaultInjector {
     this.history = history;
     this.seeds = seeds;
     this.random = seeds;
+    this.highestNodeId = cluster.getNodeIds().getLast();
     this.clusterId = String.valueOf(cluster.getStatus(1).orElseThrow().clusterId());
   }
 
@@ -129,7 +131,44 @@ final class FaultInjector {
       case WIPE_COORDINATOR_DISK -> loseCoordinatorDisk(false);
       case RESTORE_OLD_COORDINATOR_DISK -> loseCoordinatorDisk(true);
       case FORM_STALE_MAJORITY -> formStaleMajority();
+      case KILL_MAJORITY -> crashMajority();
+      case KILL_COORDINATOR_OF_SIX -> crashCoordinatorOfSix();
+      case SWITCH_OVER -> SqlAddresses.of(cluster).runCommand("switchover");
+      case STOP_COORDINATOR -> {
+        faultyNodeIds.add(coordinatorId);
+        cluster.stop(coordinatorId);
+        waitForHealthyWriters();
+        cluster.start(coordinatorId);
+      }
     }
+  }
+
+  private void crashMajority() throws IOException {
+    List<Integer> nodeIds = shuffleNodeIds();
+    kill(nodeIds.subList(0, 3));
+    long startNanos = System.nanoTime();
+    sleepMillis(AvailabilityChecker.MAX_WAIT_WITHOUT_QUORUM.plusMillis(500).toMillis());
+    recordQuorumLoss(nodeIds, startNanos, true);
+    for (int nodeId : nodeIds.subList(0, 3)) {
+      cluster.start(nodeId);
+    }
+  }
+
+  private void crashCoordinatorOfSix() throws IOException, InterruptedException {
+    SqlAddresses addresses = SqlAddresses.of(cluster);
+    int nodeId = ++highestNodeId;
+    String nodeIdText = String.valueOf(nodeId);
+    shim.addNode(nodeId);
+    cluster.start(nodeId);
+    addresses.runCommand("member", "add", nodeIdText, "127.0.0.1:" + cluster.getPeerPort(nodeId));
+    cluster.waitUntilCaughtUp();
+    workload.runReads(nodeId, cluster.getJdbcUrl(nodeId));
+    addresses.runCommand("member", "promote", nodeIdText);
+    crashAndRestart(List.of(coordinatorId));
+    cluster.waitUntilCaughtUp();
+    addresses.runCommand("member", "remove", nodeIdText);
+    cluster.wipe(nodeId);
+    deleteMemoryMark(nodeId);
   }
 
   private void crashAndRestart(List<Integer> nodeIds) throws IOException {
@@ -227,8 +266,7 @@ final class FaultInjector {
   }
 
   private void stallThreeSyncs() throws IOException {
-    List<Integer> nodeIds = new ArrayList<>(cluster.getNodeIds());
-    Collections.shuffle(nodeIds, random);
+    List<Integer> nodeIds = shuffleNodeIds();
     setDiskState(nodeIds.subList(0, 3), DiskState.SYNC_STALLED);
     long startNanos = System.nanoTime();
     sleepMillis(SHORT_FAULT_MILLIS);
@@ -356,6 +394,12 @@ final class FaultInjector {
 
   private int chooseFaultMillis() {
     return random.nextInt(4) == 0 ? LONG_FAULT_MILLIS : SHORT_FAULT_MILLIS;
+  }
+
+  private List<Integer> shuffleNodeIds() {
+    List<Integer> nodeIds = new ArrayList<>(cluster.getNodeIds());
+    Collections.shuffle(nodeIds, random);
+    return nodeIds;
   }
 
   private List<Integer> getOtherNodeIds(List<Integer> nodeIds) {

@@ -2,29 +2,18 @@ package dev.quorate.cluster.faults;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.History.Round;
-import dev.quorate.cluster.faults.History.StatusQuery;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a list of faults on one new cluster.
@@ -36,14 +25,25 @@ import org.jspecify.annotations.Nullable;
 record FaultRun(Path directory, History history, String failure) {
   private static final int NODE_COUNT = 5;
 
+  interface Recorder {
+    void recordHistory(History history) throws IOException, InterruptedException, SQLException;
+  }
+
   /** The seed fixes the choices of faults and clients, but not the scheduling of processes. */
   static FaultRun execute(Path directory, long seed, List<Fault> faults)
+      throws IOException, InterruptedException {
+    return recordAndCheck(
+        directory,
+        history -> recordHistory(directory, new SplittableRandom(seed), faults, history));
+  }
+
+  static FaultRun recordAndCheck(Path directory, Recorder recorder)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     History history = new History();
     String failure = "";
     try {
-      recordHistory(directory, new SplittableRandom(seed), faults, history);
+      recorder.recordHistory(history);
       failure = HistoryChecker.findViolations(history).toString();
     } catch (IOException | SQLException | IllegalStateException e) {
       failure = "the run ended early: " + e;
@@ -60,15 +60,11 @@ record FaultRun(Path directory, History history, String failure) {
     FaultShim shim = new FaultShim(directory, NODE_COUNT);
     try (PeerNetwork network = new PeerNetwork();
         LocalCluster cluster = startCluster(directory, network, shim)) {
-      try (Connection connection = cluster.connect(1);
-          Statement statement = connection.createStatement()) {
-        statement.execute(RecordingSession.SCHEMA);
-      }
-      Workload workload = new Workload(cluster, history, seeds.split());
+      SqlAddresses addresses = SqlAddresses.of(cluster);
+      Workload workload = new Workload(addresses, history, seeds.split());
       FaultInjector injector = new FaultInjector(cluster, network, shim, workload, history, seeds);
       try (workload) {
         workload.start();
-        workload.waitForProgress(Set.of());
         for (Fault fault : faults) {
           logRound(directory, history, injector.runRound(fault));
         }
@@ -77,9 +73,7 @@ record FaultRun(Path directory, History history, String failure) {
           injector.deleteMemoryMark(nodeId);
         }
       }
-      for (int nodeId : cluster.getNodeIds()) {
-        recordFinalState(cluster, nodeId, history);
-      }
+      FinalState.recordFinalState(addresses, history);
       cluster.checkNoNodeExited();
     }
   }
@@ -101,7 +95,7 @@ record FaultRun(Path directory, History history, String failure) {
   }
 
   /** Relates the history's times to those of the nodes' logs, and notes the machine's load. */
-  private static void logRound(Path directory, History history, Round round) throws IOException {
+  static void logRound(Path directory, History history, Round round) throws IOException {
     String line =
         "%s %s outage=%s load_average=%.0f"
             .formatted(
@@ -114,59 +108,6 @@ record FaultRun(Path directory, History history, String failure) {
         List.of(line),
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
-  }
-
-  private static void recordFinalState(LocalCluster cluster, int nodeId, History history)
-      throws SQLException {
-    try (Connection connection = cluster.connect(nodeId)) {
-      history.outcomeQueries.addAll(
-          queryStatuses(
-              connection, nodeId, "pg_xact_status(s::xid8)", history, Attempt::transactionId));
-      history.idempotencyQueries.addAll(
-          queryStatuses(
-              connection,
-              nodeId,
-              "quorate_idempotency_status(s)",
-              history,
-              Attempt::idempotencyKey));
-      Map<Long, List<Long>> lists = new HashMap<>();
-      try (Statement statement = connection.createStatement();
-          ResultSet rows = statement.executeQuery(RecordingSession.READ_ALL_LISTS)) {
-        while (rows.next()) {
-          lists.put(rows.getLong(1), RecordingSession.parseList(rows.getString(2)));
-        }
-      }
-      history.finalStates.put(nodeId, lists);
-    }
-  }
-
-  /** Evaluates {@code expression} with {@code s} bound to each subject in the history. */
-  private static Collection<StatusQuery> queryStatuses(
-      Connection connection,
-      int nodeId,
-      String expression,
-      History history,
-      Function<Attempt, @Nullable String> getSubject)
-      throws SQLException {
-    Object[] subjects =
-        history.attempts.stream().map(getSubject).filter(Objects::nonNull).distinct().toArray();
-    List<StatusQuery> queries = new ArrayList<>();
-    try (PreparedStatement statement =
-        connection.prepareStatement("SELECT s, " + expression + " FROM unnest(?) AS s")) {
-      statement.setArray(1, connection.createArrayOf("text", subjects));
-      long startNanos = System.nanoTime();
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          queries.add(
-              new StatusQuery(
-                  nodeId, rows.getString(1), startNanos, System.nanoTime(), rows.getString(2)));
-        }
-      }
-    }
-    if (queries.size() != subjects.length) {
-      throw new SQLException(queries.size() + " answers for " + subjects.length + " subjects");
-    }
-    return queries;
   }
 
   long getFailoverCount() {

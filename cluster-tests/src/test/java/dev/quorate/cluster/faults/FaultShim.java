@@ -45,8 +45,12 @@ final class FaultShim {
       throw new IOException("cannot compile " + source + ": " + output);
     }
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
-      Files.write(getControlFile(nodeId), new byte[CONTROL_FILE_BYTES]);
+      addNode(nodeId);
     }
+  }
+
+  void addNode(int nodeId) throws IOException {
+    Files.write(getControlFile(nodeId), new byte[CONTROL_FILE_BYTES]);
   }
 
   Map<String, String> getEnvironment(int nodeId) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -22,6 +23,13 @@ final class History {
   final Collection<StatusQuery> idempotencyQueries = new ConcurrentLinkedQueue<>();
   final Collection<Round> rounds = new ConcurrentLinkedQueue<>();
   final Collection<QuorumLoss> quorumLosses = new ConcurrentLinkedQueue<>();
+  final Collection<ValueCheck> valueChecks = new ConcurrentLinkedQueue<>();
+
+  /** Every result of {@code nextval} that reached a client, in aborted transactions too. */
+  final Collection<Long> sequenceValues = new ConcurrentLinkedQueue<>();
+
+  /** The IDs of the clients that set {@code statement_timeout}. */
+  final Set<Integer> timeoutClientIds = ConcurrentHashMap.newKeySet();
 
   /** The node ID, by client ID, of each client that writes many times a second. */
   final Map<Integer, Integer> writerNodeIds = new ConcurrentSkipListMap<>();
@@ -32,6 +40,15 @@ final class History {
   /** An answered query for the status of {@code subject}, a transaction ID or idempotency key. */
   record StatusQuery(
       int nodeId, String subject, long startNanos, long endNanos, @Nullable String answer) {}
+
+  /** An answered query whose only correct result the client knew. */
+  record ValueCheck(
+      Promise promise,
+      int nodeId,
+      long endNanos,
+      String query,
+      String expected,
+      @Nullable String actual) {}
 
   /** One fault, from its injection until every node and client had recovered from it. */
   record Round(
@@ -68,6 +85,7 @@ final class History {
                 attempts,
                 outcomeQueries,
                 idempotencyQueries,
+                valueChecks,
                 finalStates.entrySet())
             .flatMap(records -> records.stream().map(Object::toString))
             .toList());

@@ -4,6 +4,7 @@ import static dev.quorate.cluster.faults.Attempt.Result.ABORTED;
 import static dev.quorate.cluster.faults.Attempt.Result.ACKNOWLEDGED;
 import static dev.quorate.cluster.faults.Attempt.Result.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cluster.faults.Attempt.Append;
 import dev.quorate.cluster.faults.Attempt.Failure;
@@ -14,6 +15,7 @@ import dev.quorate.cluster.faults.Attempt.Result;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import dev.quorate.cluster.faults.History.StatusQuery;
+import dev.quorate.cluster.faults.History.ValueCheck;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -293,6 +295,65 @@ class HistoryCheckerTest {
     addRound(Fault.KILL_COORDINATOR, Set.of(1), 2);
     addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "XX000", null, null);
     assertBroken(Promise.SESSION_SURVIVAL);
+  }
+
+  @Test
+  void findsAnUnexpectedValue() {
+    history.valueChecks.add(new ValueCheck(Promise.ATOMIC_DDL, 1, 0, "", "0", "0"));
+    assertBroken();
+    history.valueChecks.add(new ValueCheck(Promise.INTEGRITY, 1, 0, "", "0", "1"));
+    history.valueChecks.add(new ValueCheck(Promise.SESSION_STATE, 1, 0, "", "1", null));
+    assertBroken(Promise.INTEGRITY, Promise.SESSION_STATE);
+  }
+
+  @Test
+  void findsARepeatedSequenceValue() {
+    history.sequenceValues.addAll(List.of(2L, 1L, 2L));
+    assertBroken(Promise.UNIQUE_SEQUENCE_VALUES);
+  }
+
+  @Test
+  void findsAnUnboundedWaitWithoutAQuorum() {
+    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(2), toNanos(10), true));
+    add(0, 8, ABORTED);
+    assertBroken();
+    add(0, 11, ACKNOWLEDGED, read(X));
+    assertBroken(Promise.BOUNDED_WAIT);
+  }
+
+  @Test
+  void findsATransactionThatASwitchoverAborted() {
+    addRound(Fault.SWITCH_OVER, Set.of(), 2);
+    addAttempt(0, 1, Kind.READ_COMMITTED, ABORTED, "40001", null, null);
+    assertBroken(Promise.SESSION_SURVIVAL);
+    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
+    assertBroken();
+  }
+
+  @Test
+  void findsACancellationWithoutATimeout() {
+    addAttempt(0, 1, Kind.AUTOCOMMIT, ABORTED, "57014", null, null);
+    assertBroken(Promise.SESSION_SURVIVAL);
+    history.timeoutClientIds.add(0);
+    assertBroken();
+  }
+
+  @Test
+  void checksTheFaultsOfAFaultLog() {
+    add(1, 2, ACKNOWLEDGED, read(X));
+    new FaultLog(toNanos(-100), nanos -> nanos < toNanos(1) ? 1 : 2)
+        .addLines(List.of("100000 103000 QUORUM_LOSS 1 2", "100000 103000 JUMP_CLOCKS"), history);
+    assertBroken(Promise.QUORUM, Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void rejectsAFaultLogThatIsMalformedOrMissesTheRecording() {
+    add(1, 2, ACKNOWLEDGED, read(X));
+    FaultLog log = new FaultLog(0, _ -> 1);
+    assertThatThrownBy(() -> log.addLines(List.of("0 KILL_ALL"), history))
+        .hasMessageContaining("is not START END NAME");
+    assertThatThrownBy(() -> log.addLines(List.of("5000 6000 KILL_ALL"), history))
+        .hasMessageContaining("no client ran");
   }
 
   private void assertBroken(Promise... expected) {

@@ -24,6 +24,18 @@ enum Promise {
   SINGLE_OUTCOME,
   /** An idempotency key commits at most once, and its status is true on every node. */
   IDEMPOTENCY,
+  /** A sequence never returns a value twice. */
+  UNIQUE_SEQUENCE_VALUES,
+  /** Row locks and advisory locks prevent lost updates at READ COMMITTED. */
+  MUTUAL_EXCLUSION,
+  /** Unique and foreign keys hold, and an index agrees with its table. */
+  INTEGRITY,
+  /** No reader sees part of a transaction that changes the schema. */
+  ATOMIC_DDL,
+  /** A session keeps its settings, prepared statements, temporary tables and held cursors. */
+  SESSION_STATE,
+  /** A node without a quorum answers with an error 5 s after it notices. */
+  BOUNDED_WAIT,
   /** With at most two faulty nodes, no client of another node or of the wrapper waits over 3 s. */
   WRITE_AVAILABILITY,
   /** A session on a healthy node stays open and gets only the documented errors. */

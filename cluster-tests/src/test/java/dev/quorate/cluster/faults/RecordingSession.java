@@ -7,6 +7,7 @@ import dev.quorate.cluster.faults.Attempt.Operation;
 import dev.quorate.cluster.faults.Attempt.Read;
 import dev.quorate.cluster.faults.Attempt.Result;
 import dev.quorate.cluster.faults.History.StatusQuery;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /**
  * One client's connection, which adds each transaction to the history and reconnects when needed. A
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingSession implements AutoCloseable {
   static final int BATCH_ROW_COUNT = 5_000;
+  static final String QUERY_CANCELED = "57014";
   static final String SCHEMA =
       """
       CREATE TABLE list (id bigint PRIMARY KEY, elements text NOT NULL);
@@ -48,7 +52,7 @@ final class RecordingSession implements AutoCloseable {
 
   /** The errors that promise that nothing committed. */
   private static final Set<String> ABORT_STATES =
-      Set.of("40001", "40P01", "57P03", OutcomeChecker.DUPLICATE_KEY);
+      Set.of("40001", "40P01", "57P03", QUERY_CANCELED, OutcomeChecker.DUPLICATE_KEY);
 
   private static final int RECONNECT_DELAY_MILLIS = 50;
 
@@ -133,6 +137,9 @@ final class RecordingSession implements AutoCloseable {
     }
     connection.setAutoCommit(kind == Kind.AUTOCOMMIT);
     connection.setReadOnly(kind == Kind.READ_ONLY);
+    if (kind == Kind.READ_COMMITTED) {
+      execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    }
   }
 
   /** Ends the failed transaction, or drops the connection if that is impossible. */
@@ -159,6 +166,25 @@ final class RecordingSession implements AutoCloseable {
   void append(long key, long element) throws SQLException {
     operations.add(new Append(key, element));
     execute(APPEND, key, element + ",");
+  }
+
+  void appendAndRead(long key, long element) throws SQLException {
+    operations.add(new Append(key, element));
+    String elements = execute(APPEND + " RETURNING elements", key, element + ",");
+    operations.add(new Read(key, parseList(Objects.requireNonNullElse(elements, ""))));
+  }
+
+  /** Sends all the appends before one Sync. */
+  void appendInPipeline(List<Append> appends) throws SQLException {
+    operations.addAll(appends);
+    try (PreparedStatement statement = getConnection().prepareStatement(APPEND)) {
+      for (Append append : appends) {
+        statement.setLong(1, append.key());
+        statement.setString(2, append.element() + ",");
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
   }
 
   /** Appends an element and rolls it back. It is not recorded, so any read of it is a violation. */
@@ -223,8 +249,32 @@ final class RecordingSession implements AutoCloseable {
     queries.add(new StatusQuery(nodeId, subject, startNanos, System.nanoTime(), answer));
   }
 
+  long readSequenceValue() throws SQLException {
+    long value = queryLong("SELECT nextval('row_id')");
+    history.sequenceValues.add(value);
+    return value;
+  }
+
+  /** Records the result of {@code query}, which breaks {@code promise} unless it is expected. */
+  void recordValue(Promise promise, String query, String expected) throws SQLException {
+    String actual = execute(query);
+    history.valueChecks.add(
+        new History.ValueCheck(promise, nodeId, System.nanoTime(), query, expected, actual));
+  }
+
+  void copyIn(String sql, String rows) throws SQLException {
+    CopyIn copy = getConnection().unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+    byte[] bytes = rows.getBytes(StandardCharsets.UTF_8);
+    copy.writeToCopy(bytes, 0, bytes.length);
+    copy.endCopy();
+  }
+
+  long queryLong(String sql, Object... parameters) throws SQLException {
+    return Long.parseLong(Objects.requireNonNull(execute(sql, parameters), sql));
+  }
+
   /** Runs a statement and returns the first value of its result, if there is one. */
-  private @Nullable String execute(String sql, Object... parameters) throws SQLException {
+  @Nullable String execute(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
@@ -236,6 +286,10 @@ final class RecordingSession implements AutoCloseable {
         return rows.next() ? rows.getString(1) : null;
       }
     }
+  }
+
+  boolean isConnected() {
+    return connection != null;
   }
 
   private Connection getConnection() {

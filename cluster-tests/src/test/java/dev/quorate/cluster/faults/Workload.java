@@ -1,8 +1,10 @@
 package dev.quorate.cluster.faults;
 
-import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.faults.Attempt.Append;
 import dev.quorate.cluster.faults.Attempt.Kind;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +15,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Rate-limited clients that append to and read a few contended lists, on every node. */
+/** Rate-limited clients on every node. Most append to and read a few contended lists. */
 final class Workload implements AutoCloseable {
   static final int BATCH_STATEMENT_COUNT = 5;
 
@@ -24,11 +27,14 @@ final class Workload implements AutoCloseable {
   private static final int WRAPPER_WRITER_COUNT = 5;
   private static final int MAX_WRITER_DELAY_MILLIS = 80;
   private static final int MAX_READER_DELAY_MILLIS = 2_000;
+  private static final int MAX_FEATURE_DELAY_MILLIS = 400;
+  private static final int STATEMENT_TIMEOUT_MILLIS = 10;
+  private static final int TEMPORARY_READ_COUNT = 200;
   private static final int BATCH_STATEMENT_DELAY_MILLIS = 100;
   private static final int ACTIVE_KEY_COUNT = 12;
   private static final int ELEMENTS_PER_KEY = 24;
 
-  private final LocalCluster cluster;
+  private final SqlAddresses addresses;
   private final History history;
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -49,14 +55,25 @@ final class Workload implements AutoCloseable {
     void run(RecordingSession session, SplittableRandom random);
   }
 
-  Workload(LocalCluster cluster, History history, SplittableRandom seeds) {
-    this.cluster = cluster;
+  /** Creates the step that one client repeats. */
+  private interface StepFactory {
+    Runnable createStep(RecordingSession session, SplittableRandom random);
+  }
+
+  Workload(SqlAddresses addresses, History history, SplittableRandom seeds) {
+    this.addresses = addresses;
     this.history = history;
     this.seeds = seeds;
   }
 
-  void start() {
-    for (int nodeId : cluster.getNodeIds()) {
+  /** Creates the tables, starts the clients, and returns once each writer has committed. */
+  void start() throws SQLException {
+    try (Connection connection = addresses.connect(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute(RecordingSession.SCHEMA);
+      statement.execute(InvariantTransactions.SCHEMA);
+    }
+    for (int nodeId : addresses.getNodeIds()) {
       for (int index = 0; index < WRITERS_PER_NODE; index++) {
         startWriter(nodeId);
       }
@@ -68,6 +85,65 @@ final class Workload implements AutoCloseable {
       startWriter(Attempt.WRAPPER);
     }
     startClient(Attempt.WRAPPER, this::runBatch);
+    addresses.getNodeIds().forEach(this::startFeatureClients);
+    waitForProgress(Set.of());
+  }
+
+  /** Starts the clients of one node that use other SQL and protocol features than the writers. */
+  private void startFeatureClients(int nodeId) {
+    String url = addresses.getUrl(nodeId);
+    String protocol = nodeId % 2 == 0 ? "&preferQueryMode=simple" : "";
+    startFeatureClient(
+        nodeId,
+        url + protocol,
+        MAX_WRITER_DELAY_MILLIS,
+        (session, random) -> new InvariantTransactions(session, random)::runRandomTransaction);
+    startFeatureClient(
+        nodeId,
+        url,
+        MAX_READER_DELAY_MILLIS,
+        (session, random) -> new InvariantTransactions(session, random)::replaceTable);
+    startFeatureClient(
+        nodeId,
+        url,
+        MAX_FEATURE_DELAY_MILLIS,
+        (session, _) -> new SessionStateClient(session)::runStep);
+    history.timeoutClientIds.add(clients.size());
+    startFeatureClient(
+        nodeId,
+        url + protocol + "&options=-c%20statement_timeout=" + STATEMENT_TIMEOUT_MILLIS,
+        MAX_FEATURE_DELAY_MILLIS,
+        (session, random) ->
+            () -> session.runTransaction(Kind.AUTOCOMMIT, () -> append(session, random)));
+    startFeatureClient(
+        nodeId,
+        url,
+        MAX_FEATURE_DELAY_MILLIS,
+        (session, random) -> () -> runReturningOrPipeline(session, random));
+  }
+
+  private void startFeatureClient(int nodeId, String url, int maxDelayMillis, StepFactory factory) {
+    startSession(
+        nodeId,
+        url,
+        (session, random) -> {
+          Runnable step = factory.createStep(session, random);
+          return () -> {
+            step.run();
+            Timing.sleepMillis(session.isConnected() ? random.nextInt(maxDelayMillis) : 0);
+          };
+        });
+  }
+
+  /** Reads from a node that has no clients of its own, on the calling thread. */
+  void runReads(int nodeId, String url) {
+    SplittableRandom random = seeds.split();
+    try (RecordingSession session =
+        new RecordingSession(history, Attempt.TEMPORARY_CLIENT, nodeId, url)) {
+      for (int index = 0; index < TEMPORARY_READ_COUNT; index++) {
+        runRead(session, random);
+      }
+    }
   }
 
   /** Waits until each writer, except those on the given nodes, begins and commits a write. */
@@ -92,23 +168,36 @@ final class Workload implements AutoCloseable {
   }
 
   private void startClient(int nodeId, Step step) {
+    startSession(
+        nodeId, addresses.getUrl(nodeId), (session, random) -> () -> step.run(session, random));
+  }
+
+  private void startSession(int nodeId, String url, StepFactory factory) {
     int clientId = clients.size();
     SplittableRandom random = seeds.split();
-    // A direct client outwaits every pause, and so records what its node answers on waking.
-    String url =
-        nodeId == Attempt.WRAPPER
-            ? "jdbc:quorate://"
-                + String.join(",", cluster.getSqlAddresses())
-                + "/quorate?user=quorate"
-            : cluster.getJdbcUrl(nodeId) + "&socketTimeout=30";
     clients.add(
         threads.submit(() -> {
           try (RecordingSession session = new RecordingSession(history, clientId, nodeId, url)) {
+            Runnable step = factory.createStep(session, random);
             while (!stopped) {
-              step.run(session, random);
+              step.run();
             }
           }
         }));
+  }
+
+  private void runReturningOrPipeline(RecordingSession session, SplittableRandom random) {
+    if (random.nextBoolean()) {
+      session.runTransaction(
+          Kind.AUTOCOMMIT,
+          () -> session.appendAndRead(chooseKey(random), lastElement.incrementAndGet()));
+    } else {
+      List<Append> appends =
+          Stream.generate(() -> new Append(chooseKey(random), lastElement.incrementAndGet()))
+              .limit(random.nextInt(2, 5))
+              .toList();
+      session.runTransaction(Kind.READ_WRITE, () -> session.appendInPipeline(appends));
+    }
   }
 
   private void runWriterStep(RecordingSession session, SplittableRandom random) {

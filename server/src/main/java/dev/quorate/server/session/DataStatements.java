@@ -157,9 +157,10 @@ final class DataStatements {
                       .fail()
                       .thenCompose(_ -> {
                         session.block.startStatement(false);
-                        return executeAndCommit(portal, options, rowLimit, attempt + 1)
-                            .thenAccept(_ -> {});
-                      });
+                        return portal.bindArguments();
+                      })
+                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1))
+                      .thenAccept(_ -> {});
                 }
                 writeFinal(portal, reply);
                 return completedFuture(null);

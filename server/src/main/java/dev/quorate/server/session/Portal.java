@@ -3,6 +3,8 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to its parameters, by Bind or DECLARE, and how far it has run. */
@@ -10,8 +12,14 @@ final class Portal {
   private static final int VALUE_OVERHEAD_BYTES = 24;
 
   final PreparedStatement prepared;
-  final Parameters parameters;
   final Formats resultFormats;
+  Parameters parameters;
+
+  /**
+   * Set if this is the target of an EXECUTE command. It stores the arguments in {@link
+   * #parameters}, and runs for each attempt, since they can depend on the transaction.
+   */
+  @Nullable Supplier<CompletableFuture<?>> argumentBinder;
 
   /** The order of creation in the session, which decides what a rollback closes. */
   long number;
@@ -35,6 +43,10 @@ final class Portal {
     this.prepared = prepared;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  CompletableFuture<?> bindArguments() {
+    return argumentBinder == null ? Steps.DONE : argumentBinder.get();
   }
 
   long countParameterBytes() {

@@ -73,7 +73,7 @@ final class SessionCommands {
               .thenCompose(_ -> session.output.complete("PREPARE"));
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
       case SessionStatement.Discard discard -> discard(discard.target());
-      case SessionStatement.DeclareCursor declare -> declareCursor(declare, portal);
+      case SessionStatement.DeclareCursor declare -> declareCursor(declare, portal, options);
       case SessionStatement.CloseCursor close -> closeCursor(close.name());
       default -> session.output.complete("UNLISTEN");
     };
@@ -118,12 +118,16 @@ final class SessionCommands {
                   .formatted(typeOids.length, execute.arguments().size()));
     }
 
+    Portal target = new Portal(prepared, Parameters.NONE, portal.resultFormats);
+    target.argumentBinder =
+        () ->
+            evaluateArguments(execute.arguments(), typeOids)
+                .thenAccept(parameters -> target.parameters = parameters);
     return session
         .portals
         .drainRunning()
-        .thenCompose(_ -> evaluateArguments(execute.arguments(), typeOids))
-        .thenCompose(parameters -> {
-          Portal target = new Portal(prepared, parameters, portal.resultFormats);
+        .thenCompose(_ -> target.bindArguments())
+        .thenCompose(_ -> {
           return dispatcher
               .execute(target, options)
               .whenComplete((_, _) -> {
@@ -207,7 +211,7 @@ final class SessionCommands {
   }
 
   private CompletableFuture<?> declareCursor(
-      SessionStatement.DeclareCursor declare, Portal portal) {
+      SessionStatement.DeclareCursor declare, Portal portal, ExecuteOptions options) {
     if (!declare.hold() && !session.state.isInTransactionBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
@@ -224,8 +228,9 @@ final class SessionCommands {
                   query, portal.parameters, declare.binary() ? Formats.BINARY : Formats.TEXT);
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
+          boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
           return dataStatements
-              .start(cursor, 0, 0, false)
+              .start(cursor, 0, 0, isAlone)
               .thenApply(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
         })
         .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));

@@ -169,7 +169,10 @@ final class StatementDispatcher {
               session.portals.drainRunning(),
               () -> {
                 session.checkNotCanceled();
-                session.block.startStatement(options.isInScript());
+                // EXECUTE and its target are one statement, so they form no transaction block.
+                if (portal.argumentBinder == null) {
+                  session.block.startStatement(options.isInScript());
+                }
                 return dataStatements.execute(portal, options);
               });
       case TRANSACTION_CONTROL -> {

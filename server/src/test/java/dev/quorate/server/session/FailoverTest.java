@@ -163,6 +163,35 @@ class FailoverTest {
   }
 
   @Test
+  void autocommitExecuteCommandThatWasLostRunsAgain() throws Exception {
+    execute(connection, "PREPARE increment AS " + INCREMENT);
+    Future<?> update = startStalledCommit("EXECUTE increment");
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(update.get()).isEqualTo(1);
+    assertCounter(1);
+  }
+
+  @Test
+  void autocommitExecuteCommandThatWasLostEvaluatesItsArgumentsAgain() throws Exception {
+    execute(connection, "PREPARE increment (bigint) AS " + INCREMENT + " AND $1 = txid_current()");
+    Future<?> update = startStalledCommit("EXECUTE increment (txid_current())");
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(update.get()).isEqualTo(1);
+    assertCounter(1);
+  }
+
+  @Test
+  void autocommitDeclareRunsOnTheSessionsNode() throws Exception {
+    // A forwarded transaction, which a failover would abort, cannot read this view.
+    execute(connection, "DECLARE c CURSOR WITH HOLD FOR SELECT count(*) FROM pg_stat_activity");
+    cluster.failOverTo(COORDINATOR);
+
+    assertThat(queryValue(connection, "FETCH c")).isEqualTo("1");
+  }
+
+  @Test
   void autocommitThatSurvivedItsChannelReturnsItsRowsAndDoesNotRunAgain() throws Exception {
     Future<?> update = startStalledCommit(INCREMENT + " RETURNING n");
     cluster.getNode(FOLLOWER).closeForwardingChannels();

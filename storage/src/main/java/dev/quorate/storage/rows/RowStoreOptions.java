@@ -94,8 +94,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes)
             // Files end at table boundaries, so a table's settled rows are not compacted again.
             .setSstPartitionerFactory(partitioner)
+            // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
-            .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
             // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(80)

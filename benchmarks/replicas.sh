@@ -4,15 +4,15 @@
 #   replicas.sh slow [ROUNDS] [SECONDS]    default 3 10: write p99 on four nodes while the fifth is
 #                                          healthy, or has a slow disk, CPU or network, in turns
 #   replicas.sh batch [SECONDS]            default 600: fails if the load causes an election
-#   replicas.sh commit [ROW_COUNT]         default 1000000: the write outage when the coordinator is
-#                                          killed as the replicas start to apply one large commit
+#   replicas.sh commit [ROWS] [WRITERS]    default 1000000 1: the write outage when the coordinator is
+#                                          killed just after WRITERS transactions commit ROWS in all
 #
 # RATE (15000), SHIPMENTS (200000), SERVER_OPTIONS (none) and SQL_PORT (5441) change the set-up.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
 quorate=$root/bin/quorate
 rate=${RATE:-15000} shipment_count=${SHIPMENTS:-200000} first_port=${SQL_PORT:-5441}
-[[ ${1:-} =~ ^(slow|batch|commit)$ ]] || { echo "usage: replicas.sh slow [ROUNDS] [SECONDS] | batch [SECONDS] | commit [ROW_COUNT]" >&2; exit 2; }
+[[ ${1:-} =~ ^(slow|batch|commit)$ ]] || { echo "usage: replicas.sh slow [ROUNDS] [SECONDS] | batch [SECONDS] | commit [ROWS] [WRITERS]" >&2; exit 2; }
 directory=$(realpath "$(mktemp -d)")
 declare -a node_pids
 read -ra server_options <<<"${SERVER_OPTIONS:-}"
@@ -111,24 +111,29 @@ run_batch_load() {
     wait "$jobs_pid"
 }
 
+# Narrow rows in random key order cost the most for their size.
 measure_large_commit() {
-    local coordinator
+    local coordinator writer writer_pids=() row_count=$(($1 / $2))
     coordinator=$(get_status_field 1 coordinator_id)
-    psql -X -q -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p $((first_port + coordinator % 5)) -U quorate <<SQL
-CREATE TABLE item (id bigint PRIMARY KEY, code text);
-INSERT INTO item SELECT n, md5(n::text) FROM generate_series(1, $1) n;
-\\! kill -KILL ${node_pids[coordinator]}
-\\timing on
-INSERT INTO item VALUES (0, 'next');
-\\timing off
-SELECT count(*) FROM item;
-SQL
+    local port=$((first_port + coordinator % 5))
+    run_sql -c 'CREATE TABLE item (id bigint PRIMARY KEY)'
+    for ((writer = 0; writer < $2; writer++)); do
+        run_sql -p "$port" -c "INSERT INTO item SELECT n * 2654435761 % 4294967296
+            FROM generate_series($((writer * row_count + 1)), $(((writer + 1) * row_count))) n" &
+        writer_pids+=($!)
+    done
+    for writer in "${writer_pids[@]}"; do wait "$writer"; done
+    local start_micros=${EPOCHREALTIME/[.,]/}
+    kill -KILL "${node_pids[coordinator]}"
+    for _ in {1..10}; do run_sql -p "$port" -c 'INSERT INTO item VALUES (0) ON CONFLICT DO NOTHING' && break; done
+    echo "outage_ms=$(((${EPOCHREALTIME/[.,]/} - start_micros) / 1000))"
     grep -h 'resigning\|standing\|took over' "$directory"/node*.log | sort | tail -n 4
+    (($(run_sql -p "$port" -At -c 'SELECT count(*) FROM item') == row_count * $2 + 1))
 }
 
 start_cluster
 if [[ $1 == commit ]]; then
-    measure_large_commit "${2:-1000000}"
+    measure_large_commit "${2:-1000000}" "${3:-1}"
     exit
 fi
 "$quorate" bench load --hosts "$(get_address 1)" --shipments "$shipment_count"

@@ -8,7 +8,8 @@ package dev.quorate.replication;
  * @param stallTimeoutMillis how long a live coordinator may make no progress before it resigns
  * @param maxBatchBytes the limit of one message, log read or delivery; one event may exceed it
  * @param maxInFlightBytes per follower, the events sent but not yet durable there; also the events
- *     delivered to the local applier but not yet applied
+ *     delivered to the local applier but not yet applied, and those that a majority may leave
+ *     unapplied before large transactions wait
  * @param retainedCacheBytes the recent events that stay in memory, for a takeover
  * @param maxCacheBytes the events in memory for laggards and the applier; a coordinator whose
  *     unapplied events exceed it delays new work

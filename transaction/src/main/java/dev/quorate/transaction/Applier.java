@@ -1,16 +1,17 @@
 package dev.quorate.transaction;
 
+import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.StagedWrites;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,34 +19,32 @@ import org.jspecify.annotations.Nullable;
  * Redoes and undoes transactions from the committed log. A transaction's changes are buffered until
  * its commit record writes them; an abort record or the next opening event drops them.
  *
+ * <p>A takeover waits for every earlier commit, so the work that commit records can cause is
+ * bounded: beyond a limit, buffers are staged as their events arrive. See journal/large-commits.md.
+ *
  * <p>Events up to the store's applied LSN only rebuild the buffers. One thread uses an applier.
  */
 final class Applier {
-  /** The changes of one undecided transaction. */
-  private static final class Buffer {
-    final long firstLsn;
-    final long termBeforeFirstLsn;
-    final List<ByteBuffer> payloads = new ArrayList<>();
-    final LoggedChanges logged = new LoggedChanges();
+  /**
+   * For all buffers together: at most 260,000 changes. See {@link ChangeBuffer#getUnstagedCost}.
+   */
+  static final long DEFAULT_MAX_UNSTAGED_COST = 32 << 20;
 
-    Buffer(long firstLsn, long termBeforeFirstLsn) {
-      this.firstLsn = firstLsn;
-      this.termBeforeFirstLsn = termBeforeFirstLsn;
-    }
-  }
+  /** A buffer under this fraction of the limit would leave most of a page of its own empty. */
+  private static final int MIN_STAGING_DIVISOR = 128;
 
   /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
   private static final int BATCH_TARGET_BYTES = 4 << 20;
 
-  private static final ByteBuffer DECODED = ByteBuffer.allocate(0);
-
   private final RowStore store;
+  private final long maxUnstagedCost;
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
   private final Consumer<Change> changeWriter = this::writeChange;
 
   /** In order of first LSN. */
-  private final Map<Long, Buffer> buffers = new LinkedHashMap<>();
+  private final Map<Long, ChangeBuffer> buffers = new LinkedHashMap<>();
 
+  private long unstagedCost;
   private RowBatch batch = new RowBatch();
   private AppliedSnapshot snapshot;
   private long lastLsn;
@@ -55,8 +54,9 @@ final class Applier {
   private long schemaVersion;
   private long commitCount;
 
-  Applier(RowStore store) {
+  Applier(RowStore store, long maxUnstagedCost) {
     this.store = store;
+    this.maxUnstagedCost = maxUnstagedCost;
     AppliedState state = AppliedState.decode(store.getFlushed(ReservedKeys.APPLIED_STATE));
     lastLsn = state.replayLsn() - 1;
     lastTerm = state.termBeforeReplay();
@@ -72,6 +72,15 @@ final class Applier {
     return snapshot;
   }
 
+  /**
+   * Returns whether {@link #write} must precede {@code event}, since staged writes start a batch.
+   */
+  boolean startsBatch(LogEvent event) {
+    ChangeBuffer buffer =
+        event.getStatus() == EventStatus.COMMITTED ? buffers.get(event.getTransactionId()) : null;
+    return buffer != null && buffer.getStaged() != null;
+  }
+
   /** Adds the next event to the batch; returns whether it requests a checksum of the rows. */
   boolean add(LogEvent event) {
     if (event.getLsn() != lastLsn + 1) {
@@ -82,20 +91,21 @@ final class Applier {
     switch (event.getStatus()) {
       case ACTIVE -> buffer(event);
       case COMMITTED -> {
-        Buffer buffer = buffers.remove(event.getTransactionId());
+        ChangeBuffer buffer = removeBuffer(event);
         if (isNew) {
-          redo(event, buffer == null ? new Buffer(event.getLsn(), lastTerm) : buffer);
+          redo(event, buffer);
           requestsChecksum = Payload.getType(event.getPayload()) == Payload.CHECKSUM;
         }
       }
       case ABORTED -> {
-        buffers.remove(event.getTransactionId());
+        var _ = removeBuffer(event);
         if (isNew) {
           outcomes.record(event.getTransactionId(), false, snapshot.rows());
         }
       }
       case OPENING -> {
         buffers.clear();
+        unstagedCost = 0;
         commitCount = 0;
       }
       case CONFIGURATION -> {
@@ -113,7 +123,9 @@ final class Applier {
 
   /** A range deletion ends its batch, so that it applies at the same LSN on every replica. */
   boolean isBatchFull() {
-    return batch.hasRangeDeletion() || batch.getSizeBytes() >= BATCH_TARGET_BYTES;
+    return batch.hasRangeDeletion()
+        || batch.hasStagedWrites()
+        || batch.getSizeBytes() >= BATCH_TARGET_BYTES;
   }
 
   /** Writes the batch with its outcomes and applied state; returns false if nothing is new. */
@@ -121,7 +133,7 @@ final class Applier {
     if (lastLsn <= snapshot.state().appliedLsn()) {
       return false;
     }
-    Buffer oldest = buffers.isEmpty() ? null : buffers.values().iterator().next();
+    ChangeBuffer oldest = buffers.isEmpty() ? null : buffers.values().iterator().next();
     AppliedState state =
         new AppliedState(
             lastLsn,
@@ -133,30 +145,48 @@ final class Applier {
     outcomes.drainTo(batch);
     batch.put(ReservedKeys.APPLIED_STATE, state.encode());
     store.write(batch);
+    RowSnapshot rows = store.createSnapshot();
+    if (batch.hasStagedWrites()) {
+      schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
+    }
     batch = new RowBatch();
-    snapshot = new AppliedSnapshot(store.createSnapshot(), state, schemaVersion, commitCount);
+    snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
     return true;
   }
 
   private void buffer(LogEvent event) {
-    Buffer buffer =
+    ChangeBuffer buffer =
         buffers.computeIfAbsent(
-            event.getTransactionId(), id -> new Buffer(event.getLsn(), lastTerm));
+            event.getTransactionId(), id -> new ChangeBuffer(event.getLsn(), lastTerm));
     ByteBuffer payload = event.getPayload();
+    unstagedCost -= buffer.getUnstagedCost();
     switch (Payload.getType(payload)) {
-      case Payload.CHANGES -> {
-        buffer.payloads.add(payload);
-        buffer.logged.add(payload);
-      }
-      case Payload.ROLLBACK -> {
-        buffer.logged.truncate(Payload.getCount(payload));
-        buffer.payloads.subList(buffer.logged.getEventCount(), buffer.payloads.size()).clear();
-      }
+      case Payload.CHANGES -> buffer.add(payload);
+      case Payload.ROLLBACK -> buffer.truncate(Payload.getCount(payload));
       default -> throw new IllegalStateException("unknown payload type in " + event);
+    }
+    unstagedCost += buffer.getUnstagedCost();
+    if (unstagedCost > maxUnstagedCost
+        && buffer.getUnstagedCost() > maxUnstagedCost / MIN_STAGING_DIVISOR) {
+      ChangeBuffer largest =
+          Collections.max(
+              buffers.values(), Comparator.comparingLong(ChangeBuffer::getUnstagedCost));
+      unstagedCost -= largest.getUnstagedCost();
+      largest.stage();
     }
   }
 
-  private void redo(LogEvent event, Buffer buffer) {
+  /** Returns the buffer of the transaction that {@code event} ends, which may be empty. */
+  private ChangeBuffer removeBuffer(LogEvent event) {
+    ChangeBuffer buffer = buffers.remove(event.getTransactionId());
+    if (buffer == null) {
+      return new ChangeBuffer(event.getLsn(), lastTerm);
+    }
+    unstagedCost -= buffer.getUnstagedCost();
+    return buffer;
+  }
+
+  private void redo(LogEvent event, ChangeBuffer buffer) {
     ByteBuffer payload = event.getPayload();
     if (Payload.getCount(payload) != buffer.logged.getCount()
         || Payload.getCommitChecksum(payload) != buffer.logged.getChecksum()) {
@@ -169,23 +199,22 @@ final class Applier {
                   buffer.logged.getCount(),
                   buffer.logged.getChecksum()));
     }
-    // Each payload becomes garbage once it is decoded, which matters in a large transaction.
-    for (int index = 0; index < buffer.payloads.size(); index++) {
-      Payload.decodeChanges(buffer.payloads.set(index, DECODED), changeWriter);
+    StagedWrites staged = buffer.getStaged();
+    if (staged != null) {
+      if (lastLsn != snapshot.state().appliedLsn()) {
+        throw new IllegalStateException("the batch before " + event + " has not been written");
+      }
+      batch = new RowBatch(staged);
     }
+    buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);
     outcomes.record(event.getTransactionId(), true, snapshot.rows());
     commitCount++;
   }
 
   private void writeChange(Change change) {
-    byte[] key = change.key();
-    switch (change.kind()) {
-      case PUT -> batch.put(key, Objects.requireNonNull(change.value()));
-      case DELETE -> batch.delete(key);
-      case DELETE_RANGE -> batch.deleteRange(key, Objects.requireNonNull(change.value()));
-    }
-    if (Arrays.equals(key, ReservedKeys.SCHEMA_VERSION)) {
+    change.addTo(batch);
+    if (Arrays.equals(change.key(), ReservedKeys.SCHEMA_VERSION)) {
       schemaVersion = decodeSchemaVersion(change.value());
     }
   }

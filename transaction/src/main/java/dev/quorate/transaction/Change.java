@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.RowBatch;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One logged write. */
@@ -18,6 +20,14 @@ interface Change {
 
   /** Null exactly for {@link Kind#DELETE}. */
   byte @Nullable [] value();
+
+  default void addTo(RowBatch batch) {
+    switch (kind()) {
+      case PUT -> batch.put(key(), Objects.requireNonNull(value()));
+      case DELETE -> batch.delete(key());
+      case DELETE_RANGE -> batch.deleteRange(key(), Objects.requireNonNull(value()));
+    }
+  }
 
   /** A change that takes no lock and has no version, because no snapshot read depends on it. */
   record Unversioned(Kind kind, byte[] key, byte @Nullable [] value) implements Change {}

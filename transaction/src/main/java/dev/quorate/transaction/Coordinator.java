@@ -2,6 +2,7 @@ package dev.quorate.transaction;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
+import dev.quorate.storage.rows.RowStore;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class Coordinator implements AutoCloseable {
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
 
   private final long term;
+  private final RowStore store;
   private final MemoryLimits limits;
   private final AtomicLong reservedMemoryBytes = new AtomicLong();
   private final AtomicLong nextIdCounter = new AtomicLong(1);
@@ -56,8 +58,9 @@ public final class Coordinator implements AutoCloseable {
   private volatile boolean closed;
   private long lastRetentionMarkNanos = System.nanoTime();
 
-  Coordinator(TermLog log, AppliedSnapshot applied, MemoryLimits limits) {
+  Coordinator(TermLog log, RowStore store, AppliedSnapshot applied, MemoryLimits limits) {
     this.log = log;
+    this.store = store;
     this.limits = limits;
     term = log.getTerm();
     history = new History(applied, rows, limits);
@@ -179,7 +182,16 @@ public final class Coordinator implements AutoCloseable {
 
   /** Waits while the log's backlog is over its limit; a bulk writer also yields to a catch-up. */
   void awaitLogCapacity(StatementControl control, boolean isBulk) {
-    CompletableFuture<?> backpressure = isBulk ? log.getBulkBackpressure() : log.getBackpressure();
+    awaitBackpressure(control, isBulk ? log.getBulkBackpressure() : log.getBackpressure());
+  }
+
+  /** Waits while the row store drains earlier large commits, so that the applier does not. */
+  void awaitStoreCapacity(StatementControl control) {
+    awaitBackpressure(control, store.getBackpressure());
+  }
+
+  private void awaitBackpressure(
+      StatementControl control, @Nullable CompletableFuture<?> backpressure) {
     if (backpressure != null) {
       control.awaitShared(backpressure);
       checkOpen();

@@ -30,6 +30,7 @@ public final class Database implements AutoCloseable {
 
   private final RowStoreDirectory directory;
   private final ReadIndex readIndex;
+  private final long maxUnstagedCost;
 
   /** The reads that wait for an LSN to be applied. Guarded by itself. */
   private final TreeMap<Long, CompletableFuture<Void>> applyWaiters = new TreeMap<>();
@@ -41,18 +42,25 @@ public final class Database implements AutoCloseable {
   private Applier applier;
   private @Nullable Coordinator coordinator;
 
-  private Database(RowStoreDirectory directory, RowStore store, ReadIndex readIndex) {
+  private Database(
+      RowStoreDirectory directory, RowStore store, ReadIndex readIndex, long maxUnstagedCost) {
     this.directory = directory;
     this.store = store;
     this.readIndex = readIndex;
-    applier = new Applier(store);
+    this.maxUnstagedCost = maxUnstagedCost;
+    applier = new Applier(store, maxUnstagedCost);
     snapshot = applier.getSnapshot();
   }
 
   /** Opens or creates a replica; {@code memoryBytes} is the row store's budget, off the heap. */
   public static Database open(Path path, long memoryBytes, ReadIndex readIndex) throws IOException {
+    return open(path, memoryBytes, readIndex, Applier.DEFAULT_MAX_UNSTAGED_COST);
+  }
+
+  static Database open(Path path, long memoryBytes, ReadIndex readIndex, long maxUnstagedCost)
+      throws IOException {
     RowStoreDirectory directory = new RowStoreDirectory(path, memoryBytes);
-    return new Database(directory, directory.open(), readIndex);
+    return new Database(directory, directory.open(), readIndex, maxUnstagedCost);
   }
 
   /** Begins a transaction that reads this replica, at a read index taken by its first statement. */
@@ -73,6 +81,9 @@ public final class Database implements AutoCloseable {
    */
   public synchronized void apply(List<LogEvent> events) {
     for (LogEvent event : events) {
+      if (applier.startsBatch(event)) {
+        writeBatch();
+      }
       if (applier.add(event)) {
         writeBatch();
         checksumListener.onChecksumRequested(event.getLsn(), acquireSnapshot().rows());
@@ -94,7 +105,7 @@ public final class Database implements AutoCloseable {
           "cannot start term " + log.getTerm() + " at " + snapshot.state());
     }
     closeCoordinator();
-    coordinator = new Coordinator(log, snapshot, limits);
+    coordinator = new Coordinator(log, store, snapshot, limits);
     return coordinator;
   }
 
@@ -151,7 +162,7 @@ public final class Database implements AutoCloseable {
     closeCoordinator();
     RowStore previous = store;
     store = directory.install(checkpoint);
-    applier = new Applier(store);
+    applier = new Applier(store, maxUnstagedCost);
     publishSnapshot();
     previous.close();
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * into the row table, where they are waited for, and checked for deadlocks, like any other.
  */
 final class LockOwner {
-  private static final int ENTRY_OVERHEAD_BYTES = 180;
+  private static final int ENTRY_OVERHEAD_BYTES = 160;
 
   final long transactionId;
 

@@ -15,6 +15,6 @@ record MemoryLimits(
     long transactionBytes, long totalBytes, long historyBytes, Duration historyAge) {
   static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
-        heapBytes * 2 / 5, heapBytes * 9 / 20, heapBytes / 16, Duration.ofSeconds(1));
+        heapBytes * 9 / 20, heapBytes / 2, heapBytes / 16, Duration.ofSeconds(1));
   }
 }

@@ -134,6 +134,10 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   private void awaitLogCapacity() {
+    // The memory of a change exceeds its cost, so this covers a transaction that is staged alone.
+    if (memory.getUsedBytes() > Applier.DEFAULT_MAX_UNSTAGED_COST) {
+      coordinator.awaitStoreCapacity(control);
+    }
     coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
   }
 

@@ -14,16 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteSet {
   private static final int MAX_VALUE_BYTES = 64 << 20;
 
-  /** A commit reaches the row store as one array, which this keeps under 2 GiB. */
+  /** A commit reaches RocksDB as one write batch, which this keeps under 2 GiB. */
   private static final long MAX_ENCODED_BYTES = 1536 << 20;
 
   private static final int EVENT_TARGET_BYTES = 256 << 10;
 
   /** The objects of one write, here and in the applier. */
-  private static final long WRITE_OVERHEAD_BYTES = 160;
-
-  /** The applier holds this many copies of a change while it is committed. */
-  private static final int APPLIED_COPY_COUNT = 2;
+  private static final long WRITE_OVERHEAD_BYTES = 96;
 
   final Commit commit;
 
@@ -194,12 +191,13 @@ final class WriteSet {
     return index;
   }
 
+  /** The encoded size stands for the applier's copy. */
   private static long getHeapSize(Change change) {
     byte[] value = change.value();
     byte[] oldValue = change instanceof Version version ? version.oldValue : null;
     return WRITE_OVERHEAD_BYTES
         + (value == null ? 0 : value.length)
         + (oldValue == null ? 0 : oldValue.length)
-        + (long) APPLIED_COPY_COUNT * Payload.getEncodedSize(change);
+        + Payload.getEncodedSize(change);
   }
 }

@@ -157,11 +157,11 @@ class ConcurrencyTest extends TransactionFixture {
     assertFails(Reason.TOO_LARGE, () -> putRange(first, 0, 10_000));
     first.rollback();
     Transaction third = begin();
-    putRange(second, 0, 2_400);
-    assertFails(Reason.OUT_OF_MEMORY, () -> putRange(third, 2_400, 4_800));
+    putRange(second, 0, 3_200);
+    assertFails(Reason.OUT_OF_MEMORY, () -> putRange(third, 3_200, 6_400));
     third.rollback();
     second.commit().join();
-    assertThat(readCommittedRows()).hasSize(2_400);
+    assertThat(readCommittedRows()).hasSize(3_200);
   }
 
   private static void putRange(Transaction transaction, int from, int to) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.RowSnapshot;
+import dev.quorate.storage.rows.RowStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,10 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that restart, or install checkpoints, in the middle of interleaved transactions. */
 class RecoveryTest extends TransactionFixture {
   private final List<LogEvent> log = new ArrayList<>();
+  private long maxUnstagedCost = Applier.DEFAULT_MAX_UNSTAGED_COST;
   @TempDir Path replicaDirectory;
 
   @BeforeEach
@@ -30,7 +34,10 @@ class RecoveryTest extends TransactionFixture {
 
   private Database openReplica(String name) throws IOException {
     return Database.open(
-        replicaDirectory.resolve(name), 0, () -> CompletableFuture.completedFuture(0L));
+        replicaDirectory.resolve(name),
+        0,
+        () -> CompletableFuture.completedFuture(0L),
+        maxUnstagedCost);
   }
 
   private void replayUpTo(Database replica, int lastLsn) {
@@ -76,8 +83,10 @@ class RecoveryTest extends TransactionFixture {
     }
   }
 
-  @Test
-  void reachesSameRowsThroughRestartsAndCheckpoints() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {Applier.DEFAULT_MAX_UNSTAGED_COST, 1_000, 0})
+  void reachesSameRowsThroughRestartsAndCheckpoints(long stagingLimit) throws IOException {
+    maxUnstagedCost = stagingLimit;
     Random random = new Random(1);
     runInterleavedTransactions(random);
     for (int lsn = 1; lsn < log.size(); lsn += 1 + random.nextInt(200)) {
@@ -93,6 +102,46 @@ class RecoveryTest extends TransactionFixture {
         assertThat(computeChecksum(target)).isEqualTo(computeChecksum(database.getDatabase()));
       }
     }
+  }
+
+  @Test
+  void stagesConcurrentTransactionsByTheirTotalCost() {
+    List<Transaction> transactions = List.of(begin(), begin(), begin(), begin());
+    for (int id = 0; id < 24; id++) {
+      put(transactions.get(id % 4), id, id);
+    }
+    transactions.forEach(transaction -> transaction.commit().join());
+    try (RowStore store = RowStore.open(replicaDirectory, 0)) {
+      // The limit covers the six changes of one transaction.
+      Applier applier = new Applier(store, 1_000);
+      log.subList(0, log.size() - 4).forEach(applier::add);
+      assertThat(log.subList(log.size() - 4, log.size())).allMatch(applier::startsBatch);
+      applier.getSnapshot().rows().close();
+    }
+  }
+
+  @Test
+  void adoptsStagedSchemaVersionOnlyAtCommit() throws IOException {
+    Transaction transaction = begin();
+    run(transaction, transaction::lockSchema);
+    run(transaction, transaction::markSchemaChanged);
+    transaction.commit().join();
+    maxUnstagedCost = 0;
+    try (Database replica = openReplica("replica")) {
+      replica.apply(log.subList(0, log.size() - 1));
+      assertThat(getSchemaVersion(replica)).isZero();
+      replica.apply(List.of(log.getLast()));
+      database.waitUntilApplied();
+      assertThat(getSchemaVersion(replica))
+          .isPositive()
+          .isEqualTo(getSchemaVersion(database.getDatabase()));
+    }
+  }
+
+  private static long getSchemaVersion(Database replica) {
+    AppliedSnapshot snapshot = replica.acquireSnapshot();
+    snapshot.rows().close();
+    return snapshot.schemaVersion();
   }
 
   @Test

@@ -94,6 +94,9 @@ class SimulatedRecoveryTest {
 
     private Change drawChange() {
       byte[] key = {1, 0, 0, 0, 1, (byte) random.nextInt(KEY_COUNT)};
+      if (random.nextInt(50) == 0) {
+        return Change.deleteRange(key, RangeRead.getSuccessor(key));
+      }
       byte[] value = new byte[random.nextInt(1, 80)];
       random.nextBytes(value);
       return Change.put(key, value);
@@ -119,8 +122,11 @@ class SimulatedRecoveryTest {
     @Override
     public SimulatedApplier openApplier() {
       try {
+        // Replicas that stage at different points must still agree.
+        long maxUnstagedCost = 1L << (6 + 3 * (directoryCount % 5));
         Database database =
-            Database.open(allocateDirectory(), MEMORY_BYTES, CompletableFuture::new);
+            Database.open(
+                allocateDirectory(), MEMORY_BYTES, CompletableFuture::new, maxUnstagedCost);
         if (path != null) {
           database.installCheckpoint(copyFiles());
         }

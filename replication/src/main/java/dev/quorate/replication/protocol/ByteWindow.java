@@ -25,7 +25,11 @@ final class ByteWindow {
     for (LogEvent event : events) {
       bytes += event.getEncodedSize();
     }
-    batches.addLast(new Batch(events.getLast().getLsn(), bytes));
+    add(events.getLast().getLsn(), bytes);
+  }
+
+  void add(long lastLsn, long bytes) {
+    batches.addLast(new Batch(lastLsn, bytes));
     totalBytes += bytes;
   }
 

@@ -35,6 +35,11 @@ final class Coordinator implements Role {
   private final ReadConfirmer readConfirmer;
   private final Watchdog watchdog;
 
+  /** The events that a majority has not applied, except those since the last flush. */
+  private final ByteWindow applyWindow;
+
+  private long unflushedBytes;
+
   /** Whether the opening event is committed and applied; nothing is served before. */
   private boolean ready;
 
@@ -46,6 +51,7 @@ final class Coordinator implements Role {
   Coordinator(NodeContext node, Map<Integer, Vote> votes, boolean unanimous) {
     this.node = node;
     term = node.state.getTerm();
+    applyWindow = new ByteWindow(node.settings.maxInFlightBytes());
     followers = new FollowerGroup(node, unanimous);
     for (FollowerStream stream : followers.getStreams()) {
       Vote vote = votes.get(stream.followerId);
@@ -82,7 +88,9 @@ final class Coordinator implements Role {
 
   long appendEvent(long transactionId, EventStatus status, byte[] payload) {
     long lsn = node.log.getLastLsn() + 1;
-    node.log.append(LogEvent.of(term, lsn, transactionId, status, payload));
+    LogEvent event = LogEvent.of(term, lsn, transactionId, status, payload);
+    node.log.append(event);
+    unflushedBytes += event.getEncodedSize();
     return lsn;
   }
 
@@ -95,6 +103,9 @@ final class Coordinator implements Role {
   Backpressure getBackpressure() {
     if (handover != null || applyLagExceeded || node.applyFeed.isBacklogFull()) {
       return Backpressure.ALL_WORK;
+    }
+    if (applyWindow.isFull()) {
+      return Backpressure.ALL_BATCH_WORK;
     }
     return margin.isCatchUpUrgent() ? Backpressure.BATCH_WORK : Backpressure.NONE;
   }
@@ -155,9 +166,7 @@ final class Coordinator implements Role {
     for (FollowerStream stream : followers.getStreams()) {
       stream.flush();
     }
-    applyLagExceeded =
-        node.log.getCommitLsn() - followers.getAppliedLsn(node.applyFeed.getAppliedLsn())
-            > node.settings.maxApplyLagEvents();
+    updateApplyLag();
     if (!ready && node.applyFeed.getConsumedLsn() >= takeover.openingLsn()) {
       ready = true;
       margin.update();
@@ -167,6 +176,16 @@ final class Coordinator implements Role {
     if (handover != null && holdsWholeLog(handover.successorId())) {
       resign("it hands over to node " + handover.successorId(), handover.successorId());
     }
+  }
+
+  private void updateApplyLag() {
+    long appliedLsn = followers.getAppliedLsn(node.applyFeed.getAppliedLsn());
+    applyLagExceeded = node.log.getCommitLsn() - appliedLsn > node.settings.maxApplyLagEvents();
+    if (unflushedBytes > 0) {
+      applyWindow.add(node.log.getLastLsn(), unflushedBytes);
+      unflushedBytes = 0;
+    }
+    applyWindow.releaseThrough(appliedLsn);
   }
 
   private void advanceCommit() {

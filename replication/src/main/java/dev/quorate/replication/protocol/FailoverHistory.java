@@ -45,17 +45,20 @@ final class FailoverHistory {
   }
 
   /**
-   * Returns the election timeout. It is halved for the first successor of a coordinator that has
-   * used up most of the outage bound, which leaves the time for a second successor.
+   * Returns true if one coordinator has failed and used up most of the outage bound. Its successor
+   * then gets less time, which leaves the time for a second successor.
    */
-  long getTimeoutMillis() {
+  boolean isUrgent() {
     long timeoutMillis = node.settings.electionTimeoutMillis();
     long outageMillis = node.nowMillis - lastWriteMillis;
-    boolean isUrgent =
-        failedCoordinatorIds.size() == 1
-            && outageMillis >= 3 * timeoutMillis
-            && outageMillis < node.settings.stallTimeoutMillis() + 2 * timeoutMillis;
-    return isUrgent ? timeoutMillis / 2 : timeoutMillis;
+    return failedCoordinatorIds.size() == 1
+        && outageMillis >= 3 * timeoutMillis
+        && outageMillis < node.settings.stallTimeoutMillis() + 2 * timeoutMillis;
+  }
+
+  /** Returns the election timeout, which is halved in an urgent failover. */
+  long getTimeoutMillis() {
+    return node.settings.electionTimeoutMillis() / (isUrgent() ? 2 : 1);
   }
 
   /** Returns the timeout for the heartbeats of {@code coordinatorId}, which may have returned. */

@@ -22,6 +22,11 @@ final class Watchdog {
   private final StallTimer peersApplyTimer = new StallTimer();
   private long receivedLsn;
 
+  /** The sum of the stalls in an urgent takeover, which would otherwise each get a timeout. */
+  private long takeoverStallMillis;
+
+  private long lastCheckMillis;
+
   /** When this node resigns unless it makes progress first. */
   private long resignationMillis = Long.MAX_VALUE;
 
@@ -69,6 +74,14 @@ final class Watchdog {
     if (checkTimeout(applyMillis, ready ? stallTimeoutMillis : electionTimeoutMillis)) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
+    if (!established && node.failover.isUrgent()) {
+      long stallMillis = Math.max(Math.max(shippingMillis, syncMillis), ready ? 0 : applyMillis);
+      takeoverStallMillis += Math.clamp(stallMillis, 0, nowMillis - lastCheckMillis);
+      if (checkTimeout(takeoverStallMillis, electionTimeoutMillis)) {
+        return "its takeover stalled for " + takeoverStallMillis + " ms in total";
+      }
+    }
+    lastCheckMillis = nowMillis;
     long commitMillis = commitTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
     return checkTimeout(commitMillis, stallTimeoutMillis)
         ? "nothing committed for " + commitMillis + " ms"

@@ -123,6 +123,17 @@ class LaggardTest {
   }
 
   @Test
+  void windowOfUnappliedBytesOnMajorityDelaysOnlyBatchWork() {
+    for (int nodeId = 3; nodeId <= 5; nodeId++) {
+      scenario.getNode(nodeId).setApplierStalled(true);
+    }
+    scenario.commitTransactions(1, 49);
+    assertThat(getBackpressure()).isEqualTo(Backpressure.ALL_BATCH_WORK);
+    scenario.getNode(3).setApplierStalled(false);
+    scenario.waitUntil(() -> getBackpressure() == Backpressure.NONE);
+  }
+
+  @Test
   void catchUpPrecedesBatchWorkWhenOnlyThreeReplicasAreCurrent() {
     scenario.getNode(4).kill();
     scenario.getNode(5).kill();

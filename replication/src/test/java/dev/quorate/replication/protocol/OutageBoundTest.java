@@ -7,6 +7,7 @@ import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.ReplicaStatus.Role;
 import dev.quorate.replication.RequestRefusedException;
+import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
 import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Simulation;
@@ -153,6 +154,27 @@ class OutageBoundTest {
     scenario.getNode(1).setApplierStalled(false);
     scenario.waitForCoordinator(2, 3, 4, 5);
     assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(2_500);
+  }
+
+  /** Each stall ends just before its timeout, in a different step of the takeover. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 200, 240})
+  void consecutiveStallsOfSuccessorShareOneTimeout(int stallMillis) {
+    fillApplyBacklog();
+    Workload.start(scenario.cluster, 30);
+    scenario.cluster.resetOutage();
+    // Holds the opening event, which is sent in the step that wins the election.
+    Cut shipping = scenario.network.addCut((from, _, bulk) -> bulk && from != 1);
+    scenario.waitUntil(() -> findSuccessor() != null);
+    SimulatedNode successor = findSuccessor();
+    successor.setApplierStalled(true);
+    scenario.runFor(stallMillis);
+    scenario.network.removeCut(shipping);
+    scenario.runFor(stallMillis + 50);
+    injectFailure(successor, new Failure(Stall.SHIPPING, Sequel.NONE, 0));
+    successor.setApplierStalled(false);
+    scenario.runFor(Simulation.MAX_OUTAGE_MILLIS);
+    assertThat(scenario.cluster.getLongestOutageMillis()).isLessThan(2_650);
   }
 
   @Test

@@ -152,7 +152,8 @@ final class ReplicatedTermLog implements TermLog {
         level == Backpressure.BATCH_WORK
             && Math.floorMod(nowNanos, BULK_PERIOD_NANOS) >= BULK_OPEN_NANOS;
     allWorkGate.setClosed(level == Backpressure.ALL_WORK);
-    bulkWorkGate.setClosed(level == Backpressure.ALL_WORK || bulkDelayed);
+    bulkWorkGate.setClosed(
+        level == Backpressure.ALL_WORK || level == Backpressure.ALL_BATCH_WORK || bulkDelayed);
   }
 
   /** Acknowledges the events up to {@code commitLsn}, and returns how many were awaited. */

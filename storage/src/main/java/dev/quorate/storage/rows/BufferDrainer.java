@@ -1,6 +1,5 @@
 package dev.quorate.storage.rows;
 
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -36,7 +35,9 @@ final class BufferDrainer implements AutoCloseable {
       if (boundary.isObsolete()) {
         continue;
       }
-      addChanges(boundary.collectChanges(previous));
+      for (SortedRun changes : boundary.collectChanges(previous)) {
+        addChanges(changes);
+      }
       for (RowBatch.KeyRange range : boundary.deletedRanges()) {
         writeBatch.deleteRange(range.from(), range.to());
       }
@@ -50,8 +51,8 @@ final class BufferDrainer implements AutoCloseable {
     }
   }
 
-  private void addChanges(@Nullable SortedRun changes) throws RocksDBException {
-    for (int index = 0; changes != null && index < changes.size; index++) {
+  private void addChanges(SortedRun changes) throws RocksDBException {
+    for (int index = 0; index < changes.size; index++) {
       if (index % PREFETCH_COUNT == 0) {
         prefetchEntries(changes, index, Math.min(changes.size, index + PREFETCH_COUNT));
       }

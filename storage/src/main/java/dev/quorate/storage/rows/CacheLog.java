@@ -84,9 +84,9 @@ final class CacheLog {
 
   /**
    * Returns the value at {@code address}, or null if the entry has been overwritten, has another
-   * key, or is from after {@code batchNumber}.
+   * key, or is not from {@code minBatchNumber} to {@code maxBatchNumber}.
    */
-  byte @Nullable [] read(long address, byte[] key, long batchNumber) {
+  byte @Nullable [] read(long address, byte[] key, long minBatchNumber, long maxBatchNumber) {
     int log = (int) (address % LOG_COUNT);
     long position = address / LOG_COUNT * ALIGNMENT;
     if (position < tails.get(log)) {
@@ -97,9 +97,11 @@ final class CacheLog {
     long keyStart = offset + KEY_OFFSET;
     long keyEnd = keyStart + chunk.get(JAVA_CHAR, offset + KEY_LENGTH_OFFSET);
     int valueLength = chunk.get(JAVA_CHAR, offset + VALUE_LENGTH_OFFSET);
+    long batchNumber = chunk.get(JAVA_LONG, offset);
     // The lengths are arbitrary if the entry is being overwritten.
     if (keyEnd + valueLength > CHUNK_BYTES
-        || chunk.get(JAVA_LONG, offset) > batchNumber
+        || batchNumber < minBatchNumber
+        || batchNumber > maxBatchNumber
         || MemorySegment.mismatch(
                 chunk, keyStart, keyEnd, MemorySegment.ofArray(key), 0, key.length)
             != -1) {

@@ -50,6 +50,15 @@ final class EntryPages {
     return pageIndex < 0 ? 0 : (long) pageIndex << OFFSET_BITS | usedBytes;
   }
 
+  /** Returns the address of the next entry, which must exist. No key is empty. */
+  long getNextAddress(long address) {
+    int entryBytes = HEADER_BYTES + getKeyLength(address) + Math.max(0, getValueLength(address));
+    boolean endsPage =
+        entryBytes > PAGE_BYTES - HEADER_BYTES - getOffset(address)
+            || getKeyLength(address + entryBytes) == 0;
+    return endsPage ? ((address >>> OFFSET_BITS) + 1) << OFFSET_BITS : address + entryBytes;
+  }
+
   int getKeyLength(long address) {
     return (int) INT.get(getPage(address), getOffset(address));
   }

@@ -16,9 +16,16 @@ public final class RowBatch {
   static final class Write extends SearchKey {
     final byte @Nullable [] value;
 
+    /** Set by {@link #appendTo}. */
+    long address;
+
     Write(byte[] key, byte @Nullable [] value) {
       super(key);
       this.value = value;
+    }
+
+    void appendTo(EntryPages pages) {
+      address = pages.append(bytes, value);
     }
   }
 
@@ -31,7 +38,19 @@ public final class RowBatch {
   final List<Write> writes = new ArrayList<>();
   final List<KeyRange> deletedRanges = new ArrayList<>();
 
+  /** Changes that precede {@link #writes}, oldest first. */
+  final List<StagedWrites.Segment> stagedSegments;
+
   private long sizeBytes;
+
+  public RowBatch() {
+    stagedSegments = List.of();
+  }
+
+  /** Creates a batch that starts with {@code staged}, which must not be modified afterwards. */
+  public RowBatch(StagedWrites staged) {
+    stagedSegments = staged.segments;
+  }
 
   /** The caller must not modify {@code key} or {@code value} until the batch is written. */
   public void put(byte[] key, byte[] value) {
@@ -55,8 +74,18 @@ public final class RowBatch {
     return !deletedRanges.isEmpty();
   }
 
+  public boolean hasStagedWrites() {
+    return !stagedSegments.isEmpty();
+  }
+
+  /** Returns the size of the keys and values that are not staged. */
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the memory that {@link #writes} take as a sorted run. */
+  long getRunBytes() {
+    return sizeBytes + (long) writes.size() * SortedRun.ELEMENT_BYTES;
   }
 
   /** Orders the writes by key and keeps the last of each key, as every later step requires. */
@@ -73,8 +102,9 @@ public final class RowBatch {
     writes.subList(keptCount, writes.size()).clear();
   }
 
-  /** Passes the highest key that the batch puts in each table or index. */
+  /** Passes the highest key that the batch puts in each table or index, and some staged keys. */
   void forEachLastPutOfTable(Consumer<byte[]> action) {
+    stagedSegments.forEach(segment -> segment.lastPuts.forEach(action));
     int shift = (Long.BYTES - RowStoreOptions.TABLE_PREFIX_BYTES) * Byte.SIZE;
     long lastPrefix = -1;
     for (int index = writes.size() - 1; index >= 0; index--) {
@@ -86,13 +116,22 @@ public final class RowBatch {
     }
   }
 
-  /** Returns the lowest key at or above {@code from} that the batch puts, if any. */
+  /** Returns the lowest key at or above {@code from} that the batch puts or has staged, if any. */
   byte @Nullable [] findFirstPut(byte[] from) {
-    int result = Collections.binarySearch(writes, new SearchKey(from));
+    SearchKey fromKey = new SearchKey(from);
+    int result = Collections.binarySearch(writes, fromKey);
     int index = result < 0 ? -1 - result : result;
     while (index < writes.size() && writes.get(index).value == null) {
       index++;
     }
-    return index < writes.size() ? writes.get(index).bytes : null;
+    SearchKey first = index < writes.size() ? writes.get(index) : null;
+    for (StagedWrites.Segment segment : stagedSegments) {
+      SortedRun run = segment.run;
+      int runIndex = run.findLowerBound(fromKey);
+      if (runIndex < run.size && (first == null || run.compare(runIndex, first) < 0)) {
+        first = new SearchKey(run.pages.getKey(run.getAddress(runIndex)));
+      }
+    }
+    return first == null ? null : first.bytes;
   }
 }

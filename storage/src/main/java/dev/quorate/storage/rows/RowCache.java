@@ -5,8 +5,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * changing feeds the collector; see journal/row-store.md.
  *
  * <p>It is a lossy hash index into a {@link CacheLog}. Batches are numbered. Invariant: an indexed
- * entry is its key's value in every visible snapshot from its batch number on. The writer keeps
- * this by updating the cache before a batch becomes visible.
+ * entry is its key's value in every visible snapshot from its batch number on, unless its table was
+ * invalidated after that batch. The writer keeps this by updating the cache before a batch becomes
+ * visible.
  */
 final class RowCache implements AutoCloseable {
   // A bucket is one cache line: the last batch that wrote any of its keys, then its slots. A slot
@@ -27,6 +30,11 @@ final class RowCache implements AutoCloseable {
   private static final int TAG_BITS = 12;
   private static final long TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int LOG_BYTES_PER_BUCKET = 640;
+
+  /** The bits of a hash above its tag. Tables that share a slot are invalidated together. */
+  private static final int TABLE_SLOT_BITS = 12;
+
+  private static final long TABLE_SLOT_MASK = ((1L << TABLE_SLOT_BITS) - 1) << TAG_BITS;
 
   /** Set in a bucket's first word by the one thread that may change its slots. */
   private static final long LOCK_BIT = Long.MIN_VALUE;
@@ -40,6 +48,9 @@ final class RowCache implements AutoCloseable {
   private final long bucketCount;
   private final MemorySegment index;
   private final CacheLog entries;
+
+  /** For each table slot, the last batch that wrote keys without updating their buckets. */
+  private final AtomicLongArray lastInvalidations = new AtomicLongArray(1 << TABLE_SLOT_BITS);
 
   // Used by the writer alone.
   private final long[] groupHashes = new long[GROUP_SIZE];
@@ -57,7 +68,14 @@ final class RowCache implements AutoCloseable {
 
   static long hashKey(byte[] key) {
     long hash = ByteStrings.hash(key) * 0x9E3779B97F4A7C15L;
-    return hash ^ (hash >>> 32);
+    long tableSlot = getTableSlot(ByteStrings.readWord(key, 0));
+    return ((hash ^ (hash >>> 32)) & ~TABLE_SLOT_MASK) | tableSlot << TAG_BITS;
+  }
+
+  /** Returns the slot of the table or index of a key that starts with {@code firstWord}. */
+  static int getTableSlot(long firstWord) {
+    long prefix = firstWord >>> (Long.SIZE - RowStoreOptions.TABLE_PREFIX_BYTES * Byte.SIZE);
+    return (int) ((prefix * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - TABLE_SLOT_BITS));
   }
 
   /** Returns the value of {@code key} as of {@code batchNumber}, or null if it is not cached. */
@@ -66,7 +84,7 @@ final class RowCache implements AutoCloseable {
     for (long offset = bucket + Long.BYTES; offset < bucket + BUCKET_BYTES; offset += Long.BYTES) {
       long slot = (long) WORD.getAcquire(index, offset);
       if (hasTag(slot, hash)) {
-        return entries.read(slot >>> TAG_BITS, key, batchNumber);
+        return entries.read(slot >>> TAG_BITS, key, getLastInvalidation(hash), batchNumber);
       }
     }
     return null;
@@ -74,12 +92,21 @@ final class RowCache implements AutoCloseable {
 
   /** Returns a batch number after which no visible batch has written the key. */
   long getLastWrite(long hash) {
+    return Math.max(getLastBucketWrite(hash), getLastInvalidation(hash));
+  }
+
+  private long getLastInvalidation(long hash) {
+    return lastInvalidations.get((int) ((hash & TABLE_SLOT_MASK) >>> TAG_BITS));
+  }
+
+  private long getLastBucketWrite(long hash) {
     return (long) WORD.getAcquire(index, getBucket(hash)) & ~LOCK_BIT;
   }
 
   /** Caches a value that was read as of {@code batchNumber}, unless it may have changed since. */
   void offer(long hash, byte[] key, byte[] value, long batchNumber) {
-    long lastWrite = getLastWrite(hash);
+    long lastBucketWrite = getLastBucketWrite(hash);
+    long lastWrite = Math.max(lastBucketWrite, getLastInvalidation(hash));
     if (lastWrite > batchNumber || !isCacheable(key, value)) {
       return;
     }
@@ -88,8 +115,8 @@ final class RowCache implements AutoCloseable {
     synchronized (entries.getMonitor(log)) {
       address = entries.append(log, key, value, lastWrite);
     }
-    if (tryLock(hash, lastWrite)) {
-      storeAndUnlock(hash, address, lastWrite);
+    if (tryLock(hash, lastBucketWrite)) {
+      storeAndUnlock(hash, address, lastBucketWrite);
     }
   }
 
@@ -105,13 +132,18 @@ final class RowCache implements AutoCloseable {
       prefetchResult = sum;
       for (int number = 0; number < count; number++) {
         long hash = groupHashes[number];
-        while (!tryLock(hash, getLastWrite(hash))) {
+        while (!tryLock(hash, getLastBucketWrite(hash))) {
           // A reader holds the lock for nanoseconds, unless it has lost its core.
           LockSupport.parkNanos(1);
         }
         storeAndUnlock(hash, groupAddresses[number], batchNumber);
       }
     }
+  }
+
+  /** Records that the newest batch may write any key of the tables in {@code tableSlots}. */
+  void invalidateTables(BitSet tableSlots, long batchNumber) {
+    tableSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class RowSnapshot extends ReferenceCounted {
   /** Replaced by equivalent layers as the write buffers drain. Null once the snapshot is freed. */
   private volatile @Nullable Layers layers;
 
-  /** The bases so far, at most three: a reader may still use an earlier one. Guarded by itself. */
+  /** The bases so far, since a reader may still use an earlier one. Guarded by itself. */
   private final List<StoredSnapshot> bases = new ArrayList<>(3);
 
   RowSnapshot(RowStore store, RocksDB rocksDb, RowCache cache, long batchNumber) {

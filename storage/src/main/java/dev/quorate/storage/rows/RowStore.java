@@ -3,6 +3,7 @@ package dev.quorate.storage.rows;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -40,9 +41,10 @@ public final class RowStore extends ReferenceCounted {
       RocksDB rocksDb,
       long cacheBytes,
       long bufferBytes,
+      long maxSealedBytes,
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
-    pipeline = new WritePipeline(rocksDb, bufferBytes);
+    pipeline = new WritePipeline(rocksDb, bufferBytes, maxSealedBytes);
     keyCeilings = new KeyCeilings(rocksDb, pipeline);
     this.options = options;
     this.rocksDb = rocksDb;
@@ -60,11 +62,12 @@ public final class RowStore extends ReferenceCounted {
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
     long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    long maxSealedBytes = Math.max(memoryBytes / 4, 16 * bufferBytes);
     RowStoreOptions options =
         new RowStoreOptions(memoryBytes - cacheBytes, sumFileSizes(directory));
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
-      return new RowStore(options, rocksDb, cacheBytes, bufferBytes, onFreed);
+      return new RowStore(options, rocksDb, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);
@@ -80,9 +83,20 @@ public final class RowStore extends ReferenceCounted {
   public void write(RowBatch batch) {
     batch.sort();
     cache.update(batch.writes, ++lastBatchNumber);
+    for (StagedWrites.Segment segment : batch.stagedSegments) {
+      cache.invalidateTables(segment.tableSlots, lastBatchNumber);
+    }
     emptyPrefixes.update(batch, lastBatchNumber);
     keyCeilings.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
+  }
+
+  /**
+   * Returns null, or a future that a source of staged writes should wait for, so that {@link
+   * #write} does not block.
+   */
+  public @Nullable CompletableFuture<?> getBackpressure() {
+    return pipeline.getBackpressure();
   }
 
   /** Throws if any read has met a damaged block, or a buffered write has failed. */

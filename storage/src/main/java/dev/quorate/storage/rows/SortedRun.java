@@ -35,15 +35,28 @@ final class SortedRun {
 
   /** Appends {@code writes}, which have distinct keys in order, to {@code pages}. */
   static SortedRun create(List<RowBatch.Write> writes, EntryPages pages, long batchNumber) {
+    for (RowBatch.Write write : writes) {
+      write.appendTo(pages);
+    }
+    return createIndex(writes, pages, batchNumber);
+  }
+
+  /** Indexes {@code writes}, which have distinct keys in order, and are in {@code pages}. */
+  static SortedRun createIndex(List<RowBatch.Write> writes, EntryPages pages, long batchNumber) {
     long[] elements = new long[writes.size() * ELEMENT_LONGS];
     int offset = 0;
     for (RowBatch.Write write : writes) {
-      long address = pages.append(write.bytes, write.value);
       elements[offset++] = write.high;
       elements[offset++] = write.low;
-      elements[offset++] = address << LENGTH_BITS | Math.min(write.bytes.length, LONG_KEY_LENGTH);
+      elements[offset++] =
+          write.address << LENGTH_BITS | Math.min(write.bytes.length, LONG_KEY_LENGTH);
     }
     return new SortedRun(pages, elements, writes.size(), batchNumber, batchNumber);
+  }
+
+  /** Returns the same entries as a run of batch {@code batchNumber}. */
+  SortedRun withBatchNumber(long batchNumber) {
+    return new SortedRun(pages, elements, size, batchNumber, batchNumber);
   }
 
   /** Returns the union with the run of the next batches, whose entries replace this run's. */

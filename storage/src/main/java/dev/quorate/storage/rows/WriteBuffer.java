@@ -31,18 +31,22 @@ final class WriteBuffer {
       return snapshot != null && snapshot.isFreed();
     }
 
-    /** Returns the keys that were written after {@code previous}, or null if there are none. */
-    @Nullable SortedRun collectChanges(@Nullable Boundary previous) {
-      SortedRun changes = null;
+    /**
+     * Returns the keys that were written after {@code previous}, as one run for each set of pages,
+     * oldest first.
+     */
+    List<SortedRun> collectChanges(@Nullable Boundary previous) {
+      List<SortedRun> changes = new ArrayList<>();
       for (int index = runs.length - 1; index >= 0; index--) {
         if (previous != null && runs[index].lastBatchNumber <= previous.batchNumber) {
           break;
         }
         SortedRun run =
             previous == null ? runs[index] : runs[index].filterFrom(previous.endAddress);
-        changes = changes == null ? run : run.merge(changes);
+        boolean isMergeable = !changes.isEmpty() && changes.getLast().pages == run.pages;
+        changes.add(isMergeable ? run.merge(changes.removeLast()) : run);
       }
-      return changes;
+      return changes.reversed();
     }
   }
 
@@ -56,7 +60,26 @@ final class WriteBuffer {
   private long lastBatchNumber;
   private long sizeBytes;
 
-  /** Adds a sorted batch. */
+  /**
+   * Returns a sealed buffer of one sorted batch with staged writes. Addresses in different pages
+   * have no order, so it has a single boundary.
+   */
+  static WriteBuffer createSealed(RowBatch batch, long batchNumber) {
+    WriteBuffer buffer = new WriteBuffer();
+    List<SortedRun> runs = new ArrayList<>();
+    for (StagedWrites.Segment segment : batch.stagedSegments) {
+      runs.add(segment.run.withBatchNumber(batchNumber));
+      buffer.sizeBytes += segment.sizeBytes;
+    }
+    runs.add(SortedRun.create(batch.writes, buffer.pages, batchNumber));
+    buffer.sizeBytes += batch.getRunBytes();
+    buffer.runs = runs.toArray(NO_RUNS);
+    buffer.lastBatchNumber = batchNumber;
+    buffer.addBoundary(batch.deletedRanges, null);
+    return buffer;
+  }
+
+  /** Adds a sorted batch that has no staged writes. */
   void add(RowBatch batch, long batchNumber) {
     SortedRun run = SortedRun.create(batch.writes, pages, batchNumber);
     int keptCount = runs.length;
@@ -66,7 +89,7 @@ final class WriteBuffer {
     runs = Arrays.copyOf(runs, keptCount + 1);
     runs[keptCount] = run;
     lastBatchNumber = batchNumber;
-    sizeBytes += batch.getSizeBytes() + (long) batch.writes.size() * SortedRun.ELEMENT_BYTES;
+    sizeBytes += batch.getRunBytes();
     if (batch.hasRangeDeletion()) {
       // A boundary keeps its runs alive after they have been merged.
       sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;

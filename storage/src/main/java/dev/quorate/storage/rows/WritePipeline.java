@@ -1,7 +1,10 @@
 package dev.quorate.storage.rows;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -10,52 +13,71 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Collects batches in a {@link WriteBuffer}, while a thread drains the previous, sealed buffer into
+ * Collects batches in a {@link WriteBuffer}, while a thread drains the earlier, sealed buffers into
  * RocksDB in key order. See journal/write-buffer.md.
  *
- * <p>Invariant: {@link #base}, then the sealed buffer, then the active one hold every batch. A
- * drain moves each open snapshot off the drained buffer, so at most two buffers stay in memory
- * whatever the age of the oldest snapshot.
+ * <p>Invariant: {@link #base}, then the sealed buffers, then the active one hold every batch. A
+ * drain moves each open snapshot off the drained buffer, so an old snapshot keeps none in memory.
+ *
+ * <p>Normally at most one buffer is sealed. A batch with staged writes becomes a sealed buffer of
+ * its own, whose drain may take seconds, so later buffers of up to the same size may queue behind
+ * it. See journal/large-commits.md.
  */
 final class WritePipeline implements AutoCloseable {
   private final RocksDB rocksDb;
   private final long bufferBytes;
+  private final long maxSealedBytes;
   private final BufferDrainer drainer;
-  private final ReentrantLock lock = new ReentrantLock();
+  final ReentrantLock lock = new ReentrantLock();
   private final Condition drainEnded = lock.newCondition();
   private final Condition bufferSealed = lock.newCondition();
 
   // Guarded by the lock.
   private WriteBuffer active = new WriteBuffer();
-  private @Nullable WriteBuffer sealed;
+  private final ArrayDeque<WriteBuffer> sealed = new ArrayDeque<>();
+  private long sealedBytes;
   private StoredSnapshot base;
   private long sealedCount;
   private long drainedCount;
   private long requestedDrainCount;
   private boolean closed;
 
+  /** Below this value of {@link #sealedBytes}, a full buffer is sealed although others are. */
+  private long queueLimitBytes;
+
+  private volatile @Nullable CompletableFuture<Void> backpressure;
+
   /** The range deletions that RocksDB does not hold yet. The runs do not reflect them. */
   private volatile List<RowBatch.KeyRange> pendingRanges = List.of();
 
   private volatile @Nullable Throwable failure;
 
-  WritePipeline(RocksDB rocksDb, long bufferBytes) {
+  WritePipeline(RocksDB rocksDb, long bufferBytes, long maxSealedBytes) {
     this.rocksDb = rocksDb;
     this.bufferBytes = bufferBytes;
+    this.maxSealedBytes = maxSealedBytes;
     drainer = new BufferDrainer(rocksDb, 2 * bufferBytes);
     base = new StoredSnapshot(rocksDb);
     Thread.ofPlatform().name("row-writer").daemon().start(this::drainSealedBuffers);
   }
 
-  /** Adds a sorted batch. Waits while both buffers are full. */
+  /** Adds a sorted batch. Waits while the buffers are full. */
   void add(RowBatch batch, long batchNumber) {
     lock.lock();
     try {
-      while (failure == null && active.getSizeBytes() >= bufferBytes) {
+      while (failure == null && !hasCapacityFor(batch)) {
         drainEnded.awaitUninterruptibly();
       }
       checkNoFailure();
-      active.add(batch, batchNumber);
+      if (batch.hasStagedWrites()) {
+        sealActive();
+        WriteBuffer staged = WriteBuffer.createSealed(batch, batchNumber);
+        enqueue(staged);
+        long allowanceBytes = Math.min(staged.getSizeBytes(), maxSealedBytes);
+        queueLimitBytes = Math.max(queueLimitBytes, sealedBytes + allowanceBytes);
+      } else {
+        active.add(batch, batchNumber);
+      }
       if (batch.hasRangeDeletion()) {
         pendingRanges =
             Stream.concat(pendingRanges.stream(), batch.deletedRanges.stream()).toList();
@@ -67,20 +89,38 @@ final class WritePipeline implements AutoCloseable {
     }
   }
 
-  /** Returns the runs of both buffers, oldest first. */
+  private boolean hasCapacityFor(RowBatch batch) {
+    return batch.hasStagedWrites()
+        ? sealedBytes < maxSealedBytes
+        : active.getSizeBytes() < bufferBytes;
+  }
+
+  /** Returns null, or a future for the end of a backlog that more staged writes would overfill. */
+  @Nullable CompletableFuture<?> getBackpressure() {
+    return backpressure;
+  }
+
+  /** Returns the runs of all buffers, oldest first. */
   SortedRun[] getRuns() {
     lock.lock();
     try {
-      SortedRun[] runs = active.getRuns();
-      if (sealed != null) {
-        SortedRun[] sealedRuns = sealed.getRuns();
-        runs = Arrays.copyOf(sealedRuns, sealedRuns.length + runs.length);
-        System.arraycopy(active.getRuns(), 0, runs, sealedRuns.length, active.getRuns().length);
+      SortedRun[] runs = WriteBuffer.NO_RUNS;
+      for (WriteBuffer buffer : sealed) {
+        runs = concatenateRuns(runs, buffer.getRuns());
       }
-      return runs;
+      return concatenateRuns(runs, active.getRuns());
     } finally {
       lock.unlock();
     }
+  }
+
+  private static SortedRun[] concatenateRuns(SortedRun[] older, SortedRun[] newer) {
+    if (older.length == 0) {
+      return newer;
+    }
+    SortedRun[] runs = Arrays.copyOf(older, older.length + newer.length);
+    System.arraycopy(newer, 0, runs, older.length, newer.length);
+    return runs;
   }
 
   /** Makes {@code snapshot} read the batches that have been added so far. */
@@ -149,14 +189,33 @@ final class WritePipeline implements AutoCloseable {
   }
 
   private void sealIfDue() {
-    if (sealed == null
-        && (active.getSizeBytes() >= bufferBytes || sealedCount < requestedDrainCount)) {
-      active.seal();
-      sealed = active;
-      active = new WriteBuffer();
-      sealedCount++;
-      bufferSealed.signal();
+    boolean isFull = active.getSizeBytes() >= bufferBytes;
+    if (sealed.isEmpty()
+        ? isFull || sealedCount < requestedDrainCount
+        : isFull && sealedBytes < queueLimitBytes) {
+      sealActive();
     }
+  }
+
+  private void sealActive() {
+    active.seal();
+    enqueue(active);
+    active = new WriteBuffer();
+  }
+
+  private void enqueue(WriteBuffer buffer) {
+    sealed.addLast(buffer);
+    sealedBytes += buffer.getSizeBytes();
+    sealedCount++;
+    if (backpressure == null && hasBacklog()) {
+      backpressure = new CompletableFuture<>();
+    }
+    bufferSealed.signal();
+  }
+
+  /** Leaves capacity for the transactions that have already logged their writes. */
+  private boolean hasBacklog() {
+    return sealedBytes >= maxSealedBytes / 4;
   }
 
   private void drainSealedBuffers() {
@@ -187,35 +246,54 @@ final class WritePipeline implements AutoCloseable {
   private @Nullable WriteBuffer awaitSealedBuffer() {
     lock.lock();
     try {
-      while (sealed == null && !closed) {
+      while (sealed.isEmpty() && !closed) {
         bufferSealed.awaitUninterruptibly();
       }
-      return sealed;
+      return sealed.peekFirst();
     } finally {
       lock.unlock();
     }
   }
 
   private void replaceBase() {
+    CompletableFuture<Void> endedBackpressure = null;
     lock.lock();
     try {
       base.close();
       base = new StoredSnapshot(rocksDb);
-      for (WriteBuffer.Boundary boundary : active.getBoundaries()) {
-        if (boundary.snapshot() != null) {
-          boundary.snapshot().setLayers(boundary.runs(), base);
-        }
+      sealedBytes -= sealed.removeFirst().getSizeBytes();
+      if (sealed.isEmpty()) {
+        queueLimitBytes = 0;
       }
-      pendingRanges =
-          active.getBoundaries().stream()
-              .flatMap(boundary -> boundary.deletedRanges().stream())
-              .toList();
-      sealed = null;
+      if (!hasBacklog()) {
+        endedBackpressure = backpressure;
+        backpressure = null;
+      }
+      rebaseRemainingBuffers();
       drainedCount++;
       sealIfDue();
       drainEnded.signalAll();
     } finally {
       lock.unlock();
     }
+    if (endedBackpressure != null) {
+      endedBackpressure.complete(null);
+    }
+  }
+
+  /** Moves the snapshots of the undrained buffers to the base, and lists their range deletions. */
+  private void rebaseRemainingBuffers() {
+    SortedRun[] earlierRuns = WriteBuffer.NO_RUNS;
+    List<RowBatch.KeyRange> ranges = new ArrayList<>();
+    for (WriteBuffer buffer : Stream.concat(sealed.stream(), Stream.of(active)).toList()) {
+      for (WriteBuffer.Boundary boundary : buffer.getBoundaries()) {
+        ranges.addAll(boundary.deletedRanges());
+        if (boundary.snapshot() != null) {
+          boundary.snapshot().setLayers(concatenateRuns(earlierRuns, boundary.runs()), base);
+        }
+      }
+      earlierRuns = concatenateRuns(earlierRuns, buffer.getRuns());
+    }
+    pendingRanges = ranges;
   }
 }

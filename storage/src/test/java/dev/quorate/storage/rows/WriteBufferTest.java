@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store with no memory budget has 1 MiB write buffers, so these tests drain many of them. */
 class WriteBufferTest {
@@ -40,14 +42,16 @@ class WriteBufferTest {
     return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
   }
 
-  @Test
-  void readsEverySnapshotAsWrittenWhileBuffersDrain() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void readsEverySnapshotAsWrittenWhileBuffersDrain(int stagedPercent) {
     Random random = new Random(1);
     TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     List<Expectation> open = new ArrayList<>();
     try (RowStore store = RowStore.open(directory, 0)) {
       for (int round = 0; round < 3_000; round++) {
-        store.write(generateBatch(random, rows));
+        boolean isStaged = random.nextInt(100) < stagedPercent;
+        store.write(isStaged ? generateStagedBatch(random, rows) : generateBatch(random, rows));
         open.add(new Expectation(store.createSnapshot(), new TreeMap<>(rows)));
         checkReads(random, open.get(random.nextInt(open.size())));
         if (open.size() > 12) {
@@ -66,8 +70,27 @@ class WriteBufferTest {
     }
   }
 
+  private static RowBatch generateStagedBatch(Random random, Map<byte[], byte[]> rows) {
+    StagedWrites staged = new StagedWrites(random.nextBoolean() ? 8_000 : 1 << 20);
+    List<RowBatch.Write> writes = new ArrayList<>();
+    for (int count = random.nextInt(10); count >= 0; count--) {
+      RowBatch batch = generateBatch(random, new TreeMap<>(Arrays::compareUnsigned));
+      writes.addAll(batch.writes);
+      staged.add(batch);
+      if (random.nextInt(4) == 0) {
+        writes.subList(random.nextInt(writes.size() + 1), writes.size()).clear();
+        staged.truncate(writes.size());
+      }
+    }
+    writes.forEach(write -> rows.compute(write.bytes, (_, _) -> write.value));
+    return addChanges(new RowBatch(staged), random, rows);
+  }
+
   private static RowBatch generateBatch(Random random, Map<byte[], byte[]> rows) {
-    RowBatch batch = new RowBatch();
+    return addChanges(new RowBatch(), random, rows);
+  }
+
+  private static RowBatch addChanges(RowBatch batch, Random random, Map<byte[], byte[]> rows) {
     for (int count = random.nextInt(1 + random.nextInt(60)); count > 0; count--) {
       byte[] key = generateKey(random);
       if (random.nextInt(4) == 0) {
@@ -103,6 +126,97 @@ class WriteBufferTest {
             });
       }
       assertThat(iterator.next()).isFalse();
+    }
+  }
+
+  @Test
+  void queuesBatchesBehindUndrainedStagedWrites() {
+    Random random = new Random(3);
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    List<Expectation> open = new ArrayList<>();
+    try (RowStore store = RowStore.open(directory, 0)) {
+      RowBatch large = new RowBatch();
+      large.put(encodeInt(Integer.MAX_VALUE), new byte[5 << 20]);
+      StagedWrites staged = new StagedWrites();
+      staged.add(large);
+      CompletableFuture<?> backpressure;
+      // The lock stops the drain, unless a write waits for capacity and so releases it.
+      store.pipeline.lock.lock();
+      try {
+        store.write(new RowBatch(staged));
+        backpressure = store.getBackpressure();
+        for (int round = 0; round < 900; round++) {
+          store.write(
+              round < 880 ? generateBatch(random, rows) : generateStagedBatch(random, rows));
+          if (round % 10 == 0) {
+            open.add(new Expectation(store.createSnapshot(), new TreeMap<>(rows)));
+          }
+        }
+        assertThat(store.pipeline.getRuns()[0].firstBatchNumber).isEqualTo(1);
+        assertThat(backpressure).isNotDone();
+        open.forEach(expectation -> checkReads(random, expectation));
+      } finally {
+        store.pipeline.lock.unlock();
+      }
+      open.forEach(expectation -> checkReads(random, expectation));
+      backpressure.join();
+      open.forEach(expectation -> checkReads(random, expectation));
+      store.flush();
+      assertThat(store.getBackpressure()).isNull();
+      open.forEach(expectation -> checkReads(random, expectation));
+      open.forEach(expectation -> expectation.snapshot().close());
+    }
+  }
+
+  /** With 12 more bytes, entries fill a page exactly, leave 2 or 272 bytes of it, or exceed it. */
+  @ParameterizedTest
+  @ValueSource(ints = {4_084, 13_095, 10_888, 140_000})
+  void truncatesStagedWritesAcrossPages(int valueLength) {
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    RowBatch batch = new RowBatch();
+    for (int index = 0; index < 100; index++) {
+      byte[] value = Arrays.copyOf(encodeInt(index), valueLength);
+      batch.put(encodeInt(index % 60), value);
+      if (index < 80) {
+        rows.put(encodeInt(index % 60), value);
+      }
+    }
+    StagedWrites staged = new StagedWrites();
+    staged.add(batch);
+    staged.truncate(80);
+    try (RowStore store = RowStore.open(directory, 0)) {
+      store.write(new RowBatch(staged));
+      try (RowSnapshot snapshot = store.createSnapshot()) {
+        checkScan(new Expectation(snapshot, rows), encodeInt(0), encodeInt(100), false);
+      }
+    }
+  }
+
+  @Test
+  void stagedWritesUpdateCeilingsEmptyPrefixesAndDeletedRanges() {
+    byte[][] keys = new byte[9][];
+    Arrays.setAll(keys, index -> new byte[] {1, 0, 0, 0, 1, (byte) index});
+    try (RowStore store = RowStore.open(directory, 0)) {
+      RowBatch first = new RowBatch();
+      first.put(keys[3], keys[3]);
+      store.write(first);
+      try (RowSnapshot before = store.createSnapshot()) {
+        before.recordEmptyPrefix(keys[0], keys[3]);
+      }
+      TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+      rows.put(keys[1], keys[1]);
+      rows.put(keys[7], keys[7]);
+      RowBatch second = new RowBatch();
+      rows.forEach(second::put);
+      StagedWrites staged = new StagedWrites();
+      staged.add(second);
+      RowBatch commit = new RowBatch(staged);
+      commit.deleteRange(keys[2], keys[4]);
+      store.write(commit);
+      try (RowSnapshot after = store.createSnapshot()) {
+        assertThat(after.get(keys[7])).isEqualTo(keys[7]);
+        checkScan(new Expectation(after, rows), keys[0], keys[8], false);
+      }
     }
   }
 

@@ -1,0 +1,90 @@
+package dev.quorate.storage.rows;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Changes that are sorted before their commit, and that no reader sees until a {@link RowBatch}
+ * includes them. The store then adopts their runs, with no work for each key. One thread uses an
+ * instance. See journal/large-commits.md.
+ */
+public final class StagedWrites {
+  /** Bounds one merge, and the writes that a truncation sorts again. */
+  private static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
+
+  /** Consecutive batches, merged into one run with pages of its own. */
+  static final class Segment {
+    /** The highest key that each batch put in each table or index. */
+    final List<byte[]> lastPuts = new ArrayList<>();
+
+    /** The {@link RowCache#getTableSlot} of every key. */
+    final BitSet tableSlots = new BitSet();
+
+    SortedRun run = SortedRun.create(List.of(), new EntryPages(), 0);
+    long sizeBytes;
+    int writeCount;
+  }
+
+  /** Oldest first. */
+  final List<Segment> segments = new ArrayList<>();
+
+  private final long segmentBytes;
+  private int writeCount;
+
+  public StagedWrites() {
+    this(DEFAULT_SEGMENT_BYTES);
+  }
+
+  StagedWrites(long segmentBytes) {
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Adds the puts and deletions of {@code batch}, which must have no range deletion. */
+  public void add(RowBatch batch) {
+    if (batch.hasRangeDeletion()) {
+      throw new IllegalArgumentException("a range deletion cannot be staged");
+    }
+    if (segments.isEmpty() || segments.getLast().sizeBytes >= segmentBytes) {
+      segments.add(new Segment());
+    }
+    Segment segment = segments.getLast();
+    segment.sizeBytes += batch.getRunBytes();
+    segment.writeCount += batch.writes.size();
+    writeCount += batch.writes.size();
+    // The pages hold every write in its original order, from which a truncation rebuilds the run.
+    EntryPages pages = segment.run.pages;
+    for (RowBatch.Write write : batch.writes) {
+      write.appendTo(pages);
+      segment.tableSlots.set(RowCache.getTableSlot(write.high));
+    }
+    batch.sort();
+    segment.run = segment.run.merge(SortedRun.createIndex(batch.writes, pages, 0));
+    batch.forEachLastPutOfTable(segment.lastPuts::add);
+  }
+
+  /** Drops all but the first {@code keptCount} writes that were added. */
+  public void truncate(int keptCount) {
+    while (writeCount > keptCount) {
+      Segment segment = segments.removeLast();
+      writeCount -= segment.writeCount;
+      if (writeCount < keptCount) {
+        add(readWrites(segment.run.pages, keptCount - writeCount));
+      }
+    }
+  }
+
+  private static RowBatch readWrites(EntryPages pages, int count) {
+    RowBatch batch = new RowBatch();
+    long address = 0;
+    for (int index = 0; index < count; index++) {
+      address = index == 0 ? 0 : pages.getNextAddress(address);
+      if (pages.isDeletion(address)) {
+        batch.delete(pages.getKey(address));
+      } else {
+        batch.put(pages.getKey(address), pages.getValue(address));
+      }
+    }
+    return batch;
+  }
+}

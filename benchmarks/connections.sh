@@ -4,15 +4,16 @@
 #
 #   connections.sh [CONNECTIONS_PER_NODE] [TRANSACTIONS_PER_SECOND] [SECONDS] [kill]    default 6800 15000 20
 #
-# Four transactions in five are writes. The load starts at its full rate on cold nodes, WARMUP_SECONDS (default 30)
-# before the measurement. With "kill", the coordinator gets SIGKILL 5 s into the measurement, and all its clients
-# reconnect at once.
+# Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 40) before the
+# measurement, and rises to its full rate over RAMP_SECONDS (30). With "kill", the coordinator gets SIGKILL 5 s into
+# the measurement, and all its clients reconnect at once. BENCH_OPTIONS go to the clients, QUORATE_JAVA_OPTIONS to all.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
 # shellcheck source=scripts/find-jdk.sh
 source "$root/scripts/find-jdk.sh"
 connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
 first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-30}
+read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-30} ${BENCH_OPTIONS:-}"
 nodes=(1 2 3 4 5)
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((5 * connection_count + 16999) / 17000))
@@ -20,7 +21,7 @@ directory=$(mktemp -d)
 export QUORATE_PASSWORD=benchmark PGPASSWORD=benchmark
 
 # With a fixed, resident heap, growth of the resident set is native memory.
-QUORATE_JAVA_OPTIONS="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch" "$root/bin/quorate" dev \
+QUORATE_JAVA_OPTIONS="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
     --data-dir "$directory/data" --sql-port "$first_port" --memory 7g >"$directory/dev.log" &
 cluster_pid=$!
 declare -a heap resident client_pids
@@ -49,7 +50,7 @@ clients_per_process=$((5 * ((connection_count + process_count - 1) / process_cou
 for ((process = 1; process <= process_count; process++)); do
     "$root/bin/quorate" bench run --hosts "$hosts" -p sslmode=require --shared --skip-invariants --reconnect-idle \
         --clients "$clients_per_process" --rate $((rate / process_count)) --batch-rate $((process == 1)) \
-        --start-file "$directory/start" --warmup "$warmup_seconds" --seconds "$seconds" \
+        --start-file "$directory/start" --warmup "$warmup_seconds" --seconds "$seconds" "${bench_options[@]}" \
         >"$directory/client$process.log" 2>"$directory/progress$process.log" &
     client_pids+=($!)
 done

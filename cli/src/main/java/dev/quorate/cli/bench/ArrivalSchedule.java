@@ -10,10 +10,15 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ArrivalSchedule {
   private final double meanGapNanos;
   private final boolean poisson;
+  private final double rampNanos;
   private final AtomicLong nextArrivalNanos = new AtomicLong();
 
-  /** A {@code rate} of 0 is a closed loop, in which a transaction arrives when a client is free. */
-  ArrivalSchedule(double rate, boolean poisson) {
+  /**
+   * A {@code rate} of 0 is a closed loop, in which a transaction arrives when a client is free. Any
+   * other rises linearly from zero for {@code rampSeconds}.
+   */
+  ArrivalSchedule(double rate, int rampSeconds, boolean poisson) {
+    this.rampNanos = rampSeconds * 1e9;
     this.meanGapNanos = rate == 0 ? 0 : 1e9 / rate;
     this.poisson = poisson;
   }
@@ -24,6 +29,10 @@ final class ArrivalSchedule {
       return nowNanos;
     }
     double scale = poisson ? ThreadLocalRandom.current().nextExponential() : 1;
-    return nextArrivalNanos.addAndGet(Math.round(meanGapNanos * scale));
+    long fullRateNanos = nextArrivalNanos.addAndGet(Math.round(meanGapNanos * scale));
+    return Math.round(
+        fullRateNanos < rampNanos / 2
+            ? Math.sqrt(2 * rampNanos * fullRateNanos)
+            : fullRateNanos + rampNanos / 2);
   }
 }

@@ -55,6 +55,10 @@ final class LedgerRun {
     if (warmup.isNegative() || !duration.isPositive()) {
       throw new IllegalArgumentException("--seconds must be positive and --warmup not negative");
     }
+    if (workload.rampSeconds < 0 || workload.rampSeconds > warmup.toSeconds()) {
+      throw new IllegalArgumentException(
+          "--ramp " + workload.rampSeconds + " is not from 0 to --warmup");
+    }
     this.target = target;
     this.workload = workload;
     this.warmupNanos = warmup.toNanos();
@@ -90,15 +94,17 @@ final class LedgerRun {
       throws SQLException, IOException, InterruptedException {
     TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
     addWorkers(
-        workload.clientCount, new ArrivalSchedule(workload.rate, true), mix::drawTransaction);
+        workload.clientCount,
+        new ArrivalSchedule(workload.rate, workload.rampSeconds, true),
+        mix::drawTransaction);
     if (workload.readRate > 0) {
-      ArrivalSchedule schedule = new ArrivalSchedule(workload.readRate, true);
+      ArrivalSchedule schedule = new ArrivalSchedule(workload.readRate, workload.rampSeconds, true);
       addWorkers(workload.readClientCount, schedule, _ -> mix.drawTrack());
     }
     if (workload.batchRate > 0) {
       addWorkers(
           1,
-          new ArrivalSchedule(workload.batchRate, false),
+          new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false),
           _ -> mix.drawBatch(() -> batchListener.run()));
     }
     try {

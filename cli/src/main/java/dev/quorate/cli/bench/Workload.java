@@ -32,6 +32,12 @@ final class Workload {
   double rate;
 
   @Option(
+      names = "--ramp",
+      paramLabel = "SECONDS",
+      description = "Raise the rates from zero over this part of the warm-up.")
+  int rampSeconds;
+
+  @Option(
       names = "--read-rate",
       paramLabel = "PER_SECOND",
       description = "Run tracking reads at this rate on their own connections.")

@@ -35,13 +35,25 @@ class MeasurementsTest {
 
   @Test
   void arrivalsIgnoreHowLateTheClientsAre() {
-    ArrivalSchedule schedule = new ArrivalSchedule(1_000, true);
+    ArrivalSchedule schedule = new ArrivalSchedule(1_000, 0, true);
     long arrivalNanos = 0;
     for (int count = 0; count < 100_000; count++) {
       arrivalNanos = schedule.takeArrival(Long.MAX_VALUE);
     }
 
     assertThat(arrivalNanos).isCloseTo(100_000 * MILLIS, withinPercentage(3));
+  }
+
+  @Test
+  void rampReachesTheFullRateAtItsEnd() {
+    ArrivalSchedule schedule = new ArrivalSchedule(1_000, 2, false);
+    int[] arrivalCounts = new int[3];
+    long arrivalNanos;
+    while ((arrivalNanos = schedule.takeArrival(0)) <= 3_000 * MILLIS) {
+      arrivalCounts[(int) ((arrivalNanos - 1) / (1_000 * MILLIS))]++;
+    }
+
+    assertThat(arrivalCounts).containsExactly(250, 750, 1_000);
   }
 
   @Test

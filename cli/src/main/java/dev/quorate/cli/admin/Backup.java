@@ -1,6 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
+import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.snapshot.SnapshotArchive;
@@ -9,6 +10,7 @@ import dev.quorate.transaction.Database;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -57,11 +59,20 @@ record Backup(Path directory, Manifest manifest) {
   }
 
   static Backup open(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new IOException("the backup " + directory + " does not exist, or is not a directory");
+    }
     Path file = directory.resolve(MANIFEST_FILE);
     if (!Files.exists(file)) {
       throw new IOException(directory + " is not a complete backup: it has no " + MANIFEST_FILE);
     }
-    Manifest manifest = Json.parse(Files.readString(file), Manifest.class);
+    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    Manifest manifest;
+    try {
+      manifest = Json.parse(text, Manifest.class);
+    } catch (IOException e) {
+      throw new IOException("the backup is damaged: " + file + " is truncated or malformed", e);
+    }
     if (manifest.formatVersion() != FORMAT_VERSION) {
       throw new IOException(
           "%s has format version %d; this release reads %d"
@@ -102,6 +113,9 @@ record Backup(Path directory, Manifest manifest) {
     for (Map.Entry<String, Integer> entry : manifest.fileChecksums().entrySet()) {
       Path name = Path.of(entry.getKey()).getFileName();
       Path file = directory.resolve(ROWS_DIRECTORY).resolve(name);
+      if (Files.notExists(file)) {
+        throw new CorruptDataException("the backup is damaged: " + file + " is missing");
+      }
       CRC32C checksum = new CRC32C();
       try (InputStream contents = new CheckedInputStream(Files.newInputStream(file), checksum)) {
         consumer.consumeFile(name, contents, Files.size(file));
@@ -121,8 +135,9 @@ record Backup(Path directory, Manifest manifest) {
 
   /** Refuses a target that holds anything, so that no command overwrites data. */
   static void checkEmpty(Path directory) throws IOException {
-    if (Files.exists(directory) && !DurableFiles.listDirectory(directory).isEmpty()) {
-      throw new IOException(directory + " is not empty");
+    if (Files.exists(directory) && !DataDirectory.listEntryNames(directory).isEmpty()) {
+      throw new IOException(
+          directory + " is not empty; use a new directory. An interrupted run cannot be resumed");
     }
   }
 }

@@ -84,6 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
               + " leaves no terms for a new cluster; use pg_dump");
     }
     System.out.println("Restoring " + backup.describeContents());
+    backup.verifyContents(); // A damaged backup must leave no partial data directory.
     for (int memberId : nodeId == null ? memberIds : List.of(nodeId)) {
       Path root = nodeId == null ? dataDirectory.resolve("node" + memberId) : dataDirectory;
       try (DataDirectory directory = DataDirectory.open(root)) {

@@ -41,6 +41,7 @@ class BackupIT {
     }
 
     Path restored = directory.resolve("restored");
+    Files.createDirectories(restored.resolve("node1/lost+found")); // The root of a new file system.
     String output =
         runQuorate(
                 "restore",
@@ -80,6 +81,20 @@ class BackupIT {
     damageTables(Path.of(backup, "rows"));
     assertThat(runQuorate("verify", "--backup=" + backup).output())
         .contains("the backup is damaged");
+    assertRestoreFails(backup, "checksum mismatch");
+    DurableFiles.deleteRecursively(Path.of(backup, "rows"));
+    assertRestoreFails(backup, "is missing");
+    Path manifest = Path.of(backup, "manifest.json");
+    Files.writeString(manifest, Files.readString(manifest).substring(0, 50));
+    assertRestoreFails(backup, "manifest.json is truncated");
+    assertRestoreFails(backup + "-typo", "does not exist");
+  }
+
+  private void assertRestoreFails(String backup, String expectedMessage) throws Exception {
+    Path target = directory.resolve("failed-restore");
+    assertThat(runQuorate("restore", backup, "--data-dir=" + target).output())
+        .contains(expectedMessage);
+    assertThat(target).doesNotExist();
   }
 
   /** Changes one byte in the middle of each table file in {@code rowsDirectory}. */

@@ -60,15 +60,19 @@ public final class DataDirectory implements Closeable {
     throw new IOException(root + " is in use by another process");
   }
 
+  /** Omits {@code lost+found}, so that the root of a new file system counts as empty. */
+  public static List<String> listEntryNames(Path root) throws IOException {
+    return DurableFiles.listDirectory(root).stream()
+        .map(entry -> entry.getFileName().toString())
+        .filter(name -> !name.equals("lost+found"))
+        .toList();
+  }
+
   private static void checkContents(Path root) throws IOException {
     if (!Files.isDirectory(root)) {
       throw new IOException("--data-dir " + root + " is not a directory");
     }
-    List<String> names =
-        DurableFiles.listDirectory(root).stream()
-            .map(entry -> entry.getFileName().toString())
-            .filter(name -> !name.equals("lost+found"))
-            .toList();
+    List<String> names = listEntryNames(root);
     // The empty lock file is created first, so a partly initialized directory has it too.
     Path lockFile = root.resolve(LOCK_FILE);
     boolean hasLockFile = Files.isRegularFile(lockFile) && Files.size(lockFile) == 0;

@@ -9,13 +9,15 @@ import java.util.List;
  * Exactly-once transactions with stock pgjdbc, through the failure of any node.
  *
  * <p>{@code java -cp postgresql.jar RetryLoop.java HOST:PORT,HOST:PORT,... COUNT}
+ *
+ * <p>It needs {@code CREATE TABLE visit (client text)}, and reads the password from PGPASSWORD.
  */
 public final class RetryLoop {
   interface Work {
     void run(Connection connection) throws SQLException;
   }
 
-  private static final String OPTIONS = "/quorate?user=quorate&connectTimeout=1&socketTimeout=1";
+  private static final String OPTIONS = "/quorate?connectTimeout=1&socketTimeout=1";
   private static final long TIMEOUT_NANOS = 30_000_000_000L;
 
   private final List<String> hosts;
@@ -28,11 +30,13 @@ public final class RetryLoop {
 
   void runTransaction(Work work) throws SQLException, InterruptedException {
     String uncertainId = null;
+    SQLException lastError = null;
     for (long start = System.nanoTime(); System.nanoTime() - start < TIMEOUT_NANOS; Thread.sleep(20)) {
       try {
         if (connection == null) {
           String host = hosts.get(hostIndex++ % hosts.size());
-          connection = DriverManager.getConnection("jdbc:postgresql://" + host + OPTIONS);
+          String url = "jdbc:postgresql://" + host + OPTIONS;
+          connection = DriverManager.getConnection(url, "quorate", System.getenv("PGPASSWORD"));
         }
         if (uncertainId != null) {
           connection.setAutoCommit(true);
@@ -51,9 +55,10 @@ public final class RetryLoop {
         if (connection != null) connection.close();
         connection = null;
         if (!String.valueOf(e.getSQLState()).matches("40001|40P01|08...|57P0.")) throw e;
+        lastError = e;
       }
     }
-    throw new SQLException("timed out; uncertain transaction: " + uncertainId);
+    throw new SQLException("timed out; uncertain transaction: " + uncertainId, lastError);
   }
 
   private String queryValue(String sql) throws SQLException {

@@ -2,6 +2,8 @@
  *
  *   cc -I"$(pg_config --includedir)" retry-loop.c -lpq -o retry-loop
  *   ./retry-loop HOST:PORT,HOST:PORT,... COUNT
+ *
+ * It needs CREATE TABLE visit (client text), and reads the password from PGPASSWORD.
  */
 #include <libpq-fe.h>
 #include <poll.h>

@@ -1,6 +1,8 @@
 // Exactly-once transactions with node-postgres, through the failure of any node.
 //
 //   npm install pg && node retry-loop.js HOST:PORT,HOST:PORT,... COUNT
+//
+// It needs CREATE TABLE visit (client text), and reads the password from PGPASSWORD.
 const { Client, DatabaseError } = require('pg');
 const { setTimeout: sleep } = require('node:timers/promises');
 

@@ -36,6 +36,23 @@ class RetryLoopExamplesIT {
     }
   }
 
+  @Test
+  void examplesReadThePasswordFromTheEnvironment() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory).nodeCount(1).memory("512m").start();
+        Connection connection = cluster.connect(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE visit (client text); ALTER ROLE quorate PASSWORD 'secret'");
+      for (List<String> command : buildExamples()) {
+        ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(command));
+        builder.command().addAll(List.of(cluster.getSqlAddresses().getFirst(), "1"));
+        builder.environment().put("PGPASSWORD", "secret");
+        CommandResult.run(builder).assertSuccess();
+      }
+      assertThat(queryCount(statement, "DISTINCT client")).isEqualTo(3);
+    }
+  }
+
   private List<List<String>> buildExamples() throws Exception {
     Path examples = Launcher.getHomeDirectory().resolve("examples");
     String build =

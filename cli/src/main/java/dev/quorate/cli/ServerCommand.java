@@ -125,6 +125,7 @@ final class ServerCommand implements Callable<Integer> {
     NodeConfig config;
     try {
       config = createConfig();
+      config.secrets().checkTlsFiles();
     } catch (IllegalArgumentException e) {
       // The exit code of a usage error tells a supervisor that a restart cannot help.
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);

@@ -40,6 +40,8 @@ public final class ServerTls implements AutoCloseable {
   /** Loads a PEM certificate chain and its unencrypted key. */
   public static ServerTls load(Path certificateFile, Path keyFile) {
     try (InputStream input = Files.newInputStream(certificateFile)) {
+      // Netty reports a missing or unreadable file as an invalid key.
+      Files.newInputStream(keyFile).close();
       var certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
       ServerTls tls =

@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.pgwire.ServerTls;
 import dev.quorate.replication.ReplicaSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -92,6 +93,13 @@ public record NodeConfig(
           readSecret(environment, "QUORATE_CLUSTER_SECRET"),
           getPath(environment, "QUORATE_TLS_CERTIFICATE_FILE"),
           getPath(environment, "QUORATE_TLS_KEY_FILE"));
+    }
+
+    /** Throws IllegalArgumentException if a certificate is set and cannot be used with its key. */
+    public void checkTlsFiles() {
+      if (tlsCertificateFile != null && tlsKeyFile != null) {
+        ServerTls.load(tlsCertificateFile, tlsKeyFile).close();
+      }
     }
 
     /** Reads the password alone, for a client that may have no access to the other secrets. */

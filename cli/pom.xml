@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.quorate</groupId>
     <artifactId>quorate</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>quorate-cli</artifactId>
   <description>The quorate command, the local cluster and the benchmark.</description>
@@ -52,6 +52,7 @@
 
   <!-- target/lib holds everything that bin/quorate runs, and becomes lib/ in the release archive. -->
   <build>
+    <finalName>quorate-cli</finalName>
     <resources>
       <resource>
         <directory>src/main/resources</directory>
@@ -70,11 +71,6 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
         </configuration>
       </plugin>
       <plugin>

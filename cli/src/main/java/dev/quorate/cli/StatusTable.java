@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats the nodes' statuses for {@code quorate status}. */
 final class StatusTable {
-  private static final String ROW = "%-5s %-22s %-12s %5s %12s %12s %10s %10s";
+  private static final String ROW = "%-5s %-22s %-12s %5s %12s %12s %10s %10s  %s";
+
+  /** The only release whose status has no version. */
+  private static final String FIRST_VERSION = "0.1.0";
 
   private StatusTable() {}
 
@@ -46,7 +50,8 @@ final class StatusTable {
             "COMMIT LSN",
             "APPLIED LSN",
             "LOG LAG",
-            "IN FLIGHT"));
+            "IN FLIGHT",
+            "VERSION"));
     for (int nodeId : nodeIds) {
       lines.add(formatRow(nodeId, members.get(nodeId), answers.get(nodeId)));
     }
@@ -61,7 +66,10 @@ final class StatusTable {
       lines.add("Last takeover: " + reference.lastTakeover());
     }
     for (NodeStatus status : statuses) {
-      if (status.waitingReason() != null) {
+      if (coordinator.isPresent() && !members.containsKey(status.nodeId())) {
+        // Nothing tells a node of its removal, so its own reason is a silent coordinator.
+        lines.add("Node " + status.nodeId() + " is not a member: it was removed, or never added.");
+      } else if (status.waitingReason() != null) {
         lines.add("Node " + status.nodeId() + " is not ready: " + status.waitingReason());
       }
     }
@@ -73,7 +81,7 @@ final class StatusTable {
     String address = member == null ? "(not a member)" : member.peerAddress();
     Object lag = member == null || member.lagEvents() == null ? "-" : member.lagEvents();
     if (status == null) {
-      return ROW.formatted(nodeId, address, "unreachable", "-", "-", "-", lag, "-");
+      return ROW.formatted(nodeId, address, "unreachable", "-", "-", "-", lag, "-", "-");
     }
     boolean learner = member != null && !member.voter() && status.role().equals("follower");
     return ROW.formatted(
@@ -84,6 +92,7 @@ final class StatusTable {
         status.commitLsn(),
         status.appliedLsn(),
         lag,
-        status.inFlightTransactions());
+        status.inFlightTransactions(),
+        Objects.requireNonNullElse(status.version(), FIRST_VERSION));
   }
 }

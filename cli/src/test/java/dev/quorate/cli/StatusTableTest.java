@@ -27,6 +27,24 @@ class StatusTableTest {
         .contains("2 of 3 voters are current, and a commit needs 2", "redid 3, undid 4");
   }
 
+  @Test
+  void showsVersionsAndRemovedNodes() throws IOException {
+    NodeStatus coordinator =
+        parse(
+            """
+            {'node_id':1, 'role':'coordinator', 'replica_margin':1, 'version':'7.8.9',
+             'members':[{'node_id':1, 'peer_address':'a:1', 'voter':true}]}
+            """);
+    NodeStatus removed =
+        parse("{'node_id':2, 'role':'candidate', 'waiting_reason':'silence', 'members':[]}");
+
+    assertThat(StatusTable.format(List.of(coordinator, removed)))
+        .containsPattern("coordinator .* 7.8.9")
+        .containsPattern("candidate .* 0.1.0")
+        .contains("Node 2 is not a member")
+        .doesNotContain("silence");
+  }
+
   private static NodeStatus parse(String json) throws IOException {
     return Json.parse(json.replace('\'', '"'), NodeStatus.class);
   }

@@ -77,6 +77,16 @@ class LedgerIT {
             .assertSuccess();
     assertThat(output.lines().filter(line -> line.matches("\\d .* follower .*"))).hasSize(4);
     assertThat(output).contains("coordinator", "of 5 voters");
+    String version = CommandResult.runQuorate("--version").assertSuccess().strip().split(" ")[1];
+    assertThat(version).matches("\\d+\\.\\d+\\.\\d+.*").isNotEqualTo("0.1.0");
+    assertThat(output.lines().filter(line -> line.endsWith(version))).hasSize(5);
+  }
+
+  @Test
+  void commandsReadTheirHostsFromTheEnvironment() throws Exception {
+    ProcessBuilder builder = Launcher.createProcessBuilder(List.of("member", "list"));
+    builder.environment().put("QUORATE_HOSTS", String.join(",", cluster.getSqlAddresses()));
+    assertThat(CommandResult.run(builder).assertSuccess()).contains(":" + cluster.getPeerPort(1));
   }
 
   private static int findFollower() throws Exception {

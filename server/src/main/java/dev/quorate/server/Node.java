@@ -48,6 +48,11 @@ public final class Node implements AutoCloseable {
 
   /** Opens the data directory and the listeners. The node then joins its cluster by itself. */
   public static Node start(NodeConfig config) throws IOException {
+    LOGGER.info(
+        "starting node {} of Quorate {} in {}",
+        config.nodeId(),
+        Version.CURRENT,
+        config.dataDirectory().toAbsolutePath());
     Node node = new Node(config);
     try {
       node.startListeners();
@@ -189,6 +194,7 @@ public final class Node implements AutoCloseable {
   /** Stops the node. A coordinator hands over first. */
   @Override
   public void close() {
+    LOGGER.info("stopping node {}", config.nodeId());
     closed = true;
     waitingReason = "stopping";
     NodeRuntime current = runtime;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaMargin on the coordinator, the number of voters that are current
  * @param inFlightTransactions the undecided transactions in this node's transaction table
  * @param lastTakeover what the coordinator of the latest term redid and undid
+ * @param version the node's release; a node of 0.1.0 reports none
  */
 public record NodeStatus(
     int nodeId,
@@ -31,7 +32,8 @@ public record NodeStatus(
     @Nullable Integer replicaMargin,
     int inFlightTransactions,
     List<Member> members,
-    @Nullable String lastTakeover) {
+    @Nullable String lastTakeover,
+    @Nullable String version) {
 
   /** Describes a node whose replica is not running. */
   static NodeStatus createUnavailable(NodeConfig config, String reason) {
@@ -53,7 +55,8 @@ public record NodeStatus(
         null,
         0,
         List.of(),
-        null);
+        null,
+        Version.CURRENT);
   }
 
   /**

@@ -85,6 +85,22 @@ class LocalReplicaTest {
   }
 
   @Test
+  void rebuiltNodeIsReadyOnlyOnceItHasAppliedTheLog() throws IOException {
+    List<Integer> nodeIds = cluster.listNodeIds();
+    int wipedId = nodeIds.getLast();
+    writeRows(-1, 1, 1); // An open transaction keeps the log, so the node gets no snapshot.
+    writeRows(0, 200_000, 1).commit().join();
+    long commitLsn = cluster.getStatus(nodeIds.getFirst()).commitLsn();
+    cluster.stopNode(wipedId);
+    DurableFiles.deleteRecursively(cluster.getDataDirectory(wipedId));
+
+    cluster.startNode(wipedId);
+    cluster.waitUntilReady(wipedId);
+
+    assertThat(cluster.getStatus(wipedId).appliedLsn()).isGreaterThanOrEqualTo(commitLsn);
+  }
+
+  @Test
   void repairsADamagedLogFromItsPeers() throws IOException {
     Transaction open = writeRows(1000, 1, 100); // It keeps the whole log in use.
     writeRows(0, 100, 1000).commit().join();

@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,7 @@ class NodeTest {
       assertThat(sendRequest("GET", "/metrics").body())
           .contains(
               "quorate_ready 1.0",
+              "quorate_build_info{version=",
               "quorate_replica_margin 1.0",
               "quorate_member_lag_events{member=\"1\"}");
       assertThat(sendRequest("POST", "/status").statusCode()).isEqualTo(405);
@@ -57,6 +59,28 @@ class NodeTest {
       Thread.sleep(Duration.ofMillis(2 * ReplicaSettings.DEFAULTS.electionTimeoutMillis()));
       assertThat(node.getStatus().role()).isEqualTo("recovering");
       assertThat(sendRequest("GET", "/health").statusCode()).isEqualTo(503);
+      assertThat(node.getStatus().waitingReason())
+          .contains("needs --bootstrap")
+          .doesNotContain("--trust-disk");
+    }
+  }
+
+  @Test
+  void reportsThePeersThatKeepANewClusterFromForming() throws Exception {
+    Map<Integer, InetSocketAddress> cluster = new HashMap<>();
+    ports.forEach(port ->
+        cluster.put(cluster.size() + 1, InetSocketAddress.createUnresolved("127.0.0.1", port)));
+    try (Node node = startWithSecret(1, cluster, "the first cluster secret");
+        Node _ = startWithSecret(2, cluster, "another cluster secret")) {
+      String reason = "";
+      while (!reason.contains("QUORATE_CLUSTER_SECRET") || !reason.contains("[3]")) {
+        Thread.sleep(10);
+        reason = node.getStatus().waitingReason();
+      }
+      assertThat(reason)
+          .contains("once every node in --cluster", "nodes [2]: the peer has a different key")
+          .containsPattern("nodes \\[3]: .*Connection refused")
+          .doesNotContain("--trust-disk");
     }
   }
 
@@ -84,18 +108,46 @@ class NodeTest {
     }
   }
 
+  private Node startWithSecret(int nodeId, Map<Integer, InetSocketAddress> cluster, String secret)
+      throws IOException {
+    return Node.start(
+        createConfig(
+            nodeId,
+            directory.resolve("node" + nodeId),
+            cluster,
+            InProcessCluster.findFreePorts(2),
+            true,
+            new NodeConfig.Secrets(null, secret, null, null)));
+  }
+
   private NodeConfig createConfig(int nodeId, boolean bootstrap) {
-    return new NodeConfig(
+    return createConfig(
         nodeId,
         directory,
         Map.of(nodeId, InetSocketAddress.createUnresolved("127.0.0.1", ports.get(0))),
+        ports.subList(1, 3),
+        bootstrap,
+        NodeConfig.Secrets.NONE);
+  }
+
+  private static NodeConfig createConfig(
+      int nodeId,
+      Path dataDirectory,
+      Map<Integer, InetSocketAddress> cluster,
+      List<Integer> sqlAndHttpPorts,
+      boolean bootstrap,
+      NodeConfig.Secrets secrets) {
+    return new NodeConfig(
+        nodeId,
+        dataDirectory,
+        cluster,
         InetAddress.getLoopbackAddress(),
-        ports.get(1),
-        ports.get(2),
+        sqlAndHttpPorts.getFirst(),
+        sqlAndHttpPorts.getLast(),
         bootstrap,
         32 << 20,
         10,
         ReplicaSettings.DEFAULTS,
-        NodeConfig.Secrets.NONE);
+        secrets);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.cli.local.StatusClient;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -59,7 +60,7 @@ public final class MemberCommand {
       throws SQLException, IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(catchUp.timeoutSeconds).toNanos();
     ProgressPrinter progress = new ProgressPrinter();
-    try (AdminConnection connection = cluster.connect()) {
+    try (AdminConnection connection = cluster.connect(StatusClient::isCoordinator)) {
       while (!findMember(connection.fetchStatus(), nodeId).voter()) {
         try {
           connection.callFunction("quorate_promote_learner", nodeId);
@@ -68,7 +69,8 @@ public final class MemberCommand {
             throw e;
           }
           progress.printProgress(
-              String.valueOf(e.getMessage()).replaceFirst("^ERROR:", "waiting:"));
+              String.valueOf(e.getMessage()).replaceFirst("^ERROR:", "waiting:")
+                  + describeLag(findMember(connection.fetchStatus(), nodeId)));
           Thread.sleep(RETRY_INTERVAL);
         }
       }
@@ -117,6 +119,13 @@ public final class MemberCommand {
       promoteLearner(newNodeId, catchUp, cluster);
     }
     removeMember(oldNodeId, cluster);
+  }
+
+  private static String describeLag(NodeStatus.Member learner) {
+    if (!learner.connected()) {
+      return "; node " + learner.nodeId() + " does not answer at " + learner.peerAddress();
+    }
+    return learner.lagEvents() == null ? "" : "; it lacks " + learner.lagEvents() + " events";
   }
 
   private static NodeStatus.Member findMember(NodeStatus status, int nodeId) {

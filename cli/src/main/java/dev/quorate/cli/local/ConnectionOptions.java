@@ -17,9 +17,12 @@ public abstract class ConnectionOptions {
       names = "--hosts",
       paramLabel = "HOST:PORT",
       split = ",",
-      defaultValue = "127.0.0.1:5441,127.0.0.1:5442,127.0.0.1:5443,127.0.0.1:5444,127.0.0.1:5445",
+      defaultValue =
+          "${env:QUORATE_HOSTS:-"
+              + "127.0.0.1:5441,127.0.0.1:5442,127.0.0.1:5443,127.0.0.1:5444,127.0.0.1:5445}",
       showDefaultValue = Visibility.NEVER,
-      description = "SQL addresses of one or more nodes. Default: those of quorate dev.")
+      description =
+          "SQL addresses of one or more nodes. Default: QUORATE_HOSTS, or those of quorate dev.")
   public List<String> hosts = List.of();
 
   @Option(names = "--user", description = "User name. QUORATE_PASSWORD holds the password.")

@@ -99,6 +99,14 @@ class MaintenanceIT {
       assertThatThrownBy(
               () -> runSql(cluster, followerId, "SELECT quorate_add_learner(0, 'localhost:1')"))
           .hasMessageContaining("node ID 0");
+      String usedAddress = "127.0.0.1:" + cluster.getPeerPort(2);
+      assertThat(runCommand(cluster, "member", "add", "4", usedAddress).output())
+          .contains("node 2 is already a member at " + usedAddress);
+      String silentAddress = "127.0.0.1:" + cluster.getPeerPort(4);
+      assertThat(
+              runCommand(cluster, "member", "replace", "2", "4", silentAddress, "--timeout=3")
+                  .output())
+          .contains("node 4 does not answer at " + silentAddress);
       String readerUrl = cluster.getJdbcUrl(1).replace("user=quorate", "user=reader");
       try (Connection connection = DriverManager.getConnection(readerUrl);
           Statement statement = connection.createStatement()) {

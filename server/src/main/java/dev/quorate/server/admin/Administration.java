@@ -4,6 +4,7 @@ import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeStatus;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
@@ -75,6 +76,14 @@ public final class Administration implements AutoCloseable {
       PeerDirectory.parseAddress(address);
     } catch (IllegalArgumentException e) {
       throw new AdminException(String.valueOf(e.getMessage()));
+    }
+    // The log has no address for an original member, so the protocol cannot check these.
+    for (NodeStatus.Member member :
+        awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status").members()) {
+      if (member.nodeId() == learnerId || member.peerAddress().equals(address)) {
+        throw new AdminException(
+            "node " + member.nodeId() + " is already a member at " + member.peerAddress());
+      }
     }
     return changeMembership(new MembershipChange.AddLearner(learnerId, address));
   }

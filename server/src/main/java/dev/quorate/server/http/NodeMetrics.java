@@ -1,6 +1,7 @@
 package dev.quorate.server.http;
 
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.Version;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +28,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final List<StatusGauge> gauges = new ArrayList<>();
   private final Gauge diskGauge;
   private final MultiGauge lagGauge;
+  private final MultiGauge buildGauge;
 
   /** A gauge that is absent while its value is null. */
   private record StatusGauge(MultiGauge gauge, Function<NodeStatus, @Nullable Number> reader) {}
@@ -46,6 +48,7 @@ public final class NodeMetrics implements AutoCloseable {
     lagGauge =
         createGauge(
             "member.lag.events", "On the coordinator, committed events that a member lacks");
+    buildGauge = createGauge("build.info", "Always 1; the label is the node's version");
     addGauge("ready", "1 if the node serves sessions", status -> status.ready() ? 1 : 0);
     addGauge(
         "coordinator",
@@ -101,6 +104,7 @@ public final class NodeMetrics implements AutoCloseable {
       }
     }
     lagGauge.register(lagRows, true);
+    buildGauge.register(List.of(MultiGauge.Row.of(Tags.of("version", Version.CURRENT), 1)), true);
     return registry.scrape();
   }
 

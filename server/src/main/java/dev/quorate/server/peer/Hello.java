@@ -61,7 +61,12 @@ public record Hello(
       return null;
     }
     ByteBuf body = input.skipBytes(PREFIX_BYTES).readSlice(bodyBytes);
-    ChannelKind kind = ChannelKind.values()[body.readUnsignedByte()];
+    int kindIndex = body.readUnsignedByte();
+    if (kindIndex >= ChannelKind.values().length) {
+      throw new DecoderException(
+          "the peer opened a channel of kind " + kindIndex + ", which only a later release knows");
+    }
+    ChannelKind kind = ChannelKind.values()[kindIndex];
     int senderId = body.readInt();
     int receiverId = body.readInt();
     long clusterId = body.readLong();

@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,7 @@ public final class PeerEndpoint {
   private final @Nullable PeerTls tls;
   private final long processId = new SecureRandom().nextLong();
   private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
+  private final Map<Integer, Throwable> connectionFailures = new ConcurrentHashMap<>();
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
   /** Creates an endpoint; {@code clusterIdSupplier} returns 0 while this node has no cluster. */
@@ -65,6 +69,12 @@ public final class PeerEndpoint {
 
   public PeerDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns why the latest attempt to open a channel to {@code peerId} failed, if it did. */
+  public @Nullable String findConnectionFailure(int peerId) {
+    Throwable failure = connectionFailures.get(peerId);
+    return failure == null ? null : describeFailure(getRootCause(failure));
   }
 
   /** Moves accepted channels of {@code kind} to {@code eventLoops}, and initializes them there. */
@@ -136,6 +146,8 @@ public final class PeerEndpoint {
   public CompletableFuture<Channel> openChannel(
       int peerId, ChannelKind kind, EventLoop eventLoop, BiConsumer<Hello, Channel> initializer) {
     CompletableFuture<Channel> result = new CompletableFuture<>();
+    var _ =
+        result.whenComplete((_, failure) -> connectionFailures.compute(peerId, (_, _) -> failure));
     // Name resolution blocks, and is repeated because a peer's address can change.
     Thread.startVirtualThread(() -> {
       try {
@@ -264,29 +276,27 @@ public final class PeerEndpoint {
   }
 
   private @Nullable Void failHandshake(Channel channel, Throwable failure) {
-    Throwable cause = failure;
-    while (cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    boolean disconnected =
-        cause instanceof ClosedChannelException
-            || cause instanceof io.netty.channel.unix.Errors.NativeIoException;
-    if (!disconnected) {
-      boolean encrypted = channel.pipeline().get(SslHandler.class) != null;
-      String hint =
-          encrypted
-                  && !(cause instanceof ProtocolException || cause instanceof IllegalStateException)
-              ? " (is QUORATE_CLUSTER_SECRET the same on both nodes?)"
-              : "";
+    Throwable cause = getRootCause(failure);
+    if (!(cause instanceof ClosedChannelException || cause instanceof NativeIoException)) {
       logWarning(
-          "peer handshake with "
-              + channel.remoteAddress()
-              + " failed: "
-              + cause.getMessage()
-              + hint);
+          "peer handshake with " + channel.remoteAddress() + " failed: " + describeFailure(cause));
     }
     channel.close();
     return null;
+  }
+
+  private static Throwable getRootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : getRootCause(failure.getCause());
+  }
+
+  private static String describeFailure(Throwable cause) {
+    return switch (cause) {
+      case ClosedChannelException _ -> "no answer to the handshake";
+      case UnknownHostException _ -> "unknown host: " + cause.getMessage();
+      case SSLException _, GeneralSecurityException _ ->
+          cause.getMessage() + " (is QUORATE_CLUSTER_SECRET the same on both nodes?)";
+      default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    };
   }
 
   /** Logs at most one warning per interval, since a misconfigured peer reconnects all the time. */

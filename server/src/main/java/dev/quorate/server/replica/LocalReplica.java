@@ -15,6 +15,7 @@ import dev.quorate.server.CloseStack;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.Version;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerStreams;
@@ -25,10 +26,14 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** This node's running replica: its storage, threads and peer sockets. Thread-safe. */
@@ -196,7 +201,8 @@ public final class LocalReplica {
         status.configuration().members().stream()
             .map(member -> describeMember(member, status))
             .toList(),
-        takeover == null ? null : takeover.describe());
+        takeover == null ? null : takeover.describe(),
+        Version.CURRENT);
   }
 
   private @Nullable String findWaitingReason(ReplicaStatus status) {
@@ -204,16 +210,48 @@ public final class LocalReplica {
       return "waiting for disk space for the log";
     }
     String snapshotProgress = snapshots.getReceiveProgress();
-    CoordinatorView view = getTracker().getView();
-    if (snapshotProgress != null || status.waitReason() != null) {
-      return snapshotProgress != null ? snapshotProgress : status.waitReason();
+    if (snapshotProgress != null) {
+      return snapshotProgress;
     }
+    if (status.waitReason() != null) {
+      return status.coordinatorId() == Member.NO_NODE
+          ? describeMissingCoordinator(status) + describeConnectionFailures(status)
+          : status.waitReason();
+    }
+    if (status.appliedLsn() < driver.getRecoveredLsn()) {
+      return "applying the log from LSN %d to LSN %d"
+          .formatted(status.appliedLsn(), driver.getRecoveredLsn());
+    }
+    CoordinatorView view = getTracker().getView();
     if (view.coordinatorId() == CoordinatorView.NO_COORDINATOR) {
       return "no coordinator is known";
     }
     return view.coordinatorId() == config.nodeId() && view.localCoordinator() == null
         ? "taking over"
         : null;
+  }
+
+  private @Nullable String describeMissingCoordinator(ReplicaStatus status) {
+    if (status.lastLsn() > 0 || status.clusterId() != Configuration.NO_CLUSTER) {
+      return status.waitReason();
+    }
+    return "this node has no data and knows no coordinator. "
+        + (config.bootstrap()
+            ? "A new cluster forms once every node in --cluster is connected and empty"
+            : "A new cluster needs --bootstrap, and a new member needs `quorate member add`");
+  }
+
+  private String describeConnectionFailures(ReplicaStatus status) {
+    Map<String, List<Integer>> nodeIdsByFailure = new TreeMap<>();
+    for (Member member : status.configuration().members()) {
+      String failure = endpoint.findConnectionFailure(member.nodeId());
+      if (failure != null && !driver.getLinks().isConnected(member.nodeId())) {
+        nodeIdsByFailure.computeIfAbsent(failure, _ -> new ArrayList<>()).add(member.nodeId());
+      }
+    }
+    return nodeIdsByFailure.entrySet().stream()
+        .map(entry -> ". Cannot connect to nodes " + entry.getValue() + ": " + entry.getKey())
+        .collect(Collectors.joining());
   }
 
   private NodeStatus.Member describeMember(Member member, ReplicaStatus status) {

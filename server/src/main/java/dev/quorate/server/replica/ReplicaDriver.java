@@ -64,6 +64,8 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private @Nullable ReplicatedTermLog termLog;
   private @Nullable Coordinator coordinator;
   private long nextViewRefreshNanos = System.nanoTime();
+  private boolean wasRecovering;
+  private long recoveredLsn;
 
   ReplicaDriver(
       NodeConfig config,
@@ -111,6 +113,11 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return tracker;
   }
 
+  /** Returns the commit LSN at the end of the last recovery, which waits only for the log. */
+  long getRecoveredLsn() {
+    return recoveredLsn;
+  }
+
   CommitWaiters getCommitWaiters() {
     return commitWaiters;
   }
@@ -133,6 +140,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       nextViewRefreshNanos = nowNanos + VIEW_REFRESH_NANOS;
       ReplicaStatus status = replica.getStatus();
       boolean recovering = status.role() == ReplicaStatus.Role.RECOVERING;
+      if (wasRecovering) {
+        recoveredLsn = status.commitLsn();
+      }
+      wasRecovering = recovering;
       tracker.updateView(
           status.term(),
           recovering ? Member.NO_NODE : status.coordinatorId(),
@@ -319,6 +330,11 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
         addresses.put(member.nodeId(), PeerDirectory.parseAddress(member.address()));
       }
     }
+    LOGGER.info(
+        "the members are {}",
+        configuration.members().stream()
+            .map(member -> member.nodeId() + (member.voter() ? "" : " (learner)"))
+            .toList());
     peerIds.remove(nodeId);
     peerDirectory.setLoggedAddresses(addresses);
     links.setPeers(peerIds);

@@ -96,6 +96,13 @@ class PeerEndpointTest {
     assertThatThrownBy(() -> Hello.decode(hello)).hasMessageContaining("format version 99");
   }
 
+  @Test
+  void refusesAnUnknownChannelKind() {
+    ByteBuf hello =
+        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80).encode().setByte(8, 99);
+    assertThatThrownBy(() -> Hello.decode(hello)).hasMessageContaining("channel of kind 99");
+  }
+
   private void startAcceptor(long clusterId, String secret) throws IOException {
     PeerEndpoint endpoint = endpoints.createEndpoint(1, clusterId, secret);
     endpoint.setAcceptor(

@@ -4,9 +4,7 @@ import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.transaction.TransactionException.Reason;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -36,6 +34,7 @@ public final class Coordinator implements AutoCloseable {
   final RowTable rows = new RowTable();
   final History history;
   final Sequences sequences;
+  final FencedIds fencedIds = new FencedIds();
 
   /** The number of transactions that hold or want a table lock that conflicts with writing. */
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
@@ -50,9 +49,6 @@ public final class Coordinator implements AutoCloseable {
 
   /** Makes validation, the assignment of a sequence number and the append one atomic step. */
   private final Object commitMutex = new Object();
-
-  /** The IDs that {@link #settle} has barred from committing. Guarded by the commit mutex. */
-  private final Set<Long> fencedIds = new HashSet<>();
 
   private volatile @Nullable Drain drain;
   private volatile boolean closed;
@@ -165,8 +161,10 @@ public final class Coordinator implements AutoCloseable {
   }
 
   void addRetentionMark() {
+    long markId = reserveTransactionIds(1);
+    fencedIds.prune(markId, transactions::containsKey);
     try (View view = history.acquireView()) {
-      commitInternal(Payload.COMMIT, OutcomeRetention.addMark(view.rows, reserveTransactionIds(1)));
+      commitInternal(Payload.COMMIT, OutcomeRetention.addMark(view.rows, markId));
     }
   }
 
@@ -208,6 +206,11 @@ public final class Coordinator implements AutoCloseable {
       transactions.put(transactionId, transaction);
       Drain current = drain;
       checkOpen();
+      if (fencedIds.isExpired(transactionId)) {
+        throw new TransactionException(
+            Reason.SERIALIZATION_FAILURE,
+            "transaction " + transactionId + " ran no statement in its first hour");
+      }
       if (current == null) {
         return;
       }
@@ -240,7 +243,7 @@ public final class Coordinator implements AutoCloseable {
     // The first pass leaves only the few commits that arrive meanwhile to the pass under the mutex.
     validate(snapshot);
     synchronized (commitMutex) {
-      if (!fencedIds.isEmpty() && fencedIds.contains(commit.transactionId)) {
+      if (fencedIds.contains(commit.transactionId)) {
         throw createTermEndedException();
       }
       validate(snapshot);

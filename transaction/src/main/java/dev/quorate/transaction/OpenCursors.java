@@ -40,7 +40,13 @@ final class OpenCursors {
       index--;
     }
     RangeReader range = index < 0 ? new RangeReader(from, policy) : idleRanges.remove(index);
-    range.startRange(rows, from, to, reverse);
+    try {
+      range.startRange(rows, from, to, reverse);
+    } catch (RuntimeException | Error e) {
+      // A step toward the range can meet an uncached block, and no list holds the reader now.
+      range.close();
+      throw e;
+    }
     return range;
   }
 

@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
 
-import java.util.Arrays;
+import dev.quorate.storage.rows.Keys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +18,6 @@ final class RangeRead {
     this.predicate = predicate;
   }
 
-  /** Returns the smallest key above {@code key}. */
-  static byte[] getSuccessor(byte[] key) {
-    return Arrays.copyOf(key, key.length + 1);
-  }
-
   /** Narrows the range to what a scan that stopped at {@code lastKey} has consumed. */
   void shrinkTo(byte @Nullable [] lastKey, boolean reverse) {
     if (lastKey == null) {
@@ -30,7 +25,7 @@ final class RangeRead {
     } else if (reverse) {
       from = lastKey;
     } else {
-      to = getSuccessor(lastKey);
+      to = Keys.getSuccessor(lastKey);
     }
   }
 

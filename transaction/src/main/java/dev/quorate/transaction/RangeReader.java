@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.DiskPolicy;
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.storage.rows.RowIterator;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.util.Arrays;
@@ -50,7 +51,7 @@ final class RangeReader {
 
   boolean hasSamePrefix(byte[] otherKey) {
     int mismatch = Arrays.mismatch(runStart, otherKey);
-    return mismatch < 0 || mismatch >= ReadSet.PREFIX_BYTES;
+    return mismatch < 0 || mismatch >= Keys.TABLE_PREFIX_BYTES;
   }
 
   void startRange(RowSnapshot newSnapshot, byte[] from, byte[] newTo, boolean reverse) {
@@ -81,7 +82,7 @@ final class RangeReader {
    */
   private byte @Nullable [] computeSharedEnd() {
     for (int index = Arrays.mismatch(runStart, to) - 1;
-        index >= ReadSet.PREFIX_BYTES - 1;
+        index >= Keys.TABLE_PREFIX_BYTES - 1;
         index--) {
       if (to[index] != (byte) 0xff) {
         byte[] end = Arrays.copyOf(to, index + 1);

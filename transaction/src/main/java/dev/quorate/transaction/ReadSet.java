@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import dev.quorate.storage.rows.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,9 +15,6 @@ import java.util.Map;
 final class ReadSet {
   private static final int MAX_KEY_READS = 16_384;
   private static final int MAX_RANGE_READS = 1_024;
-
-  /** The length of the key prefix that names a table or an index. */
-  static final int PREFIX_BYTES = 5;
 
   private record KeyRead(Key key, long columnMask) {}
 
@@ -115,7 +113,7 @@ final class ReadSet {
     Map<Key, RangeRead> merged = new HashMap<>();
     for (KeyRead read : keyReads) {
       byte[] key = read.key().bytes;
-      merge(merged, key, RangeRead.getSuccessor(key), read.columnMask());
+      merge(merged, key, Keys.getSuccessor(key), read.columnMask());
     }
     for (RangeRead read : rangeReads) {
       merge(merged, read.from, read.to, read.columnMask);
@@ -129,7 +127,7 @@ final class ReadSet {
   private static void merge(Map<Key, RangeRead> merged, byte[] from, byte[] to, long columnMask) {
     RangeRead range =
         merged.computeIfAbsent(
-            new Key(Arrays.copyOf(from, PREFIX_BYTES)),
+            new Key(Arrays.copyOf(from, Keys.TABLE_PREFIX_BYTES)),
             prefix -> new RangeRead(from, to, columnMask, null));
     range.from = Arrays.compareUnsigned(from, range.from) < 0 ? from : range.from;
     range.to = Arrays.compareUnsigned(to, range.to) > 0 ? to : range.to;

@@ -10,21 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction on the coordinator: snapshot reads, locked writes, and validation at commit. */
 final class ReadWriteTransaction extends BaseTransaction {
-  /** Abandons a stale attempt whose plan or output cannot be trusted to go on. */
-  private static final class RerunException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    RerunException() {
-      super(null, null, false, false);
-    }
-  }
-
   private record Savepoint(int writeCount, int lockCount) {}
-
-  private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
-
-  /** A transaction this large waits for the log's backlog before each statement. */
-  private static final long BULK_BYTES = 64 << 10;
 
   /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
   private static final int MAX_INLINE_RELEASE_COUNT = 8_192;
@@ -37,19 +23,10 @@ final class ReadWriteTransaction extends BaseTransaction {
   private final MemoryAccount memory;
   private final WriteSet writes;
   private final SchemaAccess schema;
-  private final SequenceDraws draws = new SequenceDraws();
+  private final StatementRunner statements;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
 
-  /** Null before the first statement and after the end. */
-  private @Nullable Snapshot snapshot;
-
-  /** The quorum round that shows that no later term had begun when the snapshot was taken. */
-  private @Nullable CompletableFuture<?> confirmation;
-
-  private int statementStart;
-  private int operationCount;
-  private boolean rerunForbidden;
   private boolean idRevealed;
   private boolean ended;
 
@@ -61,144 +38,18 @@ final class ReadWriteTransaction extends BaseTransaction {
     locks = new LockOwner(id, lockGroup, coordinator, control, memory);
     writes = new WriteSet(id, coordinator.log, memory);
     schema = new SchemaAccess(coordinator.rows, locks, writes);
+    statements = new StatementRunner(coordinator, this, isolation, writes, memory);
   }
 
   @Override
   public <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
-    while (true) {
-      long firstCursor = cursors.getNextNumber();
-      statementStart = writes.size();
-      rerunForbidden = false;
-      try {
-        startAttempt();
-        T result = attempt.get();
-        cursors.endAttempt();
-        checkNotStale();
-        logStatement();
-        endStatement();
-        return result;
-      } catch (RuntimeException | StackOverflowError e) {
-        cursors.closeFrom(firstCursor);
-        undoTo(statementStart);
-        // An error of a stale attempt may come from its inconsistent reads.
-        boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
-        if (e instanceof WouldBlockException) {
-          discardAttempt();
-          throw e;
-        } else if (rerun && !(e instanceof TransactionException)) {
-          locks.cancelRequest();
-          discardAttempt();
-        } else {
-          failStatement();
-          throw e;
-        }
-      }
-    }
-  }
-
-  private void startAttempt() {
-    if (ended) {
-      throw new IllegalStateException("transaction " + id + " has ended");
-    }
-    if (snapshot != null) {
-      snapshot.startAttempt(!cursors.isEmpty());
-    }
-    control.startAttempt();
-    coordinator.checkOpen();
-    locks.finishWait();
-    if (snapshot == null || memory.getUsedBytes() > BULK_BYTES) {
-      awaitLogCapacity();
-    }
-    if (snapshot == null) {
-      coordinator.admit(id, this);
-      snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
-      snapshot.startAttempt(false);
-    }
-    awaitCleanup(snapshot);
-    if (isolation == Isolation.READ_COMMITTED) {
-      confirmation = null;
-    }
-    writes.expose();
-  }
-
-  /** Makes a long statement wait until earlier large commits have given back their memory. */
-  private void awaitCleanup(Snapshot current) {
-    CompletableFuture<?> cleanup;
-    while (control.isBlocking()
-        && (cleanup = coordinator.history.getCleanupBackpressure()) != null) {
-      control.awaitShared(cleanup);
-      // The snapshot's own view may be what keeps those commits from being pruned.
-      current.requireView(0);
-      current.catchUpIfLagging();
-    }
-  }
-
-  private void awaitLogCapacity() {
-    // The memory of a change exceeds its cost, so this covers a transaction that is staged alone.
-    if (memory.getUsedBytes() > Applier.DEFAULT_MAX_UNSTAGED_COST) {
-      coordinator.awaitStoreCapacity(control);
-    }
-    coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
-  }
-
-  private void logStatement() {
-    while (writes.hasUnloggedChanges()) {
-      writes.logEvent();
-      if (writes.hasUnloggedChanges()) {
-        awaitLogCapacity();
-      }
-    }
-  }
-
-  private void endStatement() {
-    if (snapshot != null) {
-      snapshot.endAttempt(true);
-    }
-    draws.clear();
-    writes.expose();
-    control.endStatement();
-  }
-
-  private void failStatement() {
-    locks.cancelRequest();
-    if (snapshot != null) {
-      snapshot.dependOnAll();
-    }
-    endStatement();
-  }
-
-  private void discardAttempt() {
-    if (snapshot != null) {
-      snapshot.endAttempt(false);
-    }
-    draws.discardAttempt();
-  }
-
-  private void checkNotStale() {
-    if (getSnapshot().isStale()) {
-      throw rerunForbidden ? Snapshot.createSerializationFailure() : new RerunException();
-    }
-  }
-
-  private Snapshot getSnapshot() {
-    return Objects.requireNonNull(snapshot, "no statement is running");
-  }
-
-  private Snapshot startOperation() {
-    control.countWork(1);
-    Snapshot current = getSnapshot();
-    if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {
-      awaitCleanup(current);
-      current.catchUpIfLagging();
-    }
-    return current;
+    checkNotEnded();
+    return statements.runStatement(attempt);
   }
 
   @Override
   public void forbidRerun() {
-    control.requireBlocking();
-    checkNotStale();
-    rerunForbidden = true;
+    statements.forbidRerun();
   }
 
   @Override
@@ -214,20 +65,12 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public @Nullable CompletableFuture<?> getReplyBarrier() {
-    if (snapshot == null) {
-      return null;
-    }
-    if (confirmation == null) {
-      confirmation = coordinator.log.confirmTerm();
-    }
-    Commit dependency = snapshot.getDependency();
-    return Coordinator.joinBarriers(
-        confirmation, dependency == null ? COMPLETED : dependency.durability);
+    return statements.getReplyBarrier();
   }
 
   @Override
   public byte @Nullable [] get(byte[] key, long columnMask) {
-    Snapshot current = startOperation();
+    Snapshot current = statements.startOperation();
     Key hashedKey = new Key(key);
     RowEntry entry = coordinator.rows.find(hashedKey);
     Version own = entry == null ? null : writes.findExposed(entry);
@@ -242,7 +85,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   public void recordScan(
       byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
-    startOperation().recordRange(new RangeRead(from, to, columnMask, predicate));
+    statements.startOperation().recordRange(new RangeRead(from, to, columnMask, predicate));
   }
 
   @Override
@@ -254,7 +97,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   KeyCursor openCursor(
       byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
-    Snapshot current = startOperation();
+    Snapshot current = statements.startOperation();
     Overlay recentCommits =
         current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
     Overlay ownWrites = writes.createOverlay(from, to, reverse);
@@ -270,7 +113,7 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
-    return getSnapshot().getView().rows.estimateKeyCount(from, to);
+    return statements.getSnapshot().getView().rows.estimateKeyCount(from, to);
   }
 
   @Override
@@ -280,8 +123,8 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public void refreshSnapshot() {
-    getSnapshot().advance();
-    getSnapshot().catchUpIfLagging();
+    statements.getSnapshot().advance();
+    statements.getSnapshot().catchUpIfLagging();
   }
 
   @Override
@@ -292,7 +135,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   public byte @Nullable [] lockAndReread(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
-    Snapshot current = startOperation();
+    Snapshot current = statements.startOperation();
     RowEntry entry = locks.acquire(new Key(key), LockModes.of(mode));
     Version newest = entry.newest;
     if (newest != null && writes.isOwn(newest)) {
@@ -321,19 +164,19 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public boolean tryLock(byte[] key, LockMode mode) {
-    startOperation();
+    statements.startOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));
   }
 
   @Override
   public void put(byte[] key, byte[] value, long changedMask) {
-    startOperation();
+    statements.startOperation();
     writes.write(locks.acquire(new Key(key), LockModes.UPDATE), changedMask, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    startOperation();
+    statements.startOperation();
     writes.write(locks.acquire(new Key(key), LockModes.EXCLUSIVE), ColumnMasks.ALL, null);
   }
 
@@ -345,36 +188,31 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   public StorageLoader createLoader() {
     forbidRerun();
-    return new StorageLoader(coordinator, control, getSnapshot(), writes.commit);
+    return new StorageLoader(coordinator, control, statements.getSnapshot(), writes.commit);
   }
 
   @Override
   public boolean isWrittenByStatement(byte[] key) {
-    if (writes.size() == statementStart) {
-      return false;
-    }
-    RowEntry entry = coordinator.rows.find(new Key(key));
-    Version newest = entry == null ? null : entry.newest;
-    return newest != null && writes.isOwn(newest) && newest.index >= statementStart;
+    return statements.hasWritten(key);
   }
 
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
-    if (schema.lockTable(getSnapshot(), tableId, mode)) {
-      checkNotStale();
+    if (schema.lockTable(statements.getSnapshot(), tableId, mode)) {
+      statements.checkNotStale();
     }
   }
 
   @Override
   public long getSchemaVersion() {
-    return schema.getVersion(getSnapshot());
+    return schema.getVersion(statements.getSnapshot());
   }
 
   @Override
   public void lockSchema() {
     schema.lockSchema();
-    getSnapshot().advance();
-    checkNotStale();
+    statements.getSnapshot().advance();
+    statements.checkNotStale();
   }
 
   @Override
@@ -389,20 +227,20 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public long nextSequenceValue(long sequenceId, SequenceRange range) {
-    Sequences.Draw draw = draws.draw(coordinator.sequences, sequenceId, range);
-    getSnapshot().dependOn(draw.reservation());
+    Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, range);
+    statements.getSnapshot().dependOn(draw.reservation());
     return draw.value();
   }
 
   @Override
   public void setSequenceState(long sequenceId, SequenceState state) {
-    draws.clear();
-    getSnapshot().dependOn(coordinator.sequences.setState(sequenceId, state));
+    statements.draws.clear();
+    statements.getSnapshot().dependOn(coordinator.sequences.setState(sequenceId, state));
   }
 
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
-    return coordinator.sequences.getState(sequenceId, getSnapshot());
+    return coordinator.sequences.getState(sequenceId, statements.getSnapshot());
   }
 
   @Override
@@ -460,13 +298,11 @@ final class ReadWriteTransaction extends BaseTransaction {
     undoTo(target.writeCount());
     // What was read under a lock needs validation once the lock is gone.
     locks.releaseRowLocksFrom(
-        target.lockCount(), key -> getSnapshot().recordKey(key, ColumnMasks.ALL));
-    if (snapshot != null) {
-      snapshot.endAttempt(true);
-    }
+        target.lockCount(), key -> statements.getSnapshot().recordKey(key, ColumnMasks.ALL));
+    statements.keepReads();
   }
 
-  private void undoTo(int keptCount) {
+  void undoTo(int keptCount) {
     boolean undoesWrites = writes.size() > keptCount;
     writes.truncate(keptCount);
     if (undoesWrites) {
@@ -476,9 +312,7 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public CompletableFuture<?> commit() {
-    if (ended) {
-      throw new IllegalStateException("transaction " + id + " has ended");
-    }
+    checkNotEnded();
     cursors.closeFrom(0);
     if (!hasEffects() && !writes.hasLoggedEvent()) {
       CompletableFuture<?> barrier = getReplyBarrier();
@@ -489,7 +323,7 @@ final class ReadWriteTransaction extends BaseTransaction {
     try {
       coordinator.commit(
           commit,
-          writes.size() == 0 ? null : snapshot,
+          writes.size() == 0 ? null : statements.getSnapshot(),
           schema.isChanged(),
           writes.encodeCommitRecord(),
           memory.getUsedBytes());
@@ -533,16 +367,19 @@ final class ReadWriteTransaction extends BaseTransaction {
         outcome, CompletableFuture.runAsync(() -> release(undoesWrites), Coordinator.BACKGROUND));
   }
 
+  private void checkNotEnded() {
+    if (ended) {
+      throw new IllegalStateException("transaction " + id + " has ended");
+    }
+  }
+
   private void release(boolean undoesWrites) {
     if (undoesWrites) {
       writes.undo(0);
     }
     locks.releaseAll();
     memory.release();
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-    }
+    statements.close();
     coordinator.remove(id, this);
   }
 }

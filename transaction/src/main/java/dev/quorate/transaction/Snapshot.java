@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.storage.rows.AscendingLookup;
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,7 +148,7 @@ final class Snapshot {
     Version version = entry == null ? null : findCommitted(entry, position);
     // Checked after the chain was read: a view is frozen before its versions are pruned.
     if (view.frozenCommits != null) {
-      List<Version> versions = collectVersions(key, RangeRead.getSuccessor(key), columnMask);
+      List<Version> versions = collectVersions(key, Keys.getSuccessor(key), columnMask);
       return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
     }
     dependOnChanges(version, columnMask);

@@ -95,6 +95,33 @@ class DurabilityTest extends TransactionFixture {
   }
 
   @Test
+  void prunesFencedIdsThatCanNoLongerCommit() {
+    Coordinator coordinator = database.getCoordinator();
+    Transaction unfenced = begin();
+    put(unfenced, 1, 0);
+    Transaction fenced = begin();
+    put(fenced, 2, 0);
+    long unusedId = coordinator.reserveTransactionIds(1);
+    coordinator.settle(fenced.revealId()).join();
+    coordinator.settle(unusedId).join();
+
+    database.advanceUptime(1);
+    assertThat(coordinator.fencedIds.size()).isEqualTo(2);
+    database.advanceUptime(1);
+    assertThat(coordinator.fencedIds.size()).isEqualTo(1);
+
+    Transaction late = coordinator.begin(unusedId, Isolation.SERIALIZABLE, new LockGroup());
+    assertFails(Reason.SERIALIZATION_FAILURE, () -> put(late, 3, 0));
+    late.rollback().join();
+    assertFails(Reason.TERM_ENDED, () -> fenced.commit().join());
+    put(unfenced, 4, 0);
+    unfenced.commit().join();
+    assertThat(readCommittedRows()).containsOnlyKeys(1, 4);
+    database.advanceUptime(1);
+    assertThat(coordinator.fencedIds.size()).isZero();
+  }
+
+  @Test
   void expiresOutcomesAfterRetention() {
     Transaction transaction = begin();
     long transactionId = transaction.revealId();

@@ -8,6 +8,7 @@ import dev.quorate.replication.simulation.Application;
 import dev.quorate.replication.simulation.RowStoreImage;
 import dev.quorate.replication.simulation.SimulatedApplier;
 import dev.quorate.replication.simulation.Simulation;
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.storage.rows.RowSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,7 +96,7 @@ class SimulatedRecoveryTest {
     private Change drawChange() {
       byte[] key = {1, 0, 0, 0, 1, (byte) random.nextInt(KEY_COUNT)};
       if (random.nextInt(50) == 0) {
-        return Change.deleteRange(key, RangeRead.getSuccessor(key));
+        return Change.deleteRange(key, Keys.getSuccessor(key));
       }
       byte[] value = new byte[random.nextInt(1, 80)];
       random.nextBytes(value);

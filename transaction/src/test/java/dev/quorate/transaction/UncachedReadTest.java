@@ -1,10 +1,13 @@
 package dev.quorate.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.Map;
 import java.util.function.Supplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A statement in non-blocking mode never reads a file. */
 class UncachedReadTest extends TransactionFixture {
   private static final int ID = 5_000;
+  private static final int RANGE_STRIDE = 8;
 
   @BeforeEach
   void storeRowsAndEmptyCaches() {
@@ -38,6 +42,41 @@ class UncachedReadTest extends TransactionFixture {
     Transaction transaction = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();
     assertBlocksOnce(
         transaction, () -> scan(transaction, ID, ID + 1, readOnly), Map.of(ID, (long) ID));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void uncachedBlockBetweenAscendingRangesLeaksNoIterator(boolean readOnly) {
+    Transaction transaction = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();
+    int cachedEnd = ID + 10;
+    scan(transaction, ID - 1_000, cachedEnd, false);
+    transaction.setBlocking(false);
+    while (catchThrowable(scanRanges(transaction, cachedEnd, 1)) == null) {
+      cachedEnd++;
+    }
+    // The last range starts three rows into the uncached block, so the step toward it fails.
+    assertThatThrownBy(scanRanges(transaction, cachedEnd + 3 - 50 * RANGE_STRIDE, 51))
+        .isInstanceOfSatisfying(
+            WouldBlockException.class, wait -> assertThat(wait.isDiskRead()).isTrue());
+    transaction.rollback().join();
+
+    // An open iterator would keep the store open, and its directory locked.
+    closeDatabase();
+    assertThatCode(this::openDatabase).doesNotThrowAnyException();
+  }
+
+  private static ThrowingCallable scanRanges(Transaction transaction, int firstId, int rangeCount) {
+    return () ->
+        run(
+            transaction,
+            () -> {
+              for (int id = firstId; id < firstId + rangeCount * RANGE_STRIDE; id += RANGE_STRIDE) {
+                try (KeyCursor cursor =
+                    transaction.scanWithoutValidation(encodeKey(id), encodeKey(id + 1), false)) {
+                  assertThat(cursor.next()).isTrue();
+                }
+              }
+            });
   }
 
   private static void assertBlocksOnce(Transaction transaction, Supplier<?> read, Object expected) {

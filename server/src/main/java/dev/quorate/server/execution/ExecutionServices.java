@@ -28,7 +28,9 @@ public record ExecutionServices(
       Executor eventLoop, Function<Transaction, T> query) {
     Transaction transaction = database.beginReadOnly(Isolation.SERIALIZABLE);
     transaction.setBlocking(false);
-    return runQuery(transaction, eventLoop, query)
+    // Composed, so that a refusal by the worker pool also ends the transaction.
+    return CompletableFuture.completedFuture(transaction)
+        .thenCompose(_ -> runQuery(transaction, eventLoop, query))
         .whenComplete((_, _) -> {
           var _ = transaction.rollback();
         });

@@ -1,5 +1,7 @@
 package dev.quorate.storage.rows;
 
+import static dev.quorate.storage.rows.Keys.TABLE_PREFIX_BYTES;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,9 +19,6 @@ import org.rocksdb.Slice;
  * <p>One thread uses a lookup, and closes it before the snapshot.
  */
 public final class AscendingLookup implements AutoCloseable {
-  /** The length of the key prefix that names a table or an index. */
-  private static final int PREFIX_BYTES = 5;
-
   private static final int MAX_ITERATOR_COUNT = 16;
 
   /** A seek costs about ten point reads, so it is repeated only after this many. */
@@ -28,16 +27,22 @@ public final class AscendingLookup implements AutoCloseable {
   private static final int MAX_STEPS_PER_READ = 4;
 
   private final RowSnapshot snapshot;
-  private final RowSnapshot.Layers layers;
   private final List<Position> positions = new ArrayList<>();
+
+  /** Identifies the layers that {@link #positions} are in, without keeping their write buffers. */
+  private @Nullable StoredSnapshot base;
 
   public AscendingLookup(RowSnapshot snapshot) {
     this.snapshot = snapshot;
-    layers = snapshot.getLayers();
   }
 
   public byte @Nullable [] get(byte[] key) {
-    Position position = findPosition(key);
+    RowSnapshot.Layers layers = snapshot.getLayers();
+    if (layers.base() != base) {
+      close();
+      base = layers.base();
+    }
+    Position position = findPosition(key, layers);
     if (position == null || !position.tryMoveTo(key)) {
       return snapshot.get(key);
     }
@@ -62,23 +67,23 @@ public final class AscendingLookup implements AutoCloseable {
     positions.clear();
   }
 
-  private @Nullable Position findPosition(byte[] key) {
+  private @Nullable Position findPosition(byte[] key, RowSnapshot.Layers layers) {
     for (Position position : positions) {
       if (position.covers(key)) {
         return position;
       }
     }
-    if (key.length < PREFIX_BYTES || positions.size() == MAX_ITERATOR_COUNT) {
+    if (key.length < TABLE_PREFIX_BYTES || positions.size() == MAX_ITERATOR_COUNT) {
       return null;
     }
-    positions.add(new Position(Arrays.copyOf(key, PREFIX_BYTES)));
+    positions.add(new Position(Arrays.copyOf(key, TABLE_PREFIX_BYTES), layers));
     return positions.getLast();
   }
 
   /** Returns the next prefix. The first byte of a key is never 0xFF, so there is one. */
-  private static byte[] getSuccessor(byte[] prefix) {
+  private static byte[] getNextPrefix(byte[] prefix) {
     byte[] successor = prefix.clone();
-    int index = PREFIX_BYTES - 1;
+    int index = TABLE_PREFIX_BYTES - 1;
     while (++successor[index] == 0) {
       index--;
     }
@@ -92,7 +97,7 @@ public final class AscendingLookup implements AutoCloseable {
     final RocksIterator iterator;
 
     /** Where the previous key was in each run of the write buffer. */
-    final int[] runIndexes = new int[layers.runs().length];
+    final int[] runIndexes;
 
     /**
      * No key is stored from here up to {@link #storedKey}. Null if the iterator has no position.
@@ -104,15 +109,16 @@ public final class AscendingLookup implements AutoCloseable {
 
     int unansweredCount = READS_PER_SEEK - 1;
 
-    Position(byte[] prefix) {
+    Position(byte[] prefix, RowSnapshot.Layers layers) {
       this.prefix = prefix;
-      upperBound = new Slice(getSuccessor(prefix));
+      runIndexes = new int[layers.runs().length];
+      upperBound = new Slice(getNextPrefix(prefix));
       iterator = snapshot.createSkipLimitedIterator(layers.base(), upperBound);
     }
 
     boolean covers(byte[] key) {
-      return key.length >= PREFIX_BYTES
-          && Arrays.equals(prefix, 0, PREFIX_BYTES, key, 0, PREFIX_BYTES);
+      return key.length >= TABLE_PREFIX_BYTES
+          && Arrays.equals(prefix, 0, TABLE_PREFIX_BYTES, key, 0, TABLE_PREFIX_BYTES);
     }
 
     /** Returns whether {@link #storedKey} is now the first stored key at or above {@code key}. */

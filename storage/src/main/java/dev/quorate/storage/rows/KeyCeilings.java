@@ -1,6 +1,6 @@
 package dev.quorate.storage.rows;
 
-import static dev.quorate.storage.rows.RowStoreOptions.TABLE_PREFIX_BYTES;
+import static dev.quorate.storage.rows.Keys.TABLE_PREFIX_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;

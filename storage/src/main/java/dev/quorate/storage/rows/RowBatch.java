@@ -105,7 +105,7 @@ public final class RowBatch {
   /** Passes the highest key that the batch puts in each table or index, and some staged keys. */
   void forEachLastPutOfTable(Consumer<byte[]> action) {
     stagedSegments.forEach(segment -> segment.lastPuts.forEach(action));
-    int shift = (Long.BYTES - RowStoreOptions.TABLE_PREFIX_BYTES) * Byte.SIZE;
+    int shift = (Long.BYTES - Keys.TABLE_PREFIX_BYTES) * Byte.SIZE;
     long lastPrefix = -1;
     for (int index = writes.size() - 1; index >= 0; index--) {
       Write write = writes.get(index);

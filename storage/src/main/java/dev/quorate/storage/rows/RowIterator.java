@@ -1,6 +1,5 @@
 package dev.quorate.storage.rows;
 
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -119,9 +118,7 @@ public final class RowIterator implements AutoCloseable {
       stored.close();
       openCursors(
           layers,
-          key == null || reverse
-              ? snapshot.skipEmptyPrefix(from)
-              : Arrays.copyOf(key, key.length + 1),
+          key == null || reverse ? snapshot.skipEmptyPrefix(from) : Keys.getSuccessor(key),
           key != null && reverse ? key : to);
     }
     return layers.runs();

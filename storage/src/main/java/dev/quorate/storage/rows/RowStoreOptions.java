@@ -40,11 +40,8 @@ final class RowStoreOptions implements AutoCloseable {
           CompressionType.LZ4_COMPRESSION,
           CompressionType.ZSTD_COMPRESSION);
 
-  /** The length of the key prefix that names a table or an index. */
-  static final int TABLE_PREFIX_BYTES = 5;
-
   private final SstPartitionerFactory partitioner =
-      new SstPartitionerFixedPrefixFactory(TABLE_PREFIX_BYTES);
+      new SstPartitionerFixedPrefixFactory(Keys.TABLE_PREFIX_BYTES);
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
 

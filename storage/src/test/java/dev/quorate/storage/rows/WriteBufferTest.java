@@ -368,4 +368,26 @@ class WriteBufferTest {
       }
     }
   }
+
+  @Test
+  void idleLookupDoesNotKeepADrainedBuffer() {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      byte[] firstKey = {1, 0, 0, 0, 1, 1};
+      byte[] secondKey = {1, 0, 0, 0, 1, 2};
+      RowBatch batch = new RowBatch();
+      batch.put(firstKey, encodeInt(1));
+      batch.put(secondKey, encodeInt(2));
+      store.write(batch);
+      var pages = new WeakReference<>(store.pipeline.getRuns()[0].pages);
+      try (RowSnapshot snapshot = store.createSnapshot();
+          AscendingLookup lookup = new AscendingLookup(snapshot)) {
+        assertThat(lookup.get(firstKey)).isEqualTo(encodeInt(1));
+        store.flush();
+        System.gc();
+
+        assertThat(pages.get()).isNull();
+        assertThat(lookup.get(secondKey)).isEqualTo(encodeInt(2));
+      }
+    }
+  }
 }

@@ -36,6 +36,7 @@ public final class LiteralNormalizer {
   private int suspendedDepth = NOT_SUSPENDED;
 
   private boolean expectsOperand;
+  private boolean followsDistinct;
 
   /** The index of a prefix minus sign that is the previous token, or -1. */
   private int signStart = -1;
@@ -124,7 +125,10 @@ public final class LiteralNormalizer {
     }
     signStart = isSign ? lexer.getStart() : -1;
     if (kind == Kind.WORD) {
-      suspendIf(isWord("by") || isWord("distinct") || isWord("conflict"));
+      suspendIf(isWord("by") || isWord("conflict"));
+      if (followsDistinct && isWord("on")) {
+        suspendedDepth = Math.min(suspendedDepth, depth + 1);
+      }
       if (depth == 0 && isWord("do")) {
         suspendedDepth = NOT_SUSPENDED;
       }
@@ -145,6 +149,7 @@ public final class LiteralNormalizer {
     } else {
       expectsOperand = kind == Kind.OPERATOR || isCharacter(',') || isCharacter('[');
     }
+    followsDistinct = isWord("distinct");
   }
 
   private void suspendIf(boolean condition) {

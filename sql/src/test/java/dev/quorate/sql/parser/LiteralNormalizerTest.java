@@ -19,6 +19,8 @@ class LiteralNormalizerTest {
           SELECT a-1 FROM t WHERE b BETWEEN 2 AND'3' LIMIT 4 | SELECT a - $1 FROM t WHERE b BETWEEN $2 AND $3 LIMIT 4 | 1 2 3
           SELECT 5, (SELECT a, b ORDER BY 1, 2), 6 GROUP BY (1), 2 | SELECT $1, (SELECT a, b ORDER BY 1, 2), $2 GROUP BY (1), 2 | 5 6
           SELECT 1, (SELECT DISTINCT ON (1) a) | SELECT $1, (SELECT DISTINCT ON (1) a) | 1
+          SELECT DISTINCT ON (1, (2), 3) a, 4 WHERE b = 5 | SELECT DISTINCT ON (1, (2), 3) a, $1 WHERE b = $2 | 4 5
+          SELECT DISTINCT a WHERE a IS DISTINCT FROM b AND c = 2 ORDER BY 1 | SELECT DISTINCT a WHERE a IS DISTINCT FROM b AND c = $1 ORDER BY 1 | 2
           SELECT -1::text, date 'x' WHERE a LIKE 'b%' | SELECT -$1::text, date 'x' WHERE a LIKE 'b%' | 1
           INSERT INTO t VALUES (1) ON CONFLICT (a) WHERE b = 2 DO UPDATE SET c = 3 | INSERT INTO t VALUES ($1) ON CONFLICT (a) WHERE b = 2 DO UPDATE SET c = $2 | 1 3
           """)

@@ -1,6 +1,7 @@
 package dev.quorate.sql.codec;
 
 import dev.quorate.sql.type.DataType;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -48,6 +49,21 @@ public final class KeyCodec {
     throw new IllegalArgumentException("keyPrefix has no byte below 0xFF");
   }
 
+  /** Returns the mean of two keys as base-256 fractions, with no trailing zero. */
+  public static byte[] findMiddle(byte[] from, byte[] to) {
+    int length = Math.max(from.length, to.length) + 1;
+    BigInteger sum =
+        new BigInteger(1, Arrays.copyOf(from, length))
+            .add(new BigInteger(1, Arrays.copyOf(to, length)));
+    // The bit above the top byte keeps leading zeros in the array.
+    byte[] digits = sum.shiftRight(1).setBit(Byte.SIZE * length).toByteArray();
+    int end = digits.length;
+    while (end > 1 && digits[end - 1] == 0) {
+      end--;
+    }
+    return Arrays.copyOfRange(digits, 1, end);
+  }
+
   /** Encodes one value for each column. */
   public byte[] encode(Object[] values) {
     return encode(values, columns.length);
@@ -88,6 +104,15 @@ public final class KeyCodec {
       values[index] = readColumn(input, columns[index]);
     }
     return values;
+  }
+
+  /** Returns the prefix of {@code key} that ends with its first {@code columnCount} columns. */
+  public byte[] truncate(byte[] key, int columnCount) {
+    ByteReader input = new ByteReader(key, prefix.length);
+    for (int index = 0; index < columnCount; index++) {
+      readColumn(input, columns[index]);
+    }
+    return Arrays.copyOf(key, input.position);
   }
 
   private ByteWriter writeColumns(Object[] values, int columnCount) {

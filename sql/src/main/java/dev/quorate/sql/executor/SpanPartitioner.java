@@ -1,7 +1,7 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.transaction.KeyReader;
-import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +72,7 @@ final class SpanPartitioner {
   }
 
   private boolean tryBisect(Piece piece) {
-    byte[] middle = findMiddle(piece.span.from(), piece.span.to());
+    byte[] middle = KeyCodec.findMiddle(piece.span.from(), piece.span.to());
     if (Arrays.compareUnsigned(piece.span.from(), middle) >= 0
         || Arrays.compareUnsigned(middle, piece.span.to()) >= 0) {
       return false;
@@ -87,21 +87,6 @@ final class SpanPartitioner {
     pieces.addFirst(isReverse ? lowerPiece : upperPiece);
     pieces.addFirst(isReverse ? upperPiece : lowerPiece);
     return true;
-  }
-
-  /** Returns the mean of two keys as base-256 fractions, with no trailing zero. */
-  private static byte[] findMiddle(byte[] from, byte[] to) {
-    int length = Math.max(from.length, to.length) + 1;
-    BigInteger sum =
-        new BigInteger(1, Arrays.copyOf(from, length))
-            .add(new BigInteger(1, Arrays.copyOf(to, length)));
-    // The bit above the top byte keeps leading zeros in the array.
-    byte[] digits = sum.shiftRight(1).setBit(Byte.SIZE * length).toByteArray();
-    int end = digits.length;
-    while (end > 1 && digits[end - 1] == 0) {
-      end--;
-    }
-    return Arrays.copyOfRange(digits, 1, end);
   }
 
   /** Joins adjacent spans, so that each partition opens few iterators. */

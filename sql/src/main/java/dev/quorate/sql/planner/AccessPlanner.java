@@ -42,6 +42,8 @@ final class AccessPlanner {
   private final Map<Scalar, Double> measuredSelectivities = new HashMap<>();
   private final Set<BoundTable> unvalidatedTables = new HashSet<>();
   private boolean hasScans;
+  private boolean hasJoin;
+  private boolean usesTableSizes;
 
   AccessPlanner(Planner planner, QueryContext context, Planner.IndexBinder indexBinder) {
     this.planner = planner;
@@ -53,6 +55,11 @@ final class AccessPlanner {
   /** Makes the scans of {@code table} record no reads, for SKIP LOCKED. */
   void skipValidation(BoundTable table) {
     unvalidatedTables.add(table);
+  }
+
+  /** Records that the statement joins, if only a table to a function or a list of values. */
+  void recordJoin() {
+    hasJoin = true;
   }
 
   boolean hasEstimatedSizes() {
@@ -74,6 +81,11 @@ final class AccessPlanner {
     }
     hasScans = true;
     measureMatches(matches);
+    if (hasJoin
+        || planner.slots.hasSeveralTables()
+        || matches.stream().filter(IndexMatch::isBounded).count() > 1) {
+      refineGuesses(matches);
+    }
     List<AccessPath> paths =
         matches.stream().map(match -> createPath(table, List.of(match), request)).toList();
     AccessPath.reconcileRowCounts(paths);
@@ -117,6 +129,20 @@ final class AccessPlanner {
                 1.0 / conjunctCount);
         match.usedConjuncts.forEach(
             conjunct -> measuredSelectivities.merge(conjunct, share, Math::max));
+      }
+    }
+  }
+
+  /** Improves the estimates of the unmeasured ranges that compete with another range or table. */
+  private void refineGuesses(List<IndexMatch> matches) {
+    usesTableSizes = true;
+    for (IndexMatch match : matches) {
+      match.compareWith(matches);
+      if (match.hasPrefix() && !match.isUnique()) {
+        if (planner.getCustomOptions() != null && !planner.isOverBudget()) {
+          IndexSample.refresh(match.index, context.getReader());
+        }
+        match.sample = IndexSample.find(match.index);
       }
     }
   }
@@ -220,7 +246,7 @@ final class AccessPlanner {
 
   private double estimateRowCount(BoundTable table) {
     boolean isCustom = planner.getCustomOptions() != null;
-    return isCustom || planner.slots.hasSeveralTables()
+    return isCustom || usesTableSizes || planner.slots.hasSeveralTables()
         ? sizes.estimateRowCount(table, isCustom)
         : SINGLE_TABLE_ROWS;
   }

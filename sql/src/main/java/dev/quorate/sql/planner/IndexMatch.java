@@ -31,6 +31,11 @@ final class IndexMatch {
   /** The share of the index within the bounds, if the row store has been asked for it. */
   OptionalDouble measuredSelectivity = OptionalDouble.empty();
 
+  @Nullable IndexSample sample;
+
+  /** Matches of other indexes whose bounds enforce at least what these do. */
+  private List<IndexMatch> subsetMatches = List.of();
+
   private final List<Scalar> conjuncts;
   private final BitSet tableSlots;
   private final List<@Nullable Scalar> prefix = new ArrayList<>();
@@ -117,8 +122,29 @@ final class IndexMatch {
     }
   }
 
+  /** Makes the guess consistent with those of the other {@code matches} of the same scan. */
+  void compareWith(List<IndexMatch> matches) {
+    if (isBounded() && !isUnique()) {
+      subsetMatches = matches.stream().filter(this::containsRowsOf).toList();
+    }
+  }
+
+  private int countConditions() {
+    return usedConjuncts.size() + index.predicate().size();
+  }
+
+  private boolean containsRowsOf(IndexMatch other) {
+    return !other.equals(this)
+        && other.usedConjuncts.containsAll(usedConjuncts)
+        && other.index.predicate().containsAll(index.predicate());
+  }
+
+  boolean hasPrefix() {
+    return !prefix.isEmpty();
+  }
+
   boolean isBounded() {
-    return !prefix.isEmpty() || lower != null || upper != null;
+    return hasPrefix() || lower != null || upper != null;
   }
 
   /** Returns whether each span is one whole key of a unique index. */
@@ -147,6 +173,13 @@ final class IndexMatch {
   double estimateEntryCount(double tableRowCount) {
     double guess = guessEntryCount(tableRowCount);
     if (measuredSelectivity.isEmpty()) {
+      // Choosing a narrower index wrongly costs a constant factor, and a wider one any amount.
+      for (IndexMatch subset : subsetMatches) {
+        double share =
+            subset.countConditions() > countConditions() ? Costs.EQUALITY_SELECTIVITY : 1;
+        double impliedCount = subset.guessEntryCount(tableRowCount) / share;
+        guess = Math.max(guess, Math.min(impliedCount, tableRowCount));
+      }
       return guess;
     }
     // A range within one block of a file measures as empty.
@@ -168,6 +201,12 @@ final class IndexMatch {
       } else {
         entryCount = Math.min(entryCount / 2, Costs.MAX_DUPLICATES);
       }
+    }
+    if (sample != null) {
+      // The limit keeps the index ahead of a full scan, since a parameter may be a rare value.
+      double maxCount = Math.min(tableRowCount / 10, Costs.OPEN_RANGE_ROWS) / estimateSpanCount();
+      entryCount =
+          Math.max(entryCount, Math.min((double) sample.getEntryCount(prefix.size()), maxCount));
     }
     if (lower != null || upper != null) {
       boolean isClosed = lower != null && upper != null;

@@ -94,6 +94,9 @@ final class JoinPlanner {
   }
 
   Plan plan() {
+    if (graph.members.size() > 1) {
+      planner.access.recordJoin();
+    }
     List<Prefix> starts = listExtensions(null);
     starts.sort(Comparator.comparingDouble(this::estimateWork));
     Plan best = null;

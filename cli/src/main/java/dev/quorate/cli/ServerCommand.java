@@ -134,6 +134,7 @@ final class ServerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());
+      spec.commandLine().getErr().println("the parent process has exited");
     } else {
       Thread.currentThread().join();
     }

@@ -195,7 +195,6 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     LOGGER.info("stopping node {}", config.nodeId());
-    LOGGER.info("stopping on request");
     closed = true;
     waitingReason = "stopping";
     NodeRuntime current = runtime;

@@ -1,7 +1,8 @@
 # Operator trial
 
-A model-run trial of the release archive, outside the checkout, in two parts. The first used the
-manual alone. The second took its steps from the manual, but came after reading parts of the source.
+Two model-run trials of the release archive, outside the checkout. [The second](#second-trial) is at the end.
+
+The first trial had two parts. One used the manual alone. The other took its steps from the manual, but came after reading parts of the source.
 An interrupted demo, the systemd unit and separate machines were not tried.
 
 ## What worked
@@ -72,3 +73,61 @@ any directory with only known names would accept one that holds just someone's `
 `lock` file is created first, so a directory is accepted if it has that and only known names, or has
 `node-id` with `lock` or `metadata`. `lost+found` is ignored. An unrelated directory that an earlier
 build has already claimed is still accepted.
+
+## Second trial
+
+This one used only the archive of commit 891bbe2, its manual and `--help`; the source and the notes above
+were read afterwards. Five nodes ran on separate loopback addresses with `--memory 1g`, both secrets and a
+certificate. The ledger had 50,000 shipments, and 20 clients offered 300 transactions a second. The 14 cores
+had a load average of 80 to 125 from other work, so the times say little: write p99 reached 12 s in one run, and a
+5 s run on cold restored nodes left 695 transactions queued. systemd and separate machines were again not tried.
+
+| Step | Result |
+|---|---|
+| `bin/quorate demo` from a fresh clone | Passed, with an outage of 163 ms |
+| Under load with `sslmode=verify-full`: backup, `verify`, `member replace 3 6`, and a restart of all five in turn | 48,132 writes, none failed or missing; longest outage 723 ms |
+| Restore of three nodes, with two empty | Five equal checksums, and the invariants held |
+| Rolling upgrade from 0.1.0 under load, with a coordinator of each version, and one node taken back once | 40,841 writes, none failed or missing; longest outage 887 ms. Checksums were equal across versions, and `pg_dump` of two more tables and a view was unchanged |
+| Restore of a backup that a node of 0.1.0 had served | The invariants held |
+| The libpq and node-postgres examples and the JDBC wrapper, with SIGKILL of a node | 500 rows each, exactly |
+| After the fixes (a5c0e0d): all five upgraded, then all five taken back to 0.1.0, under load | 48,058 writes, none failed or missing; longest outage 1,105 ms; equal checksums after each pass |
+
+These mistakes were refused with a message that names the cause: a port in use, a data directory that is in use,
+another node's, a backup or unrelated, a restore over live data, a wrong or missing password, the wrong port for
+`status`, and a `--cluster-id` of another backup. No mistake lost data.
+
+| Finding | Change |
+|---|---|
+| The build called itself 0.1.0, and nothing showed which nodes were upgraded | It is 0.2.0-SNAPSHOT, in `status`, `/status`, a metric and the first log line |
+| A missing `--bootstrap`, a wrong secret and a forgotten `--cluster-id` all gave one reason, which advised `recover --trust-disk` | An empty node says what it waits for, and a node without a coordinator lists each peer's connection error |
+| A new node was ready with an applied LSN of 262 and a commit LSN of 99,056 | It is ready once it has applied what was committed when its recovery ended |
+| On the busy host, a node logged nothing in its first 12 s. It never logged a stop or a change of members | One line each |
+| A removed node reported a silent coordinator | `status` says that it is not a member |
+| `member add 7` with the address of node 2 succeeded, because the log has no address for an original member | It is refused |
+| `member replace` printed the same line for a learner that was down as for one that was behind | It prints the address that does not answer, or the lag |
+| `restore` of a truncated backup left files, so the next attempt got "not empty" | It checks the backup first |
+| A truncated manifest gave a JSON parser's message | It names the file |
+| Unusable TLS files exited with 1, which systemd restarts, and a missing key was called invalid | Exit code 2, and the real cause |
+| `RetryLoop.java` had no way to take a password, retried for 30 s and hid the error. No example named its table | It reads `PGPASSWORD`; each names the table |
+| Nodes of 0.1.0 blamed the cluster secret for "Index 5 out of bounds" during the upgrade | The changelog quotes it. An unknown channel kind now has its own message, and only TLS errors get that hint |
+| Every command needed the five hosts again | `QUORATE_HOSTS` |
+| The manual lacked certificates, firewall ports, the upgrade commands, the way back, and what to update after a replacement. It gave the old divisor of a `pid` | Added or corrected |
+
+Reading the source added two. `backup` and `restore` refused the root of a new file system, for its `lost+found`.
+And the command's jar had the version in its name, so a release unpacked over 0.1.0 would have had two on its
+class path, in no defined order. The name is now fixed, and the launcher puts it first.
+
+### Options that were rejected
+
+- **Deleting the target after a failed restore** saves one read of the backup. But a supervisor can start a node
+  in that directory between the check and the failure, and the clean-up would delete live data.
+- **Not ready whenever the apply lag is large.** Every follower lags after a large commit, so a load balancer
+  would drop four nodes at once. The check therefore covers only recovery. A node that restarts with a proven
+  disk is ready at once (one was seen 10,000 events behind), and the manual says to watch its applied LSN.
+
+### Not changed
+
+- Sessions on a removed node wait 5 s for 57P03, because the protocol does not tell a node of its removal. That
+  explained the longest wait of a client, 5.4 s, for which the first guess had been a restarted node: a run with only
+  the replacement had four such errors, one for each client of that node. The manual says to stop the node at once.
+- The warning that "not every replica computed a checksum" appeared again, when a node stopped right after `verify`.

@@ -1,5 +1,6 @@
 package dev.quorate.cluster.faults;
 
+import dev.quorate.cluster.faults.Workload.ClientMix;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,9 @@ public final class FaultCampaign implements Callable<Integer> {
 
   @Option(names = "--faults", split = ",", description = "The faults of each run.")
   List<Fault> faults = List.of(Fault.values());
+
+  @Option(names = "--clients", description = "One of ${COMPLETION-CANDIDATES}.")
+  ClientMix mix = ClientMix.LISTS;
 
   @Option(names = "--output-directory", description = "Keeps the files of the runs that fail.")
   Path outputDirectory = Path.of("cluster-tests/target/faults");
@@ -72,7 +76,7 @@ public final class FaultCampaign implements Callable<Integer> {
       Collections.shuffle(shuffledFaults, new SplittableRandom(seed));
       Files.createDirectories(outputDirectory);
       Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
-      FaultRun run = FaultRun.execute(directory, seed, shuffledFaults);
+      FaultRun run = FaultRun.execute(directory, seed, mix, shuffledFaults);
       addResult(seed, run);
       if (run.failure().isEmpty()) {
         DurableFiles.deleteRecursively(directory);

@@ -2,6 +2,7 @@ package dev.quorate.cluster.faults;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.History.Round;
+import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -30,11 +31,11 @@ record FaultRun(Path directory, History history, String failure) {
   }
 
   /** The seed fixes the choices of faults and clients, but not the scheduling of processes. */
-  static FaultRun execute(Path directory, long seed, List<Fault> faults)
+  static FaultRun execute(Path directory, long seed, ClientMix mix, List<Fault> faults)
       throws IOException, InterruptedException {
     return recordAndCheck(
         directory,
-        history -> recordHistory(directory, new SplittableRandom(seed), faults, history));
+        history -> recordHistory(directory, new SplittableRandom(seed), mix, faults, history));
   }
 
   static FaultRun recordAndCheck(Path directory, Recorder recorder)
@@ -55,7 +56,7 @@ record FaultRun(Path directory, History history, String failure) {
   }
 
   private static void recordHistory(
-      Path directory, SplittableRandom seeds, List<Fault> faults, History history)
+      Path directory, SplittableRandom seeds, ClientMix mix, List<Fault> faults, History history)
       throws IOException, InterruptedException, SQLException {
     FaultShim shim = new FaultShim(directory, NODE_COUNT);
     try (PeerNetwork network = new PeerNetwork();
@@ -64,7 +65,7 @@ record FaultRun(Path directory, History history, String failure) {
       Workload workload = new Workload(addresses, history, seeds.split());
       FaultInjector injector = new FaultInjector(cluster, network, shim, workload, history, seeds);
       try (workload) {
-        workload.start();
+        workload.start(mix);
         for (Fault fault : faults) {
           logRound(directory, history, injector.runRound(fault));
         }

@@ -3,6 +3,7 @@ package dev.quorate.cluster.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cluster.faults.History.Round;
+import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ class FaultsIT {
   @Test
   void keepsPromisesThroughCrashesPausesAndPartitions() throws Exception {
     assertPromisesKept(
+        ClientMix.LISTS,
         Fault.KILL_COORDINATOR_AND_FOLLOWER,
         Fault.PAUSE_FOLLOWERS,
         Fault.PAUSE_COORDINATOR,
@@ -32,6 +34,7 @@ class FaultsIT {
   @Test
   void keepsPromisesThroughDiskAndClockFaults() throws Exception {
     assertPromisesKept(
+        ClientMix.LISTS,
         Fault.STALL_COORDINATOR_DISK,
         Fault.STALL_THREE_SYNCS,
         Fault.JUMP_CLOCKS,
@@ -42,8 +45,14 @@ class FaultsIT {
         Fault.REBOOT_ALL);
   }
 
-  private void assertPromisesKept(Fault... faults) throws Exception {
-    FaultRun run = FaultRun.execute(directory, SEED, List.of(faults));
+  @Test
+  void keepsPromisesOfOtherFeaturesThroughFailoversAndHandovers() throws Exception {
+    assertPromisesKept(
+        ClientMix.FEATURES, Fault.PAUSE_COORDINATOR, Fault.SWITCH_OVER, Fault.KILL_COORDINATOR);
+  }
+
+  private void assertPromisesKept(ClientMix mix, Fault... faults) throws Exception {
+    FaultRun run = FaultRun.execute(directory, SEED, mix, List.of(faults));
 
     assertThat(run.failure()).as("the run in %s", directory).isEmpty();
     assertThat(run.history().rounds)

@@ -163,15 +163,19 @@ final class RecordingSession implements AutoCloseable {
     Timing.sleepMillis(RECONNECT_DELAY_MILLIS);
   }
 
-  void append(long key, long element) throws SQLException {
-    operations.add(new Append(key, element));
-    execute(APPEND, key, element + ",");
+  void append(Append append) throws SQLException {
+    operations.add(append);
+    sendAppend(APPEND, append);
   }
 
-  void appendAndRead(long key, long element) throws SQLException {
-    operations.add(new Append(key, element));
-    String elements = execute(APPEND + " RETURNING elements", key, element + ",");
-    operations.add(new Read(key, parseList(Objects.requireNonNullElse(elements, ""))));
+  void appendAndRead(Append append) throws SQLException {
+    operations.add(append);
+    String elements = sendAppend(APPEND + " RETURNING elements", append);
+    operations.add(new Read(append.key(), parseList(Objects.requireNonNullElse(elements, ""))));
+  }
+
+  private @Nullable String sendAppend(String sql, Append append) throws SQLException {
+    return execute(sql, append.key(), append.element() + ",");
   }
 
   /** Sends all the appends before one Sync. */
@@ -188,9 +192,9 @@ final class RecordingSession implements AutoCloseable {
   }
 
   /** Appends an element and rolls it back. It is not recorded, so any read of it is a violation. */
-  void appendAndRollBack(long key, long element) throws SQLException {
+  void appendAndRollBack(Append append) throws SQLException {
     Savepoint savepoint = getConnection().setSavepoint();
-    execute(APPEND, key, element + ",");
+    sendAppend(APPEND, append);
     getConnection().rollback(savepoint);
   }
 

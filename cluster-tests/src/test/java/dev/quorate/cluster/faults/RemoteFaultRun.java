@@ -3,6 +3,7 @@ package dev.quorate.cluster.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.cli.local.StatusClient;
+import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -49,6 +50,9 @@ final class RemoteFaultRun implements Callable<Integer> {
   @Option(names = "--seed", description = "The seed of the clients.")
   long seed = 1;
 
+  @Option(names = "--clients", description = "One of ${COMPLETION-CANDIDATES}.")
+  ClientMix mix = ClientMix.LISTS;
+
   @Option(names = "--output-directory", description = "Receives rounds.log and history.log.")
   Path outputDirectory = Path.of("cluster-tests/target/faults/remote");
 
@@ -79,7 +83,7 @@ final class RemoteFaultRun implements Callable<Integer> {
             pollers.scheduleWithFixedDelay(
                 () -> pollTerm(address), 0, TERM_POLL_MILLIS, TimeUnit.MILLISECONDS);
       }
-      workload.start();
+      workload.start(mix);
       System.out.println("The clients are running.");
       Thread.sleep(Duration.ofSeconds(durationSeconds));
       workload.waitForProgress(Set.of());

@@ -31,12 +31,13 @@ record SqlAddresses(List<String> addresses, String properties) {
 
   /**
    * Returns the URL of a node or of {@link Attempt#WRAPPER}. The socket timeout of a direct client
-   * exceeds every pause, so it records what its node answers on waking.
+   * exceeds every pause, so it records what its node answers on waking. TCP keep-alive tells it
+   * sooner of a node that lost power and rebooted.
    */
   String getUrl(int nodeId) {
     return nodeId == Attempt.WRAPPER
         ? "jdbc:quorate://%s/quorate?%s".formatted(joinAddresses(), properties)
-        : "jdbc:postgresql://%s/quorate?%s&socketTimeout=30"
+        : "jdbc:postgresql://%s/quorate?%s&socketTimeout=30&tcpKeepAlive=true"
             .formatted(addresses.get(nodeId - 1), properties);
   }
 

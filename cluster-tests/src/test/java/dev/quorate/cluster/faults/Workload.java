@@ -31,15 +31,17 @@ final class Workload implements AutoCloseable {
   private static final int STATEMENT_TIMEOUT_MILLIS = 10;
   private static final int TEMPORARY_READ_COUNT = 200;
   private static final int BATCH_STATEMENT_DELAY_MILLIS = 100;
-  private static final int ACTIVE_KEY_COUNT = 12;
-  private static final int ELEMENTS_PER_KEY = 24;
 
   private final SqlAddresses addresses;
   private final History history;
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
-  private final AtomicLong lastElement = new AtomicLong();
+  private final KeyWindow writerKeys = new KeyWindow(0);
+
+  /** Separate from {@link #writerKeys}, since a writer's conflicts count toward its outage. */
+  private final KeyWindow featureKeys = new KeyWindow(1_000_000_000);
+
   private final AtomicLong lastIdempotencyKey = new AtomicLong();
 
   /** By client ID, when the latest acknowledged write of a writer began. */
@@ -50,6 +52,14 @@ final class Workload implements AutoCloseable {
   private volatile @Nullable String latestTransactionId;
   private volatile @Nullable String latestUncertainTransactionId;
   private volatile boolean stopped;
+
+  /** Each mix has the batch client. Both at once would starve five nodes on two cores. */
+  enum ClientMix {
+    /** Writers and readers of lists, on each node and through the wrapper. */
+    LISTS,
+    /** On each node, one writer of lists and the clients of other SQL and protocol features. */
+    FEATURES
+  }
 
   private interface Step {
     void run(RecordingSession session, SplittableRandom random);
@@ -67,12 +77,21 @@ final class Workload implements AutoCloseable {
   }
 
   /** Creates the tables, starts the clients, and returns once each writer has committed. */
-  void start() throws SQLException {
+  void start(ClientMix mix) throws SQLException {
     try (Connection connection = addresses.connect(1);
         Statement statement = connection.createStatement()) {
       statement.execute(RecordingSession.SCHEMA);
       statement.execute(InvariantTransactions.SCHEMA);
     }
+    switch (mix) {
+      case LISTS -> startListClients();
+      case FEATURES -> addresses.getNodeIds().forEach(this::startFeatureClients);
+    }
+    startClient(Attempt.WRAPPER, this::runBatch);
+    waitForProgress(Set.of());
+  }
+
+  private void startListClients() {
     for (int nodeId : addresses.getNodeIds()) {
       for (int index = 0; index < WRITERS_PER_NODE; index++) {
         startWriter(nodeId);
@@ -84,13 +103,10 @@ final class Workload implements AutoCloseable {
     for (int index = 0; index < WRAPPER_WRITER_COUNT; index++) {
       startWriter(Attempt.WRAPPER);
     }
-    startClient(Attempt.WRAPPER, this::runBatch);
-    addresses.getNodeIds().forEach(this::startFeatureClients);
-    waitForProgress(Set.of());
   }
 
-  /** Starts the clients of one node that use other SQL and protocol features than the writers. */
   private void startFeatureClients(int nodeId) {
+    startWriter(nodeId);
     String url = addresses.getUrl(nodeId);
     String protocol = nodeId % 2 == 0 ? "&preferQueryMode=simple" : "";
     startFeatureClient(
@@ -114,7 +130,9 @@ final class Workload implements AutoCloseable {
         url + protocol + "&options=-c%20statement_timeout=" + STATEMENT_TIMEOUT_MILLIS,
         MAX_FEATURE_DELAY_MILLIS,
         (session, random) ->
-            () -> session.runTransaction(Kind.AUTOCOMMIT, () -> append(session, random)));
+            () ->
+                session.runTransaction(
+                    Kind.AUTOCOMMIT, () -> session.append(featureKeys.createAppend(random))));
     startFeatureClient(
         nodeId,
         url,
@@ -130,7 +148,9 @@ final class Workload implements AutoCloseable {
           Runnable step = factory.createStep(session, random);
           return () -> {
             step.run();
-            Timing.sleepMillis(session.isConnected() ? random.nextInt(maxDelayMillis) : 0);
+            // A late login could meet the next failover, which may refuse it.
+            Timing.sleepMillis(
+                random.nextInt(session.isConnected() ? maxDelayMillis : MAX_FEATURE_DELAY_MILLIS));
           };
         });
   }
@@ -189,11 +209,10 @@ final class Workload implements AutoCloseable {
   private void runReturningOrPipeline(RecordingSession session, SplittableRandom random) {
     if (random.nextBoolean()) {
       session.runTransaction(
-          Kind.AUTOCOMMIT,
-          () -> session.appendAndRead(chooseKey(random), lastElement.incrementAndGet()));
+          Kind.AUTOCOMMIT, () -> session.appendAndRead(featureKeys.createAppend(random)));
     } else {
       List<Append> appends =
-          Stream.generate(() -> new Append(chooseKey(random), lastElement.incrementAndGet()))
+          Stream.generate(() -> featureKeys.createAppend(random))
               .limit(random.nextInt(2, 5))
               .toList();
       session.runTransaction(Kind.READ_WRITE, () -> session.appendInPipeline(appends));
@@ -205,7 +224,9 @@ final class Workload implements AutoCloseable {
     int percentile = random.nextInt(100);
     Attempt attempt;
     if (percentile < 25) {
-      attempt = session.runTransaction(Kind.AUTOCOMMIT, () -> append(session, random));
+      attempt =
+          session.runTransaction(
+              Kind.AUTOCOMMIT, () -> session.append(writerKeys.createAppend(random)));
     } else if (percentile < 70) {
       attempt = session.runTransaction(Kind.READ_WRITE, () -> readAndWrite(session, random));
     } else {
@@ -230,7 +251,8 @@ final class Workload implements AutoCloseable {
   private Attempt runRead(RecordingSession session, SplittableRandom random) {
     int percentile = random.nextInt(100);
     if (percentile < 35) {
-      return session.runTransaction(Kind.AUTOCOMMIT, () -> session.read(chooseKey(random)));
+      return session.runTransaction(
+          Kind.AUTOCOMMIT, () -> session.read(writerKeys.chooseKey(random)));
     }
     if (percentile < 65) {
       return session.runTransaction(Kind.AUTOCOMMIT, () -> queryStatus(session, random));
@@ -242,7 +264,7 @@ final class Workload implements AutoCloseable {
             session.read(batchKey.get() + random.nextInt(2));
           }
           for (int count = random.nextInt(2, 5); count > 0; count--) {
-            session.read(chooseKey(random));
+            session.read(writerKeys.chooseKey(random));
           }
         });
   }
@@ -269,11 +291,11 @@ final class Workload implements AutoCloseable {
     int requiredAppendIndex = random.nextInt(operationCount);
     for (int index = 0; index < operationCount; index++) {
       if (index == requiredAppendIndex || random.nextBoolean()) {
-        append(session, random);
+        session.append(writerKeys.createAppend(random));
       } else if (random.nextInt(10) == 0) {
-        session.appendAndRollBack(chooseKey(random), lastElement.incrementAndGet());
+        session.appendAndRollBack(writerKeys.createAppend(random));
       } else {
-        session.read(chooseKey(random));
+        session.read(writerKeys.chooseKey(random));
       }
     }
     if (random.nextInt(3) > 0) {
@@ -286,7 +308,7 @@ final class Workload implements AutoCloseable {
 
   private void runBatch(RecordingSession session, SplittableRandom random) {
     long key = batchKey.decrementAndGet();
-    long element = lastElement.incrementAndGet();
+    long element = writerKeys.createElement();
     int rowCount = RecordingSession.BATCH_ROW_COUNT / BATCH_STATEMENT_COUNT;
     session.runTransaction(
         Kind.READ_WRITE,
@@ -296,20 +318,10 @@ final class Workload implements AutoCloseable {
             session.insertBatchRows(key, element, index * rowCount, rowCount);
             finishedBatchStatementCount = index + 1;
           }
-          append(session, random);
+          session.append(writerKeys.createAppend(random));
           latestTransactionId = session.readTransactionId();
         });
     finishedBatchStatementCount = 0;
-  }
-
-  private void append(RecordingSession session, SplittableRandom random) throws SQLException {
-    session.append(chooseKey(random), lastElement.incrementAndGet());
-  }
-
-  /** Chooses from a window that slides, so lists stay short. Its first keys are the busiest. */
-  private long chooseKey(SplittableRandom random) {
-    return lastElement.get() / ELEMENTS_PER_KEY
-        + random.nextInt(1 + random.nextInt(ACTIVE_KEY_COUNT));
   }
 
   /** Lets each client finish its transaction, and rethrows the exception of one that crashed. */

@@ -237,7 +237,7 @@ public final class SqlEngine {
                 .getSession()
                 .getSettings()
                 .usesCustomPlan(context.getTransaction().isBlocking())
-        ? new StatementCompiler(catalogStore, context, statement)
+        ? new StatementCompiler(this, catalogStore, context, statement)
             .compileCustom(generic.description().parameterTypes())
         : generic.plan();
   }
@@ -247,7 +247,7 @@ public final class SqlEngine {
         statement.findPlan(
             context.getCatalog(), context.getSession().getSettings().getEnvironment());
     if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
-      plan = new StatementCompiler(catalogStore, context, statement).compile();
+      plan = new StatementCompiler(this, catalogStore, context, statement).compile();
       statement.addPlan(plan);
     }
     return plan;

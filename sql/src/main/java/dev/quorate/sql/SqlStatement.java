@@ -1,6 +1,8 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.settings.Settings;
@@ -39,6 +41,11 @@ public final class SqlStatement {
 
   public StatementKind getKind() {
     return kind;
+  }
+
+  public boolean mayChangeSchema() {
+    return getSyntaxTree() instanceof DdlStatement
+        || getSyntaxTree() instanceof UtilityStatement.Do;
   }
 
   public int getParameterCount() {

@@ -34,11 +34,14 @@ final class StatementCompiler {
   private static final long MIN_LIFETIME_MICROS = 2 * DateTimes.MICROSECONDS_PER_SECOND;
   private static final long MAX_LIFETIME_MICROS = 60 * DateTimes.MICROSECONDS_PER_SECOND;
 
+  private final SqlEngine engine;
   private final CatalogStore store;
   private final ExecutionContext context;
   private final SqlStatement statement;
 
-  StatementCompiler(CatalogStore store, ExecutionContext context, SqlStatement statement) {
+  StatementCompiler(
+      SqlEngine engine, CatalogStore store, ExecutionContext context, SqlStatement statement) {
+    this.engine = engine;
     this.store = store;
     this.context = context;
     this.statement = statement;
@@ -85,6 +88,7 @@ final class StatementCompiler {
     return switch (tree) {
       case DataStatement data -> new DataPlan(binder, data);
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl);
+      case UtilityStatement.Do block -> BlockExecutor.createPlan(engine, block);
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->
           (execution, _) -> Maintenance.analyze(execution, catalogs, analyze.tables());

@@ -124,6 +124,16 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public int startSubstatement() {
+    return 0;
+  }
+
+  @Override
+  public void undoSubstatements(int position) {
+    // There is nothing to undo.
+  }
+
+  @Override
   public void exposeWrites() {
     // There are none.
   }

@@ -122,6 +122,18 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public int startSubstatement() {
+    return statements.startSubstatement();
+  }
+
+  @Override
+  public void undoSubstatements(int position) {
+    // The error that was handled may come from a commit that is not durable yet.
+    statements.getSnapshot().dependOnAll();
+    undoTo(position);
+  }
+
+  @Override
   public void refreshSnapshot() {
     statements.getSnapshot().advance();
     statements.getSnapshot().catchUpIfLagging();

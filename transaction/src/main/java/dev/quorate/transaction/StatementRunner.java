@@ -40,7 +40,7 @@ final class StatementRunner {
   /** The quorum round that shows that no later term had begun when the snapshot was taken. */
   private @Nullable CompletableFuture<?> confirmation;
 
-  private int statementStart;
+  private int substatementStart;
   private int operationCount;
   private boolean rerunForbidden;
 
@@ -63,7 +63,8 @@ final class StatementRunner {
   <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
     while (true) {
       long firstCursor = cursors.getNextNumber();
-      statementStart = writes.size();
+      int statementStart = writes.size();
+      substatementStart = statementStart;
       rerunForbidden = false;
       try {
         startAttempt();
@@ -211,14 +212,22 @@ final class StatementRunner {
         confirmation, dependency == null ? BaseTransaction.COMPLETED : dependency.durability);
   }
 
-  /** Returns whether the running statement has written {@code key}. */
+  int startSubstatement() {
+    control.countWork(1);
+    checkNotStale();
+    writes.expose();
+    substatementStart = writes.size();
+    return substatementStart;
+  }
+
+  /** Returns whether the running statement or substatement has written {@code key}. */
   boolean hasWritten(byte[] key) {
-    if (writes.size() == statementStart) {
+    if (writes.size() == substatementStart) {
       return false;
     }
     RowEntry entry = coordinator.rows.find(new Key(key));
     Version newest = entry == null ? null : entry.newest;
-    return newest != null && writes.isOwn(newest) && newest.index >= statementStart;
+    return newest != null && writes.isOwn(newest) && newest.index >= substatementStart;
   }
 
   void close() {

@@ -71,6 +71,15 @@ public interface Transaction extends KeyReader {
   /** Lets later snapshot reads of the running statement see its writes so far. */
   void exposeWrites();
 
+  /**
+   * Starts the next part of a compound statement, which treats the writes so far as those of
+   * earlier statements. Returns a position for {@link #undoSubstatements}.
+   */
+  int startSubstatement();
+
+  /** Undoes the running attempt's writes since {@code position}. Their locks and reads are kept. */
+  void undoSubstatements(int position);
+
   /** Moves the snapshot to the newest commit, for a constraint check that scans under a lock. */
   void refreshSnapshot();
 
@@ -121,7 +130,7 @@ public interface Transaction extends KeyReader {
   /** Returns a writer for storage that only this transaction can name, and forbids a rerun. */
   StorageLoader createLoader();
 
-  /** Returns whether the running statement has written {@code key}. */
+  /** Returns whether the running statement or substatement has written {@code key}. */
   boolean isWrittenByStatement(byte[] key);
 
   // Schema

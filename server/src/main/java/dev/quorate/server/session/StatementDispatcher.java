@@ -13,7 +13,6 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
@@ -162,7 +161,7 @@ final class StatementDispatcher {
       return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
     }
     portal.completedTag = getInitialTag(statement);
-    hasUnconfirmedSchemaChange |= statement.getSyntaxTree() instanceof DdlStatement;
+    hasUnconfirmedSchemaChange |= statement.mayChangeSchema();
     return switch (statement.getKind()) {
       case READ, WRITE ->
           Steps.runAfter(

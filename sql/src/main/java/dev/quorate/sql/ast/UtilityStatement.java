@@ -43,6 +43,9 @@ public sealed interface UtilityStatement extends Statement {
   /** {@code ANALYZE}; an empty {@code tables} means all. */
   record Analyze(List<QualifiedName> tables, List<Option> options) implements UtilityStatement {}
 
+  /** {@code DO}; {@code body} is the text of a {@link BlockStatement.Block}. */
+  record Do(String body) implements UtilityStatement {}
+
   /** {@code SET CONSTRAINTS}; an empty {@code constraints} means {@code ALL}. */
   record SetConstraints(List<QualifiedName> constraints, boolean deferred)
       implements UtilityStatement {}

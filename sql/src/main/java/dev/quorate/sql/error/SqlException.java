@@ -52,6 +52,11 @@ public final class SqlException extends RuntimeException {
     return this;
   }
 
+  public SqlException without(Field field) {
+    fields.remove(field);
+    return this;
+  }
+
   public SqlState getState() {
     return state;
   }

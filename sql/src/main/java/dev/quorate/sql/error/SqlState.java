@@ -1,6 +1,6 @@
 package dev.quorate.sql.error;
 
-/** PostgreSQL's SQLSTATE codes, in code order. */
+/** PostgreSQL's SQLSTATE codes, in code order. The names are those of its exception conditions. */
 public enum SqlState {
   SUCCESSFUL_COMPLETION("00000"),
   WARNING("01000"),
@@ -103,6 +103,7 @@ public enum SqlState {
   ADMIN_SHUTDOWN("57P01"),
   CANNOT_CONNECT_NOW("57P03"),
   IO_ERROR("58030"),
+  RAISE_EXCEPTION("P0001"),
   DATA_CORRUPTED("XX001"),
   INTERNAL_ERROR("XX000");
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.BlockStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
@@ -50,6 +51,11 @@ public final class Parser {
   /** Parses exactly one expression, such as a stored default or check condition. */
   public static Expr parseExpression(String sql) {
     return parseFragment(sql, ExpressionParser::parseExpression);
+  }
+
+  /** Parses the body of a {@code DO} statement. */
+  public static BlockStatement.Block parseBlock(String body) {
+    return parseFragment(body, BlockParser::parseOutermostBlock);
   }
 
   /** Parses exactly one type name, such as the input of {@code regtype}. */

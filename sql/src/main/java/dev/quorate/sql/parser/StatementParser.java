@@ -39,7 +39,8 @@ final class StatementParser {
       case "reindex" -> ObjectParser.parseReindex(tokens);
       case "comment" -> ObjectParser.parseComment(tokens);
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
-      case "call", "checkpoint", "cluster", "do", "listen", "load", "notify" ->
+      case "do" -> BlockParser.parseDo(tokens);
+ case "call", "checkpoint", "cluster", "listen", "load", "notify" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
       case "reassign" -> throw tokens.createUnsupportedError("REASSIGN OWNED");

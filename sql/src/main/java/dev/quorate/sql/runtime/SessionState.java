@@ -88,6 +88,10 @@ public final class SessionState implements TypeContext {
     inTransactionBlock = newInTransactionBlock;
   }
 
+  public void setInTransactionBlock(boolean newInTransactionBlock) {
+    inTransactionBlock = newInTransactionBlock;
+  }
+
   public void setStatementTimestamp(long timestamp) {
     statementTimestamp = timestamp;
   }

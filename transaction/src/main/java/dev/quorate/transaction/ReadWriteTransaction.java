@@ -224,6 +224,8 @@ final class ReadWriteTransaction extends BaseTransaction {
   public void lockSchema() {
     schema.lockSchema();
     statements.getSnapshot().advance();
+    // Catching up may already have moved the snapshot past a change, which advance() then misses.
+    statements.getSnapshot().advanceIfSchemaChanged();
     statements.checkNotStale();
   }
 

@@ -205,14 +205,19 @@ final class Snapshot {
    * becomes stale but goes on, so that one rerun holds all the locks that it needs.
    */
   void advance() {
+    long oldSchemaVersion = position.schemaVersion;
+    advancePastSchemaChanges();
+    stale |= position.schemaVersion != oldSchemaVersion;
+  }
+
+  /** Is {@link #advance}, but a schema change matters only if it altered a table that was used. */
+  void advancePastSchemaChanges() {
     Commit target = history.getLast();
     if (!earlierReads.holdsBetween(position, target, rows, history)) {
       throw createSerializationFailure();
     }
-    stale =
-        stale
-            || target.schemaVersion != position.schemaVersion
-            || !attemptReads.holdsBetween(position, target, rows, history);
+    stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
+
     position = target;
   }
 

@@ -63,7 +63,8 @@ public final class StorageLoader {
       awaitApplied(unappliedBatches.getLast());
       unappliedBatches.clear();
     }
-    snapshot.advance();
+    // The load of a temporary table does not hold the schema lock.
+    snapshot.advancePastSchemaChanges();
     snapshot.requireView(publishingCommit.minViewSequence);
   }
 

@@ -164,6 +164,31 @@ class ConcurrencyTest extends TransactionFixture {
     assertThat(readCommittedRows()).hasSize(3_200);
   }
 
+  @Test
+  void schemaLockFailsAStatementThatHasCaughtUpPastASchemaChange() {
+    Transaction load = begin();
+    Runnable statement =
+        () -> {
+          long plannedVersion = load.getSchemaVersion();
+          load.forbidRerun();
+          Transaction alter = begin();
+          run(alter, alter::markSchemaChanged);
+          alter.commit().join();
+          for (int value = 0; value < 100; value++) {
+            commitValue(0, value);
+          }
+          database.waitUntilApplied();
+          for (int id = 1; id <= 2_000; id++) {
+            load.put(encodeKey(id), encodeValue(0), ColumnMasks.ALL);
+          }
+          assertThat(load.getSchemaVersion()).isNotEqualTo(plannedVersion);
+          load.lockSchema();
+        };
+
+    assertFails(Reason.SERIALIZATION_FAILURE, () -> run(load, statement));
+    load.rollback();
+  }
+
   private static void putRange(Transaction transaction, int from, int to) {
     for (int id = from; id < to; id++) {
       put(transaction, id, 0);

@@ -96,4 +96,14 @@ class TemporaryTableTest extends DatabaseTest {
     assertThat(session.getSqlState("SELECT * FROM scratch")).isEqualTo("42P01");
     assertThat(session.getSqlState("CREATE TEMP TABLE scratch (id int)")).isEqualTo("00000");
   }
+
+  @Test
+  void largeBuildSurvivesAnUnrelatedSchemaChange() {
+    database.setSideTransactionListener(
+        () -> other.execute("CREATE TABLE IF NOT EXISTS unrelated (id int)"));
+    session.execute("CREATE TEMP TABLE scratch AS SELECT generate_series(1, 40000) AS id");
+
+    assertThat(session.query("SELECT count(*), to_regclass('unrelated') FROM scratch"))
+        .containsExactly("40000|unrelated");
+  }
 }

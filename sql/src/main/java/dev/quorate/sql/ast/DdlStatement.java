@@ -27,7 +27,9 @@ public sealed interface DdlStatement extends Statement {
     ROLE,
     DATABASE,
     COLUMN,
-    CONSTRAINT
+    CONSTRAINT,
+    /** Only all those of a schema can be named, in a grant. */
+    ROUTINE
   }
 
   enum Persistence {
@@ -139,6 +141,13 @@ public sealed interface DdlStatement extends Statement {
       boolean cascade,
       boolean concurrently)
       implements DdlStatement {}
+
+  /** {@code DROP ... IF EXISTS} of a kind of object that cannot be created, such as a TRIGGER. */
+  record DropUnsupportedKind(String kind, List<QualifiedName> names) implements DdlStatement {}
+
+  record DropOwned(List<String> roles, boolean cascade) implements DdlStatement {}
+
+  record ReassignOwned(List<String> roles, String newOwner) implements DdlStatement {}
 
   /** {@code REINDEX} of a table or an index. */
   record Reindex(ObjectKind kind, QualifiedName name) implements DdlStatement {}

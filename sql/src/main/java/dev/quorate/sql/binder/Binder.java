@@ -131,6 +131,12 @@ public final class Binder {
     return compile(new ExpressionBinder(scope, clause).bindCondition(expr, construct), clause);
   }
 
+  /** Binds a subscript of a jsonb column in a SET list, as an integer or a string. */
+  public Scalar bindJsonSubscript(Expr subscript, Scope scope) {
+    return compile(
+        new ExpressionBinder(scope, Clause.UPDATE).bindJsonSubscript(subscript), Clause.UPDATE);
+  }
+
   /** Binds a value that is stored in {@code target}. */
   public Scalar bindAssignment(Expr expr, Scope scope, Clause clause, Column target) {
     Scalar value = new ExpressionBinder(scope, clause).bind(expr);

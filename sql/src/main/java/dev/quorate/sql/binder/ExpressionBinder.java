@@ -285,18 +285,24 @@ final class ExpressionBinder {
   private Scalar bindJsonPath(Scalar container, List<Expr> chain) {
     List<Scalar> arguments = new ArrayList<>(List.of(container));
     for (Expr step : chain) {
-      Scalar index = coercions.resolveUnknown(bind(((Expr.Subscript) step).index()));
-      if (!index.type().isInteger() && index.type().getCategory() != TypeCategory.STRING) {
-        throw new SqlException(
-            SqlState.DATATYPE_MISMATCH,
-            "subscript type " + index.type().getDisplayName() + " is not supported");
-      }
+      Scalar index = bindJsonSubscript(((Expr.Subscript) step).index());
       arguments.add(coercions.coerce(index, Types.TEXT, CastContext.EXPLICIT));
     }
     ResolvedFunction function =
         scope.statement.functions.resolveFunction(
             "jsonb_extract_path", Scalars.getTypes(arguments));
     return Call.create(Routine.of(function), arguments);
+  }
+
+  /** Returns an integer or a string. */
+  Scalar bindJsonSubscript(Expr subscript) {
+    Scalar index = coercions.resolveUnknown(bind(subscript));
+    if (!index.type().isInteger() && index.type().getCategory() != TypeCategory.STRING) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "subscript type " + index.type().getDisplayName() + " is not supported");
+    }
+    return index;
   }
 
   private Scalar bindSubscript(@Nullable Expr index, long defaultIndex) {

@@ -159,14 +159,12 @@ final class FromBinder {
 
   private Result bindFunctions(FromItem.Functions item, Scope lateralScope) {
     Scope callScope = lateralScope.withClause(Clause.FROM_FUNCTION);
+    BoundQuery records = JsonRecords.tryBindFunction(item, callScope);
     BoundQuery rows =
         QueryBinder.materializeColumns(
-            item.columnTypes().isEmpty()
-                ? bindCalls(item, callScope)
-                : JsonRecords.bindFunction(item, callScope),
-            scope);
+            records == null ? bindCalls(item, callScope) : records, scope);
     String name = ColumnNames.deriveName(item.calls().getFirst());
-    boolean isScalar = rows.columns().size() == 1 && item.columnTypes().isEmpty();
+    boolean isScalar = rows.columns().size() == 1 && records == null;
     Source source = new Source(name, null, rows.columns(), Lockable.NONE, false, isScalar, null);
     return new Result(rows.node(), source.withAlias(item.alias()));
   }

@@ -2,6 +2,9 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.SetCall;
@@ -26,7 +29,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** {@code jsonb_to_record}, {@code jsonb_to_recordset} and their {@code json} forms, in FROM. */
+/**
+ * {@code jsonb_to_record(set)}, {@code jsonb_populate_record(set)} and their {@code json} forms, in
+ * FROM.
+ */
 final class JsonRecords {
   private final Scope scope;
   private final String functionName;
@@ -38,20 +44,58 @@ final class JsonRecords {
     this.jsonType = functionName.startsWith("jsonb") ? Types.JSONB : Types.JSON;
   }
 
-  /** Binds a function that has a column definition list. Each column is a member of an object. */
-  static BoundQuery bindFunction(FromItem.Functions item, Scope scope) {
-    if (item.calls().size() != 1
-        || item.withOrdinality()
-        || !(item.calls().getFirst() instanceof Expr.FunctionCall call)
-        || !call.name().name().matches("jsonb?_to_record(set)?")
-        || call.arguments().size() != 1) {
+  /** Returns null if {@code item} is another function. Each column is a member of an object. */
+  static @Nullable BoundQuery tryBindFunction(FromItem.Functions item, Scope scope) {
+    boolean hasDefinitions = !item.columnTypes().isEmpty();
+    if (item.calls().size() == 1
+        && !item.withOrdinality()
+        && item.calls().getFirst() instanceof Expr.FunctionCall call) {
+      String name = call.name().name();
+      List<Expr> arguments = call.arguments();
+      if (hasDefinitions && arguments.size() == 1 && name.matches("jsonb?_to_record(set)?")) {
+        return new JsonRecords(scope, name)
+            .bindRows(resolveDefinitions(item, scope), arguments.getFirst());
+      }
+      if (!hasDefinitions
+          && arguments.size() == 2
+          && name.matches("jsonb?_populate_record(set)?")) {
+        return new JsonRecords(scope, name)
+            .bindRows(resolveRowType(call, scope), arguments.getLast());
+      }
+    }
+    if (hasDefinitions) {
       throw SqlException.unsupported(
           "a column definition list, other than for json_to_record(set) and jsonb_to_record(set),");
     }
-    return new JsonRecords(scope, call.name().name()).bindRows(item, call.arguments().getFirst());
+    return null;
   }
 
-  private BoundQuery bindRows(FromItem.Functions item, Expr argument) {
+  private static List<Column> resolveDefinitions(FromItem.Functions item, Scope scope) {
+    List<Column> columns = new ArrayList<>();
+    for (String name : Objects.requireNonNull(item.alias()).columnNames()) {
+      columns.add(
+          Column.of(name, scope.resolver.resolveType(item.columnTypes().get(columns.size()))));
+    }
+    return columns;
+  }
+
+  /** Returns the columns of the relation in the first argument, {@code NULL::relation}. */
+  private static List<Column> resolveRowType(Expr.FunctionCall call, Scope scope) {
+    if (!(call.arguments().getFirst() instanceof Expr.Cast(Expr.Literal base, TypeName type, _))
+        || base.kind() != Expr.LiteralKind.NULL
+        || type.isArray()) {
+      throw SqlException.unsupported(
+          call.name().name() + " with a base other than NULL::table_name");
+    }
+    Relation relation = scope.resolver.findRelation(type.name());
+    if (relation == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "row type \"" + type.name() + "\" does not exist");
+    }
+    return relation.getLivePositions().stream().map(relation.columns()::get).toList();
+  }
+
+  private BoundQuery bindRows(List<Column> definitions, Expr argument) {
     Scalar document = new ExpressionBinder(scope).bindOperand(argument, jsonType, functionName);
     SetCall objects =
         functionName.endsWith("set")
@@ -68,9 +112,9 @@ final class JsonRecords {
             List.of(callFunction("typeof", object)),
             (_, kinds) -> checkObject(kinds[0]));
     List<BoundColumn> columns = new ArrayList<>();
-    for (String name : Objects.requireNonNull(item.alias()).columnNames()) {
-      DataType type = scope.resolver.resolveType(item.columnTypes().get(columns.size()));
-      columns.add(BoundColumn.of(name, bindMember(object, new Constant(Types.TEXT, name), type)));
+    for (Column column : definitions) {
+      Scalar name = new Constant(Types.TEXT, column.name());
+      columns.add(BoundColumn.of(column.name(), bindMember(object, name, column.type())));
     }
     return new BoundQuery(new LogicalNode.Filter(node, isObject), columns, Lockable.NONE);
   }

@@ -35,6 +35,12 @@ public record Acl(int ownerOid, Map<Integer, Set<Privilege>> grants) {
     return change(granteeOid, Set.of(), privileges);
   }
 
+  public Acl withoutGrantees(Set<Integer> granteeOids) {
+    Map<Integer, Set<Privilege>> kept = new TreeMap<>(grants);
+    kept.keySet().removeAll(granteeOids);
+    return new Acl(ownerOid, Collections.unmodifiableMap(kept));
+  }
+
   private Acl change(int granteeOid, Set<Privilege> added, Set<Privilege> removed) {
     Set<Privilege> held = EnumSet.noneOf(Privilege.class);
     held.addAll(grants.getOrDefault(granteeOid, Set.of()));

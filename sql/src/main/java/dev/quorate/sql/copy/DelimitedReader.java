@@ -46,6 +46,9 @@ final class DelimitedReader implements RowReader {
     if (expectsHeader) {
       expectsHeader = false;
       if (!readLine()) {
+        if (options.header == CopyOptions.Header.MATCH) {
+          throw createFormatError("the input has no header line");
+        }
         return false;
       }
       checkHeader();

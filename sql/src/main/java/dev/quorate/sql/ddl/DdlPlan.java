@@ -47,6 +47,9 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
       case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
           Dropper.drop(context, drop);
+      case DdlStatement.DropUnsupportedKind drop -> Dropper.dropUnsupportedKind(context, drop);
+      case DdlStatement.DropOwned drop -> OwnedObjects.drop(context, drop);
+      case DdlStatement.ReassignOwned reassign -> OwnedObjects.reassign(context, reassign);
       case DdlStatement.Reindex reindex -> IndexDdl.rebuild(context, reindex);
       case DdlStatement.Truncate truncate -> Truncation.truncate(context, truncate);
       case DdlStatement.Comment comment -> setComment(context, comment);
@@ -96,6 +99,9 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
       case DdlStatement.Drop drop -> "DROP " + drop.kind();
+      case DdlStatement.DropUnsupportedKind drop -> "DROP " + drop.kind();
+      case DdlStatement.DropOwned _ -> "DROP OWNED";
+      case DdlStatement.ReassignOwned _ -> "REASSIGN OWNED";
       case DdlStatement.Reindex _ -> "REINDEX";
       case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
       case DdlStatement.AlterDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** Drops objects together with what they own and, under CASCADE, with what depends on them. */
@@ -58,6 +60,20 @@ final class Dropper {
     targets.forEach(dropper::addWithOwnedItems);
     dropper.addDependents(targets, cascade);
     dropper.apply();
+  }
+
+  /** No such object exists, so each name is skipped unless an object of a related kind has it. */
+  static void dropUnsupportedKind(DdlContext context, DdlStatement.DropUnsupportedKind statement) {
+    String kind = statement.kind().toLowerCase(Locale.ROOT);
+    NameResolver resolver = context.createResolver();
+    for (QualifiedName name : statement.names()) {
+      if ((kind.equals("materialized view") && resolver.findRelation(name) != null)
+          || (kind.equals("domain") && resolver.findType(name) != null)) {
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + kind);
+      }
+      context.addNotice(
+          SqlState.SUCCESSFUL_COMPLETION, kind + " \"" + name + "\" does not exist, skipping");
+    }
   }
 
   private static void requireIndependent(DdlContext context, CatalogObject object) {

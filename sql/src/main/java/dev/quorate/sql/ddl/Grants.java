@@ -33,6 +33,10 @@ final class Grants {
 
   static void apply(DdlContext context, DdlStatement.Grant statement) {
     List<Integer> granteeOids = resolveGrantees(context, statement);
+    if (statement.kind() == ObjectKind.ROUTINE) {
+      checkRoutineGrant(context, statement);
+      return;
+    }
     for (CatalogObject target : resolveTargets(context, statement)) {
       if (statement.revoke()
           && (target instanceof EnumType
@@ -75,6 +79,10 @@ final class Grants {
     if (schemaOids.contains(Catalog.TEMPORARY_SCHEMA_OID)) {
       throw SqlException.unsupported("a default privilege in the temporary schema");
     }
+    if (grant.kind() == ObjectKind.ROUTINE) {
+      checkRoutineGrant(context, grant);
+      return;
+    }
     if (grant.kind() == ObjectKind.TYPE) {
       // Every role may use every type.
       if (grant.revoke()) {
@@ -97,6 +105,20 @@ final class Grants {
           context.editor.remove(old.oid());
         }
       }
+    }
+  }
+
+  /** Only built-in routines exist, which every role may execute, so there is nothing to store. */
+  private static void checkRoutineGrant(DdlContext context, DdlStatement.Grant grant) {
+    for (QualifiedName name : grant.objects()) {
+      Schema schema = (Schema) ObjectLookup.resolve(context, ObjectKind.SCHEMA, name);
+      if (schema.isSystem()) {
+        throw SqlException.unsupported("a privilege on built-in functions");
+      }
+    }
+    if (!grant.privileges().stream().allMatch("execute"::equals)) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION, "the only privilege type for routines is EXECUTE");
     }
   }
 

@@ -187,7 +187,7 @@ final class ObjectAlteration {
         });
   }
 
-  private static void setOwner(DdlContext context, CatalogObject object, Role owner) {
+  static void setOwner(DdlContext context, CatalogObject object, Role owner) {
     context.requireMember(owner);
     switch (object) {
       case Index _ -> {}

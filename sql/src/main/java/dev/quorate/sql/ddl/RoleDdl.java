@@ -5,12 +5,7 @@ import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Database;
-import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.EnumType;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
@@ -60,15 +55,7 @@ final class RoleDdl {
   static void drop(DdlContext context, Role role) {
     requireRemovable(context, role);
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
-      Acl acl =
-          switch (object) {
-            case Relation relation -> relation.acl();
-            case Schema schema -> schema.acl();
-            case Database database -> database.acl();
-            case DefaultPrivileges defaults -> defaults.acl();
-            case EnumType type -> Acl.ownedBy(type.ownerOid());
-            default -> null;
-          };
+      Acl acl = OwnedObjects.findAcl(object);
       if (acl != null && (acl.ownerOid() == role.oid() || acl.grants().containsKey(role.oid()))) {
         throw new SqlException(
                 SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -193,6 +180,10 @@ final class RoleDdl {
       throw new SqlException(
           SqlState.OBJECT_IN_USE, "the current user cannot be dropped or renamed");
     }
+    requireUserDefined(role);
+  }
+
+  static void requireUserDefined(Role role) {
     if (role.oid() < Catalog.FIRST_USER_OID) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
@@ -36,6 +37,11 @@ final class ViewDdl {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "views must not contain data-modifying statements in WITH");
+    }
+    // Its columns would follow later changes of the table that gives the row type.
+    if (Trees.findAll(query, Expr.FunctionCall.class).stream()
+        .anyMatch(call -> call.name().name().contains("_populate_record"))) {
+      throw SqlException.unsupported("json_populate_record or a variant of it in a view");
     }
     ExecutionContext execution = context.createExecutionContext();
     NameResolver resolver = execution.createResolver();

@@ -10,9 +10,11 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.JsonbAssignment;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -101,9 +103,17 @@ final class Assignments {
 
   private Scalar bindElement(int position, TargetColumn target, Expr value) {
     Column column = expressions.getTable().columns().get(position);
+    List<Scalar> operands = new ArrayList<>();
+    operands.add(
+        valuesByPosition.getOrDefault(
+            position, new Slot(firstSlot + position, column.type(), column.name())));
     if (column.type().is(Types.JSONB)) {
-      throw SqlException.unsupported("assignment to a jsonb subscript")
-          .with(SqlException.Field.HINT, "Use jsonb_set().");
+      operands.add(binder.bindAssignment(value, scope, Clause.UPDATE, column));
+      target
+          .subscripts()
+          .forEach(subscript -> operands.add(binder.bindJsonSubscript(subscript, scope)));
+      return Constructs.createCall(
+          "jsonb_assign", Types.JSONB, operands, (_, values) -> JsonbAssignment.assign(values));
     }
     if (!column.type().isArray()) {
       throw new SqlException(
@@ -112,10 +122,7 @@ final class Assignments {
               + column.type().getDisplayName()
               + " because it does not support subscripting");
     }
-    List<Scalar> operands = new ArrayList<>();
-    operands.add(
-        valuesByPosition.getOrDefault(
-            position, new Slot(firstSlot + position, column.type(), column.name())));
+
     operands.add(
         binder.bindAssignment(
             value, scope, Clause.UPDATE, column.withType(column.type().getElementType())));

@@ -231,6 +231,9 @@ final class InsertPlanner {
 
   private ConflictHandler planConflict(OnConflict clause, List<Scalar> returnedValues) {
     List<IndexWriter> arbiters = findArbiters(clause);
+    if (clause.constraintName() != null || !clause.indexKeys().isEmpty()) {
+      resolver.requirePrivilege(table, Privilege.SELECT);
+    }
     if (clause.assignments().isEmpty()) {
       return new ConflictHandler(new TableLayout(table), arbiters, null);
     }

@@ -35,7 +35,10 @@ final class BinaryFunctions {
           .define("sha" + bitCount + "(bytea) bytea")
           .as((byte[] bytes) -> computeDigest(sha, bytes));
     }
-    registry.define("gen_random_uuid() uuid").markVolatile().asNary((_, _) -> UUID.randomUUID());
+    // The second name is that of the uuid-ossp extension, which TypeORM uses in column defaults.
+    for (String name : List.of("gen_random_uuid", "uuid_generate_v4")) {
+      registry.define(name + "() uuid").markVolatile().asNary((_, _) -> UUID.randomUUID());
+    }
     registry.define("encode(bytea, text) text").as(BinaryFunctions::encode);
     registry.define("decode(text, text) bytea").as(BinaryFunctions::decode);
     registry

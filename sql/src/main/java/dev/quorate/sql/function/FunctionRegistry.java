@@ -49,6 +49,13 @@ public final class FunctionRegistry {
           "ts_headline",
           "xpath",
           "lo_",
+          "pg_notify",
+          "int4range",
+          "int8range",
+          "numrange",
+          "daterange",
+          "tsrange",
+          "tstzrange",
           "setseed");
 
   private final List<FunctionDefinition> definitions;

@@ -185,12 +185,26 @@ final class JsonbFunctions {
       return json;
     }
     if (edit != Edit.DELETE) {
-      Values.checkBytes(json.estimateBytes() + value.estimateBytes());
-      if (path.elements().length + measureDepth(value) > JsonText.MAX_DEPTH) {
-        throw JsonText.createDepthError();
-      }
+      checkInsertionLimits(json, path.elements().length, value);
     }
     return path.isEmpty() ? json : editNode(json, path.elements(), 0, edit, value);
+  }
+
+  static void checkInsertionLimits(Jsonb json, int pathLength, Jsonb value) {
+    Values.checkBytes(json.estimateBytes() + value.estimateBytes());
+    if (pathLength + measureDepth(value) > JsonText.MAX_DEPTH) {
+      throw JsonText.createDepthError();
+    }
+  }
+
+  static long parseArrayStep(String step, int level) {
+    Long index = JsonDialect.parseIndex(step);
+    if (index == null) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "path element at position %d is not an integer: \"%s\"".formatted(level + 1, step));
+    }
+    return index;
   }
 
   private static int measureDepth(Jsonb json) {
@@ -236,16 +250,7 @@ final class JsonbFunctions {
 
   private static Jsonb editArray(
       List<Jsonb> elements, Object[] path, int level, Edit edit, Jsonb value) {
-    Long step = JsonDialect.parseIndex((String) path[level]);
-    if (step == null) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "path element at position "
-              + (level + 1)
-              + " is not an integer: \""
-              + path[level]
-              + "\"");
-    }
+    long step = parseArrayStep((String) path[level], level);
     int index = (int) (step < 0 ? step + elements.size() : step);
     boolean isLast = level + 1 == path.length;
     if (index < 0 || index >= elements.size()) {

@@ -74,7 +74,7 @@ final class CreateParser {
       case TYPE -> parseEnum(tokens);
       case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
       case DATABASE -> parseDatabase(tokens);
-      case COLUMN, CONSTRAINT -> throw tokens.createSyntaxError();
+      case COLUMN, CONSTRAINT, ROUTINE -> throw tokens.createSyntaxError();
     };
   }
 

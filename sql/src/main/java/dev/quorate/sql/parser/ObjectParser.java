@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,7 +34,6 @@ final class ObjectParser {
               "LARGE OBJECT",
               "MATERIALIZED VIEW",
               "OPERATOR",
-              "OWNED",
               "PARAMETER",
               "POLICY",
               "PROCEDURAL LANGUAGE",
@@ -54,9 +54,11 @@ final class ObjectParser {
           .collect(
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
 
+  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS =
+      Set.of("domain", "extension", "function", "policy", "procedure", "trigger");
+
   private ObjectParser() {}
 
-  /** Parses the kind of the object that {@code command} acts on. */
   static DdlStatement parseReindex(TokenStream tokens) {
     tokens.expect("reindex");
     if (tokens.isAt("(")) {
@@ -70,6 +72,7 @@ final class ObjectParser {
     return new DdlStatement.Reindex(kind, tokens.parseQualifiedName());
   }
 
+  /** Parses the kind of the object that {@code command} acts on. */
   static ObjectKind parseKind(TokenStream tokens, String command) {
     refuseUnsupportedKind(tokens, command);
     if (tokens.accept("user") || tokens.accept("group")) {
@@ -105,11 +108,50 @@ final class ObjectParser {
 
   static DdlStatement parseDrop(TokenStream tokens) {
     tokens.expect("drop");
+    if (tokens.isAt("owned")) {
+      return RoleParser.parseDropOwned(tokens);
+    }
+    if (tokens.accept("materialized", "view")) {
+      return parseDropOfUnsupportedKind(tokens, "MATERIALIZED VIEW");
+    }
+    if (DROPPABLE_UNSUPPORTED_KINDS.contains(tokens.peek().getSyntax())) {
+      return parseDropOfUnsupportedKind(tokens, tokens.next().text().toUpperCase(Locale.ROOT));
+    }
     ObjectKind kind = parseKind(tokens, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && tokens.accept("concurrently");
     boolean ifExists = tokens.accept("if", "exists");
     List<QualifiedName> names = tokens.parseList(() -> parseObjectName(tokens, kind));
     return new DdlStatement.Drop(kind, names, ifExists, parseCascade(tokens), concurrently);
+  }
+
+  private static DdlStatement parseDropOfUnsupportedKind(TokenStream tokens, String kind) {
+    if (!tokens.accept("if", "exists")) {
+      throw tokens.createUnsupportedError("DROP " + kind);
+    }
+    List<QualifiedName> names =
+        switch (kind) {
+          case "FUNCTION", "PROCEDURE" -> tokens.parseList(() -> parseRoutineName(tokens));
+          case "POLICY", "TRIGGER" -> {
+            String name = tokens.parseName();
+            tokens.expect("on");
+            tokens.parseQualifiedName();
+            yield List.of(QualifiedName.of(name));
+          }
+          default -> tokens.parseList(tokens::parseQualifiedName);
+        };
+    parseCascade(tokens);
+    return new DdlStatement.DropUnsupportedKind(kind, names);
+  }
+
+  /** Skips the parameter list, if there is one. */
+  private static QualifiedName parseRoutineName(TokenStream tokens) {
+    QualifiedName name = tokens.parseQualifiedName();
+    for (int depth = tokens.accept("(") ? 1 : 0; depth > 0; ) {
+      tokens.require(!tokens.isAtStatementEnd());
+      Token token = tokens.next();
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    return name;
   }
 
   static DdlStatement parseTruncate(TokenStream tokens) {

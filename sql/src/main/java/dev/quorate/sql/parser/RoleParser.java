@@ -112,6 +112,23 @@ final class RoleParser {
         roles, new DdlStatement.Grant(revoke, privileges, kind, true, schemas, grantees, option));
   }
 
+  /** Parses what follows {@code DROP}. */
+  static DdlStatement parseDropOwned(TokenStream tokens) {
+    return new DdlStatement.DropOwned(parseOwners(tokens), ObjectParser.parseCascade(tokens));
+  }
+
+  static DdlStatement parseReassignOwned(TokenStream tokens) {
+    tokens.expect("reassign");
+    List<String> roles = parseOwners(tokens);
+    tokens.expect("to");
+    return new DdlStatement.ReassignOwned(roles, parseRole(tokens));
+  }
+
+  private static List<String> parseOwners(TokenStream tokens) {
+    tokens.expect("owned", "by");
+    return tokens.parseList(() -> parseRole(tokens));
+  }
+
   /** Returns no privileges for {@code ALL}. */
   private static List<String> parsePrivileges(TokenStream tokens) {
     if (!tokens.accept("all")) {
@@ -166,8 +183,8 @@ final class RoleParser {
   }
 
   private static ObjectKind parsePluralKind(TokenStream tokens) {
-    if (tokens.isAt("functions") || tokens.isAt("procedures") || tokens.isAt("routines")) {
-      throw tokens.createUnsupportedError("a privilege on routines");
+    if (tokens.accept("functions") || tokens.accept("procedures") || tokens.accept("routines")) {
+      return ObjectKind.ROUTINE;
     }
     return tokens.expectEither("tables", "sequences") ? ObjectKind.TABLE : ObjectKind.SEQUENCE;
   }

@@ -40,10 +40,10 @@ final class StatementParser {
       case "comment" -> ObjectParser.parseComment(tokens);
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
       case "do" -> BlockParser.parseDo(tokens);
- case "call", "checkpoint", "cluster", "listen", "load", "notify" ->
+      case "call", "checkpoint", "cluster", "listen", "load", "notify" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
-      case "reassign" -> throw tokens.createUnsupportedError("REASSIGN OWNED");
+      case "reassign" -> RoleParser.parseReassignOwned(tokens);
       case "refresh" -> throw tokens.createUnsupportedError("REFRESH MATERIALIZED VIEW");
       case "security" -> throw tokens.createUnsupportedError("SECURITY LABEL");
       default -> parseDataStatementOrSelectInto(tokens);

@@ -44,9 +44,13 @@ final class SystemSchemaLoader {
           "catalog_tables.sql",
           "empty_catalog_tables.sql",
           "catalog_views.sql",
-          "information_schema.sql");
+          "information_schema.sql",
+          "index_statistics.sql");
 
-  /** Relations that declare no OID are numbered from here, above PostgreSQL's own. */
+  /**
+   * Relations that declare no OID are numbered from here, above PostgreSQL's own. Stored views
+   * refer to these OIDs, so a new relation must come after all existing ones.
+   */
   private static final int FIRST_ASSIGNED_OID = 13100;
 
   private final BiFunction<String, RowWriter.Layout, VirtualTable.RowSource> rowSources;

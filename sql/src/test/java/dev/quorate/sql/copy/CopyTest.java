@@ -74,6 +74,7 @@ class CopyTest extends DatabaseTest {
         arguments("CSV HEADER", "id,note\n1,\"a\nb\"\nx,c\n", "22P02", "line 4, column id: \"x\""),
         arguments("CSV", "1,\"open", "22P04", "line 1: \"1,\"open\""),
         arguments("(FORMAT csv, HEADER match)", "note,id\n", "22P04", "line 1: \"note,id\""),
+        arguments("(FORMAT csv, HEADER match)", "", "22P04", "line 1"),
         arguments("BINARY", "1\ta\n", "22P04", "line 1"));
   }
 

@@ -128,4 +128,28 @@ class SystemCatalogsTest {
     assertThat(session.query("SELECT relacl FROM pg_class WHERE relname = 'labels'"))
         .containsExactly("{quorate=arwdDxt/quorate,reader=r/quorate}");
   }
+
+  @Test
+  void systemViewsKeepTheOidsThatStoredViewsReferTo() {
+    assertThat(session.query("SELECT 'information_schema.triggers'::regclass::oid"))
+        .containsExactly("13126");
+  }
+
+  @Test
+  void indexStatisticsListEachIndex() {
+    session.execute(
+        "CREATE TABLE token (id uuid PRIMARY KEY DEFAULT uuid_generate_v4(), code int UNIQUE)");
+    assertThat(
+            session.query("SELECT indexrelname FROM pg_stat_user_indexes WHERE relname = 'token'"))
+        .containsExactlyInAnyOrder("token_pkey", "token_code_key");
+  }
+
+  @Test
+  void viewCannotDependOnTheRowTypeOfATable() {
+    session.execute("CREATE TABLE shape (id int)");
+    assertThat(
+            session.getSqlState(
+                "CREATE VIEW shaped AS SELECT * FROM json_populate_record(NULL::shape, '{}')"))
+        .isEqualTo("0A000");
+  }
 }

@@ -1,0 +1,88 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.ddl.Dependencies.Item;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** REASSIGN OWNED and DROP OWNED, which remove what keeps a role from being dropped. */
+final class OwnedObjects {
+  private OwnedObjects() {}
+
+  /** Returns the owner and the grantees of {@code object}, or null if it has no owner. */
+  static @Nullable Acl findAcl(CatalogObject object) {
+    return switch (object) {
+      case Relation relation -> relation.acl();
+      case Schema schema -> schema.acl();
+      case Database database -> database.acl();
+      case DefaultPrivileges defaults -> defaults.acl();
+      case EnumType type -> Acl.ownedBy(type.ownerOid());
+      default -> null;
+    };
+  }
+
+  static void reassign(DdlContext context, DdlStatement.ReassignOwned statement) {
+    Set<Integer> roleOids = resolveRoles(context, statement.roles());
+    Role newOwner = context.resolveOwnerOrGrantee(statement.newOwner());
+    context.requireMember(newOwner);
+    for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
+      Acl acl = findAcl(object);
+      if (acl != null
+          && roleOids.contains(acl.ownerOid())
+          && !(object instanceof DefaultPrivileges)) {
+        ObjectAlteration.setOwner(context, object, newOwner);
+      }
+    }
+  }
+
+  static void drop(DdlContext context, DdlStatement.DropOwned statement) {
+    Set<Integer> roleOids = resolveRoles(context, statement.roles());
+    List<Item> targets = new ArrayList<>();
+    for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
+      Acl acl = findAcl(object);
+      if (acl == null) {
+        continue;
+      }
+      if (roleOids.contains(acl.ownerOid()) && !(object instanceof Database)) {
+        targets.add(Item.of(object));
+      } else if (!Collections.disjoint(roleOids, acl.grants().keySet())) {
+        replaceAcl(context, object, acl.withoutGrantees(roleOids));
+      }
+    }
+    Dropper.drop(context, targets, statement.cascade());
+  }
+
+  private static void replaceAcl(DdlContext context, CatalogObject object, Acl acl) {
+    if (!(object instanceof DefaultPrivileges defaults)) {
+      ObjectAlteration.changeAcl(context, object, _ -> acl);
+    } else if (acl.grants().isEmpty()) {
+      context.editor.remove(defaults.oid());
+    } else {
+      context.editor.put(
+          new DefaultPrivileges(defaults.oid(), defaults.schemaOid(), defaults.target(), acl));
+    }
+  }
+
+  private static Set<Integer> resolveRoles(DdlContext context, List<String> names) {
+    Set<Integer> oids = new HashSet<>();
+    for (String name : names) {
+      Role role = context.resolveRole(name);
+      context.requireMember(role);
+      RoleDdl.requireUserDefined(role);
+      oids.add(role.oid());
+    }
+    return oids;
+  }
+}

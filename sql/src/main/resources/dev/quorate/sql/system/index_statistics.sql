@@ -1,0 +1,13 @@
+-- The statistics views of indexes, whose counters are not collected.
+
+CREATE VIEW pg_stat_all_indexes AS
+SELECT t.relid, x.indexrelid, t.schemaname, t.relname, i.relname AS indexrelname,
+  NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_read, NULL::int8 AS idx_tup_fetch
+FROM pg_stat_all_tables t
+  JOIN pg_index x ON x.indrelid = t.relid
+  JOIN pg_class i ON i.oid = x.indexrelid;
+
+CREATE VIEW pg_stat_user_indexes AS
+SELECT relid, indexrelid, schemaname, relname, indexrelname, idx_scan, idx_tup_read, idx_tup_fetch
+FROM pg_stat_all_indexes
+WHERE schemaname NOT IN ('pg_catalog', 'information_schema');

@@ -47,5 +47,13 @@ print_pgbench_rate queue -c 32 -f - <<'SQL'
 INSERT INTO job (payload) VALUES ('payload');
 DELETE FROM job WHERE id = (SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING payload;
 SQL
+run_sql "ALTER TABLE job ADD state text NOT NULL DEFAULT 'available', ADD priority integer NOT NULL DEFAULT 2;
+    CREATE INDEX ON job (state, priority, id)"
+print_pgbench_rate priority_queue -c 32 -f - <<'SQL'
+\set priority random(0, 2)
+INSERT INTO job (payload, priority) VALUES ('payload', :priority);
+UPDATE job SET state = 'taken' WHERE id =
+    (SELECT id FROM job WHERE state = 'available' ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING payload;
+SQL
 run_sql 'DROP TABLE job'
 pgbench -i -I d 2>/dev/null

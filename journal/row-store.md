@@ -44,7 +44,7 @@ standalone insert, seek and delete loop, for 12 s:
 
 None removes the quadratic cost, and the last makes readers write. `EmptyPrefixes` remembers how far a slow scan's
 range was empty, and the writer lowers that bound when it puts a key below it. The whole cluster then ran 8,431 jobs
-a second, against PostgreSQL's 6,874.
+a second, against PostgreSQL's 6,874. [Empty ranges](empty-ranges.md) later replaced it, for tombstones anywhere in a scan.
 
 ## Stalls
 

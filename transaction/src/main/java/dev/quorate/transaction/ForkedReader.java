@@ -45,6 +45,13 @@ public final class ForkedReader implements KeyReader, AutoCloseable {
   }
 
   @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    synchronized (transaction) {
+      return transaction.getWithoutValidation(key);
+    }
+  }
+
+  @Override
   public KeyCursor scan(
       byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
     return openCursor(from, to, reverse, new RangeRead(from, to, columnMask, predicate));

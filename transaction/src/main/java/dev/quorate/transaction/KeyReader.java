@@ -10,6 +10,9 @@ public interface KeyReader {
   /** Reads {@code key}; a concurrent change to a column in {@code columnMask} is a conflict. */
   byte @Nullable [] get(byte[] key, long columnMask);
 
+  /** Is {@link #get} without recording the read, for SKIP LOCKED. */
+  byte @Nullable [] getWithoutValidation(byte[] key);
+
   /**
    * Scans the keys in [{@code from}, {@code to}). The part of the range that was consumed is
    * validated: a concurrent change to {@code columnMask} is a conflict if the old or the new row

@@ -101,6 +101,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    return get(key, ColumnMasks.ALL);
+  }
+
+  @Override
   KeyCursor openCursor(
       byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
     return owner.openStored(getSnapshot().rows(), from, to, reverse);

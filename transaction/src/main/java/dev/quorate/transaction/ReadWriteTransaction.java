@@ -70,6 +70,15 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public byte @Nullable [] get(byte[] key, long columnMask) {
+    return readKey(key, columnMask, true);
+  }
+
+  @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    return readKey(key, ColumnMasks.ALL, false);
+  }
+
+  private byte @Nullable [] readKey(byte[] key, long columnMask, boolean isValidated) {
     Snapshot current = statements.startOperation();
     Key hashedKey = new Key(key);
     RowEntry entry = coordinator.rows.find(hashedKey);
@@ -78,7 +87,9 @@ final class ReadWriteTransaction extends BaseTransaction {
       current.dependOnAll();
       return own.value();
     }
-    current.recordKey(hashedKey, columnMask);
+    if (isValidated) {
+      current.recordKey(hashedKey, columnMask);
+    }
     return current.get(key, entry, columnMask);
   }
 

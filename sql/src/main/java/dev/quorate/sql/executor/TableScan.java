@@ -10,7 +10,6 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.RowPredicate;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -157,13 +156,9 @@ public record TableScan(
     }
 
     private byte @Nullable [] readValue(byte[] key, long columnMask) {
-      if (scan.isValidated) {
-        return transaction.get(key, columnMask);
-      }
-      try (KeyCursor entry =
-          transaction.scanWithoutValidation(key, Arrays.copyOf(key, key.length + 1), false)) {
-        return entry.next() ? entry.getValue() : null;
-      }
+      return scan.isValidated
+          ? transaction.get(key, columnMask)
+          : transaction.getWithoutValidation(key);
     }
 
     private boolean loadCurrentEntry(KeyCursor entries) {

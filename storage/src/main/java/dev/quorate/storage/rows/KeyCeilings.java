@@ -37,7 +37,8 @@ final class KeyCeilings {
 
   /** Returns true only if the snapshot at {@code batchNumber} lacks {@code key}. */
   boolean isAboveCeiling(byte[] key, long batchNumber) {
-    Ceiling ceiling = key.length < TABLE_PREFIX_BYTES ? null : ceilingsByPrefix.get(getPrefix(key));
+    Ceiling ceiling =
+        key.length < TABLE_PREFIX_BYTES ? null : ceilingsByPrefix.get(Keys.getTablePrefix(key));
     return ceiling != null && ceiling.batchNumber() <= batchNumber && isAbove(key, ceiling);
   }
 
@@ -48,7 +49,7 @@ final class KeyCeilings {
       ceilingsByPrefix.clear();
     }
     batch.forEachLastPutOfTable(key -> {
-      long prefix = getPrefix(key);
+      long prefix = Keys.getTablePrefix(key);
       Ceiling ceiling =
           ceilingsByPrefix.computeIfAbsent(prefix, _ -> readCeiling(prefix, batchNumber));
       if (isAbove(key, ceiling)) {
@@ -101,14 +102,6 @@ final class KeyCeilings {
 
   private static boolean isAbove(byte[] key, Ceiling ceiling) {
     return ceiling.key() != null && Arrays.compareUnsigned(key, ceiling.key()) > 0;
-  }
-
-  private static long getPrefix(byte[] key) {
-    long prefix = 0;
-    for (int index = 0; index < TABLE_PREFIX_BYTES; index++) {
-      prefix = prefix << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
-    }
-    return prefix;
   }
 
   private static byte[] encodePrefix(long prefix) {

@@ -9,6 +9,15 @@ public final class Keys {
 
   private Keys() {}
 
+  /** Returns the table prefix of {@code key}, padded with zeros, as a number. */
+  static long getTablePrefix(byte[] key) {
+    long prefix = 0;
+    for (int index = 0; index < TABLE_PREFIX_BYTES; index++) {
+      prefix = prefix << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+    }
+    return prefix;
+  }
+
   /** Returns the smallest key above {@code key}. */
   public static byte[] getSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

@@ -1,15 +1,27 @@
 package dev.quorate.storage.rows;
 
+import dev.quorate.storage.rows.RowBatch.KeyRange;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of one key range, which merges the write buffer's entries with RocksDB's rows. Between
  * calls it refers to no write buffer, so a suspended scan does not keep a drained one on the heap.
+ *
+ * <p>It reads the segments between known {@link EmptyRanges} in turn, and reports new such ranges.
  */
 public final class RowIterator implements AutoCloseable {
   /** The time to step over a few hundred tombstones. */
   private static final long SLOW_SEEK_NANOS = 100_000;
+
+  private static final int MIN_REPORTED_DELETION_COUNT = 128;
+
+  /** A step that opens this many segments reports its range, which merges those that it passed. */
+  private static final int MIN_REPORTED_SEGMENT_COUNT = 2;
+
+  /** Later steps report nothing, so a long scan does not read the clock for each row. */
+  private static final int MAX_TIMED_STEP_COUNT = 128;
 
   private enum Position {
     BEFORE_FIRST,
@@ -26,6 +38,16 @@ public final class RowIterator implements AutoCloseable {
   private final boolean reverse;
   private final DiskPolicy policy;
   private final boolean fillCache;
+  private final RangeSet emptyRanges;
+
+  /** The part of the range that {@link #buffered} and {@link #stored} were opened for. */
+  private KeyRange segment;
+
+  private int timedStepCount;
+
+  // What the current step has passed.
+  private int openedSegmentCount;
+  private int bufferedDeletionCount;
 
   /** Identifies the layers of the snapshot that {@link #buffered} and {@link #stored} read. */
   private StoredSnapshot base;
@@ -54,30 +76,75 @@ public final class RowIterator implements AutoCloseable {
     this.reverse = reverse;
     this.policy = policy;
     this.fillCache = fillCache;
-    openCursors(snapshot.getLayers(), snapshot.skipEmptyPrefix(from), to);
+    emptyRanges = snapshot.getEmptyRanges(from);
+    segment = emptyRanges.findFirstUncovered(from, to, reverse);
+    openCursors(snapshot.getLayers(), segment.from(), segment.to());
     snapshot.retain();
   }
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   public boolean next() {
     return switch (position) {
-      case BEFORE_FIRST -> reverse ? findRow() : findFirstRow();
-      case BUFFERED, STORED -> findRow();
+      case BEFORE_FIRST -> findRowAndReport(null);
+      case BUFFERED, STORED -> {
+        byte[] copiedKey = position == Position.STORED ? storedKey : bufferedKey;
+        yield (copiedKey != null && timedStepCount < MAX_TIMED_STEP_COUNT)
+            ? findRowAndReport(copiedKey)
+            : findRow();
+      }
       case AFTER_LAST, CLOSED -> false;
       case FAILED -> throw new IllegalStateException("an earlier step of the iterator failed");
     };
   }
 
-  private boolean findFirstRow() {
+  /** Is {@link #findRow}, and records the range that it crossed if that was costly. */
+  private boolean findRowAndReport(byte @Nullable [] previousKey) {
+    timedStepCount++;
+    openedSegmentCount = 0;
+    bufferedDeletionCount = 0;
     long startNanos = System.nanoTime();
     boolean found = findRow();
-    if (System.nanoTime() - startNanos >= SLOW_SEEK_NANOS) {
-      snapshot.recordEmptyPrefix(from, found ? getKey() : to);
+    boolean isCostly =
+        openedSegmentCount >= MIN_REPORTED_SEGMENT_COUNT
+            || bufferedDeletionCount >= MIN_REPORTED_DELETION_COUNT;
+    if (isCostly || System.nanoTime() - startNanos >= SLOW_SEEK_NANOS) {
+      byte[] key = found ? getKey() : null;
+      KeyRange crossed =
+          reverse ? getRangeBetween(key, previousKey) : getRangeBetween(previousKey, key);
+      // A step is also slow if it reads the disk or loses its core.
+      if (isCostly
+          || emptyRanges.overlaps(crossed)
+          || snapshot.startsWithTombstones(base, crossed)) {
+        snapshot.recordEmptyRange(crossed);
+      }
     }
     return found;
   }
 
+  /** Returns the range strictly between two keys, where null stands for that end of the scan. */
+  private KeyRange getRangeBetween(byte @Nullable [] lowerKey, byte @Nullable [] upperKey) {
+    return new KeyRange(
+        lowerKey == null ? from : Keys.getSuccessor(lowerKey), upperKey == null ? to : upperKey);
+  }
+
   private boolean findRow() {
+    while (!findRowInSegment()) {
+      byte[] restFrom = reverse ? from : segment.to();
+      byte[] restTo = reverse ? segment.from() : to;
+      if (Arrays.compareUnsigned(restFrom, restTo) >= 0) {
+        return false;
+      }
+      position = Position.FAILED;
+      stored.close();
+      segment = emptyRanges.findFirstUncovered(restFrom, restTo, reverse);
+      openCursors(snapshot.getLayers(), segment.from(), segment.to());
+      openedSegmentCount++;
+      position = Position.BEFORE_FIRST;
+    }
+    return true;
+  }
+
+  private boolean findRowInSegment() {
     SortedRun[] runs = buffered.hasEntry() ? followLayers() : WriteBuffer.NO_RUNS;
     // Stays so if the read throws.
     position = Position.FAILED;
@@ -105,6 +172,7 @@ public final class RowIterator implements AutoCloseable {
         position = Position.BUFFERED;
         return true;
       }
+      bufferedDeletionCount++;
     }
   }
 
@@ -118,8 +186,8 @@ public final class RowIterator implements AutoCloseable {
       stored.close();
       openCursors(
           layers,
-          key == null || reverse ? snapshot.skipEmptyPrefix(from) : Keys.getSuccessor(key),
-          key != null && reverse ? key : to);
+          key == null || reverse ? segment.from() : Keys.getSuccessor(key),
+          key != null && reverse ? key : segment.to());
     }
     return layers.runs();
   }
@@ -135,7 +203,10 @@ public final class RowIterator implements AutoCloseable {
     if (!isOnStoredRow()) {
       return Objects.requireNonNull(bufferedKey);
     }
-    return storedKey != null ? storedKey : stored.getKey();
+    if (storedKey == null) {
+      storedKey = stored.getKey();
+    }
+    return storedKey;
   }
 
   public byte[] getValue() {

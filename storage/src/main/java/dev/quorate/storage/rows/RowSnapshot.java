@@ -91,12 +91,25 @@ public final class RowSnapshot extends ReferenceCounted {
     }
   }
 
-  byte[] skipEmptyPrefix(byte[] from) {
-    return store.emptyPrefixes.skip(from, batchNumber);
+  /** Returns the ranges that are known to be empty in the table of {@code key}. */
+  RangeSet getEmptyRanges(byte[] key) {
+    return store.emptyRanges.getRanges(key, batchNumber);
   }
 
-  void recordEmptyPrefix(byte[] from, byte[] end) {
-    store.emptyPrefixes.record(from, end, batchNumber);
+  void recordEmptyRange(RowBatch.KeyRange range) {
+    store.emptyRanges.record(range, batchNumber);
+  }
+
+  /** Returns whether {@code range} starts with a long run of tombstones in {@code base}. */
+  boolean startsWithTombstones(StoredSnapshot base, RowBatch.KeyRange range) {
+    try (Slice upperBound = new Slice(range.to());
+        RocksIterator iterator = createSkipLimitedIterator(base, upperBound)) {
+      iterator.seek(range.from());
+      iterator.status();
+      return false;
+    } catch (RocksDBException _) {
+      return true;
+    }
   }
 
   RowStoreException recordReadFailure(RocksDBException cause, DiskPolicy policy) {

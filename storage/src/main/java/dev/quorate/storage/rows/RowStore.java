@@ -24,7 +24,7 @@ public final class RowStore extends ReferenceCounted {
   private static final long MIN_BUFFER_BYTES = 1 << 20;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
-  final EmptyPrefixes emptyPrefixes = new EmptyPrefixes();
+  final EmptyRanges emptyRanges;
   final KeyCeilings keyCeilings;
   final WritePipeline pipeline;
 
@@ -46,6 +46,7 @@ public final class RowStore extends ReferenceCounted {
     cache = new RowCache(cacheBytes);
     pipeline = new WritePipeline(rocksDb, bufferBytes, maxSealedBytes);
     keyCeilings = new KeyCeilings(rocksDb, pipeline);
+    emptyRanges = new EmptyRanges(pipeline);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -86,9 +87,9 @@ public final class RowStore extends ReferenceCounted {
     for (StagedWrites.Segment segment : batch.stagedSegments) {
       cache.invalidateTables(segment.tableSlots, lastBatchNumber);
     }
-    emptyPrefixes.update(batch, lastBatchNumber);
     keyCeilings.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
+    emptyRanges.update(batch, lastBatchNumber);
   }
 
   /**

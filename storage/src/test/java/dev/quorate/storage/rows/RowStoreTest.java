@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,44 +80,6 @@ class RowStoreTest {
       }
       open.forEach(expectation -> expectation.snapshot().close());
     }
-  }
-
-  @Test
-  void findsHeadOfQueueInEverySnapshot() {
-    Random random = new Random(2);
-    Map<Integer, byte[]> rows = new HashMap<>();
-    List<Expectation> open = new ArrayList<>();
-    byte[] from = encodeKey(1_000);
-    byte[] to = encodeKey(9_999);
-    int skipCount = 0;
-    try (RowStore store = RowStore.open(directory, 0)) {
-      for (int round = 0; round < 3_000; round++) {
-        RowBatch batch = new RowBatch();
-        if (!rows.isEmpty() && random.nextInt(10) > 0) {
-          int head = Collections.min(rows.keySet());
-          rows.remove(head);
-          batch.delete(encodeKey(head));
-        }
-        int id = 1_000 + (random.nextInt(8) == 0 ? random.nextInt(round + 1) : round);
-        rows.put(id, from);
-        batch.put(encodeKey(id), from);
-        store.write(batch);
-        open.add(new Expectation(store.createSnapshot(), Map.copyOf(rows)));
-        Expectation expected = open.get(random.nextInt(open.size()));
-        byte[] head = encodeKey(Collections.min(expected.rows().keySet()));
-        try (RowIterator iterator = expected.snapshot().iterate(from, to, false)) {
-          assertThat(iterator.next()).isTrue();
-          assertThat(iterator.getKey()).isEqualTo(head);
-        }
-        skipCount += Arrays.equals(expected.snapshot().skipEmptyPrefix(from), from) ? 0 : 1;
-        expected.snapshot().recordEmptyPrefix(from, head);
-        if (open.size() > 5) {
-          open.removeFirst().snapshot().close();
-        }
-      }
-      open.forEach(expectation -> expectation.snapshot().close());
-    }
-    assertThat(skipCount).isGreaterThan(2_000);
   }
 
   @Test

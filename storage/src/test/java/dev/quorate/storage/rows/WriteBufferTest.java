@@ -193,7 +193,7 @@ class WriteBufferTest {
   }
 
   @Test
-  void stagedWritesUpdateCeilingsEmptyPrefixesAndDeletedRanges() {
+  void stagedWritesUpdateCeilingsEmptyRangesAndDeletedRanges() {
     byte[][] keys = new byte[9][];
     Arrays.setAll(keys, index -> new byte[] {1, 0, 0, 0, 1, (byte) index});
     try (RowStore store = RowStore.open(directory, 0)) {
@@ -201,7 +201,7 @@ class WriteBufferTest {
       first.put(keys[3], keys[3]);
       store.write(first);
       try (RowSnapshot before = store.createSnapshot()) {
-        before.recordEmptyPrefix(keys[0], keys[3]);
+        before.recordEmptyRange(new RowBatch.KeyRange(keys[0], keys[3]));
       }
       TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
       rows.put(keys[1], keys[1]);

@@ -28,7 +28,9 @@ final class SettingCommands {
 
   /** Returns whether a value of the setting {@code name} must be checked against the catalog. */
   static boolean isRoleSetting(String name) {
-    return name.equals("role") || name.equals("session_authorization");
+    return name.equals("role")
+        || name.equals("session_authorization")
+        || name.equals("session_replication_role");
   }
 
   static @Nullable List<ResultColumn> getColumns(Statement statement) {

@@ -50,6 +50,9 @@ final class ForeignKeyEnforcer {
   }
 
   void checkReferencingRow(ExecutionContext context, Object[] childRow) {
+    if (!context.enforcesForeignKeys()) {
+      return;
+    }
     Reference reference = mapping.fromChildRow(context, childRow);
     if (reference == null) {
       mapping.checkNulls(context, childRow);
@@ -68,6 +71,7 @@ final class ForeignKeyEnforcer {
   void checkReferencedRow(ExecutionContext context, Object[] oldRow, Object @Nullable [] newRow) {
     Reference reference = mapping.fromParentRow(oldRow);
     if (reference == null
+        || !context.enforcesForeignKeys()
         || (newRow != null && isSameKey(reference, mapping.fromParentRow(newRow)))) {
       return;
     }

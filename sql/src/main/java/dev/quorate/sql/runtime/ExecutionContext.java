@@ -180,8 +180,24 @@ public final class ExecutionContext implements QueryContext {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
     }
+    Settings settings = session.getSettings();
+    if (settings.skipsForeignKeys()
+        && !requireRole(settings.getEnvironment().authenticatedUser()).superuser()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set parameter \"session_replication_role\"");
+    }
     currentRole = role;
     return role;
+  }
+
+  /** Returns false if the session, which must then be a superuser's, has disabled foreign keys. */
+  public boolean enforcesForeignKeys() {
+    if (!session.getSettings().skipsForeignKeys()) {
+      return true;
+    }
+    checkRoleSettings();
+    return false;
   }
 
   /** Returns a new resolver for the current role and search path. */

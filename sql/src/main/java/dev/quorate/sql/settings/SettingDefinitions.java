@@ -76,6 +76,7 @@ public final class SettingDefinitions {
         "",
         "string",
         (_, value) -> SettingValues.normalizeApplicationName(value));
+    define("session_replication_role", "origin", "enum", choose("origin", "replica", "local"));
     define("IntervalStyle", "postgres", "enum", SettingValues::normalizeIntervalStyle);
     define("TimeZone", "UTC", "string", SettingValues::normalizeTimeZone);
     define(
@@ -130,8 +131,7 @@ public final class SettingDefinitions {
     defineSingleValued("array_nulls", "on", "bool", SettingValues::normalizeBoolean);
     defineSingleValued("transform_null_equals", "off", "bool", SettingValues::normalizeBoolean);
     defineSingleValued("default_with_oids", "off", "bool", SettingValues::normalizeBoolean);
-    defineSingleValued(
-        "session_replication_role", "origin", "enum", choose("origin", "replica", "local"));
+
     defineSingleValued("idle_session_timeout", "0", "integer", SettingValues::normalizeDuration);
     defineSingleValued("transaction_timeout", "0", "integer", SettingValues::normalizeDuration);
   }

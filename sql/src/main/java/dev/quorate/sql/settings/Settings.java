@@ -42,6 +42,7 @@ public final class Settings {
   private final long idleInTransactionTimeoutMillis;
   private final String defaultIsolationName;
   private final boolean defaultReadOnly;
+  private final boolean skipsForeignKeys;
   private final String temporaryObjects;
 
   /** {@code values} holds the normalized values that were set, by their canonical names. */
@@ -65,6 +66,7 @@ public final class Settings {
     idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
     defaultIsolationName = get("default_transaction_isolation");
     defaultReadOnly = get("default_transaction_read_only").equals("on");
+    skipsForeignKeys = get("session_replication_role").equals("replica");
     temporaryObjects = values.getOrDefault(TEMPORARY_OBJECTS, "");
   }
 
@@ -148,6 +150,11 @@ public final class Settings {
 
   public boolean isDefaultReadOnly() {
     return defaultReadOnly;
+  }
+
+  /** Returns whether {@code session_replication_role} is {@code replica}, permitted or not. */
+  public boolean skipsForeignKeys() {
+    return skipsForeignKeys;
   }
 
   /** Returns whether {@code client_min_messages} admits {@code level}, such as {@code NOTICE}. */

@@ -40,7 +40,8 @@ final class ConstraintRows {
                 "indcollation",
                 keys.stream().mapToInt(key -> TypeRows.getCollationOid(key.type())),
                 0)
-            .setIntegers("indclass", keys.stream().mapToInt(_ -> 0), 0)
+            .setIntegers(
+                "indclass", keys.stream().mapToInt(key -> OperatorClasses.getOid(key.type())), 0)
             .setIntegers(
                 "indoption",
                 keys.stream()

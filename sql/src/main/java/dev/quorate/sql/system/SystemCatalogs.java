@@ -20,6 +20,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_authid", DatabaseRows::writeRoles),
           Map.entry("pg_auth_members", DatabaseRows::writeMemberships),
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),
+          Map.entry("pg_opclass", (_, rows) -> OperatorClasses.writeClasses(rows)),
           Map.entry("pg_collation", (_, rows) -> DatabaseRows.writeCollations(rows)),
           Map.entry("pg_language", (_, rows) -> DatabaseRows.writeLanguages(rows)),
           Map.entry("pg_tablespace", (_, rows) -> DatabaseRows.writeTablespaces(rows)),

@@ -165,3 +165,8 @@ CREATE TABLE pg_timezone_names (
 CREATE TABLE pg_default_acl (
   oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]
 ) WITH (oid = 826);
+
+CREATE TABLE pg_opclass (
+  oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
+  opcintype oid, opcdefault bool, opckeytype oid
+) WITH (oid = 2616);

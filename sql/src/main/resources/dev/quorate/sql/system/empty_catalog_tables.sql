@@ -79,11 +79,6 @@ CREATE TABLE pg_matviews (
   ispopulated bool, definition text
 ) WITH (oid = 12038);
 
-CREATE TABLE pg_opclass (
-  oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
-  opcintype oid, opcdefault bool, opckeytype oid
-) WITH (oid = 2616);
-
 CREATE TABLE pg_operator (
   oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprcanmerge bool,
   oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
+import dev.quorate.sql.settings.SessionSettings;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RoleDdlTest extends DatabaseTest {
@@ -45,5 +47,29 @@ class RoleDdlTest extends DatabaseTest {
     assertThat(session.execute("CREATE TABLE t (a int); ALTER TABLE t OWNER TO postgres").notices)
         .hasSize(1);
     assertThat(session.getSqlState("ALTER TABLE t OWNER TO missing")).isEqualTo("42704");
+  }
+
+  @Test
+  void onlyASuperuserCanDisableForeignKeys() {
+    session.execute(
+        """
+        CREATE USER loader IN ROLE pg_write_all_data;
+        CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree)
+        """);
+    String orphan = "INSERT INTO tree VALUES (1, 2)";
+    try (TestSession loader = database.connect("loader")) {
+      assertThat(loader.getSqlState("SET session_replication_role = replica")).isEqualTo("42501");
+      assertThat(
+              loader.getSqlState("SELECT set_config('session_replication_role', 'replica', false)"))
+          .isEqualTo("42501");
+      assertThat(loader.getSqlState(orphan)).isEqualTo("23503");
+
+      // A startup parameter is not checked when it is set, and the plan is already cached.
+      loader
+          .getState()
+          .setSessionSettings(
+              SessionSettings.create("loader", Map.of("session_replication_role", "replica")));
+      assertThat(loader.getSqlState(orphan)).isEqualTo("42501");
+    }
   }
 }

@@ -152,4 +152,20 @@ class SystemCatalogsTest {
                 "CREATE VIEW shaped AS SELECT * FROM json_populate_record(NULL::shape, '{}')"))
         .isEqualTo("0A000");
   }
+
+  @Test
+  void everyIndexKeyHasAnOperatorClass() {
+    session.execute(
+        """
+        CREATE TYPE grade AS ENUM ('a');
+        CREATE TABLE keyed (a int, b varchar(5), c grade, d text[], e cidr, UNIQUE (a, b, c, d, e))
+        """);
+    assertThat(
+            session.query(
+                """
+                SELECT opcname FROM pg_index JOIN pg_opclass c ON c.oid = ANY (indclass)
+                WHERE indrelid = 'keyed'::regclass
+                """))
+        .containsExactlyInAnyOrder("int4_ops", "text_ops", "enum_ops", "array_ops", "inet_ops");
+  }
 }

@@ -150,3 +150,19 @@ DROP TABLE pair, simple_match, full_match
 DROP TABLE parent CASCADE
 INSERT INTO plain VALUES (1, 1000)
   INSERT 0 1
+-- session_replication_role disables the checks and actions of writes, but not validation.
+CREATE TABLE fixture (id int PRIMARY KEY, parent_id int REFERENCES fixture ON DELETE CASCADE)
+SET session_replication_role = 'replica'
+INSERT INTO fixture VALUES (1, 9), (2, 1)
+  INSERT 0 2
+INSERT INTO fixture VALUES (1, NULL)
+  ERROR 23505
+DELETE FROM fixture WHERE id = 1
+  DELETE 1
+SELECT * FROM fixture
+  2|1
+ALTER TABLE fixture ADD FOREIGN KEY (parent_id) REFERENCES fixture
+  ERROR 23503
+SET session_replication_role = 'origin'
+INSERT INTO fixture VALUES (3, 9)
+  ERROR 23503

@@ -16,7 +16,14 @@ rate=${RATE:-15000} shipment_count=${SHIPMENTS:-200000} first_port=${SQL_PORT:-5
 directory=$(realpath "$(mktemp -d)")
 declare -a node_pids
 read -ra server_options <<<"${SERVER_OPTIONS:-}"
-trap 'kill -KILL "${node_pids[@]}" 2>/dev/null || true; sleep 1; rm -rf "$directory"' EXIT
+
+stop_cluster() {
+    (($? == 0)) || tail -n 5 "$directory"/node*.log >&2 || true
+    kill -KILL "${node_pids[@]}" 2>/dev/null || true
+    sleep 1
+    rm -rf "$directory"
+}
+trap stop_cluster EXIT
 
 get_address() { echo "127.0.0.1:$((first_port + $1 - 1))"; }
 list_addresses() { for node; do get_address "$node"; done | paste -sd,; }
@@ -122,10 +129,14 @@ measure_large_commit() {
             FROM generate_series($((writer * row_count + 1)), $(((writer + 1) * row_count))) n" &
         writer_pids+=($!)
     done
+    # The session is opened beforehand, since a login also waits for its own node's applier.
+    coproc session { run_sql -p "$port" -At; }
     for writer in "${writer_pids[@]}"; do wait "$writer"; done
+    [[ $(get_status_field 1 coordinator_id) == "$coordinator" ]] || { echo "The load caused an election." >&2; exit 1; }
     local start_micros=${EPOCHREALTIME/[.,]/}
     kill -KILL "${node_pids[coordinator]}"
-    for _ in {1..10}; do run_sql -p "$port" -c 'INSERT INTO item VALUES (0) ON CONFLICT DO NOTHING' && break; done
+    echo 'INSERT INTO item VALUES (0) RETURNING id;' >&"${session[1]}"
+    read -r _ <&"${session[0]}"
     echo "outage_ms=$(((${EPOCHREALTIME/[.,]/} - start_micros) / 1000))"
     grep -h 'resigning\|standing\|took over' "$directory"/node*.log | sort | tail -n 4
     (($(run_sql -p "$port" -At -c 'SELECT count(*) FROM item') == row_count * $2 + 1))

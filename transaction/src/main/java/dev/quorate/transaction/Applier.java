@@ -33,6 +33,12 @@ final class Applier {
   /** A buffer under this fraction of the limit would leave most of a page of its own empty. */
   private static final int MIN_STAGING_DIVISOR = 128;
 
+  /**
+   * Staged changes update the row cache at their commit, unless those of all buffers cost more than
+   * this multiple of the limit.
+   */
+  private static final int CACHED_STAGING_FACTOR = 6;
+
   /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
   private static final int BATCH_TARGET_BYTES = 4 << 20;
 
@@ -204,7 +210,10 @@ final class Applier {
       if (lastLsn != snapshot.state().appliedLsn()) {
         throw new IllegalStateException("the batch before " + event + " has not been written");
       }
-      batch = new RowBatch(staged);
+      long stagedCost =
+          buffer.getStagedCost()
+              + buffers.values().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
+      batch = new RowBatch(staged, stagedCost <= CACHED_STAGING_FACTOR * maxUnstagedCost);
     }
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);

@@ -31,6 +31,7 @@ final class ChangeBuffer {
   private @Nullable StagedWrites staged;
   private int stagedChangeCount;
   private int stagedEventCount;
+  private long stagedCost;
   private long unstagedCost;
 
   ChangeBuffer(long firstLsn, long termBeforeFirstLsn) {
@@ -65,6 +66,11 @@ final class ChangeBuffer {
     return unstagedCost;
   }
 
+  /** Returns the cost of everything that has been staged, rolled back or not. */
+  long getStagedCost() {
+    return stagedCost;
+  }
+
   /** Stages every change so far. */
   void stage() {
     if (staged == null) {
@@ -86,6 +92,7 @@ final class ChangeBuffer {
     staged.add(batch);
     stagedEventCount += payloads.size();
     payloads.clear();
+    stagedCost += unstagedCost;
     unstagedCost = 0;
   }
 

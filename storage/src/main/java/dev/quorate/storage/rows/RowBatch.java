@@ -41,14 +41,22 @@ public final class RowBatch {
   /** Changes that precede {@link #writes}, oldest first. */
   final List<StagedWrites.Segment> stagedSegments;
 
+  final boolean cachesStagedWrites;
   private long sizeBytes;
 
   public RowBatch() {
     stagedSegments = List.of();
+    cachesStagedWrites = false;
   }
 
-  /** Creates a batch that starts with {@code staged}, which must not be modified afterwards. */
-  public RowBatch(StagedWrites staged) {
+  /**
+   * Creates a batch that starts with {@code staged}, which must not be modified afterwards.
+   *
+   * @param cachesStagedWrites whether each staged key updates the row cache. Otherwise the cache
+   *     forgets their tables, in constant time.
+   */
+  public RowBatch(StagedWrites staged, boolean cachesStagedWrites) {
+    this.cachesStagedWrites = cachesStagedWrites;
     stagedSegments = staged.segments;
   }
 

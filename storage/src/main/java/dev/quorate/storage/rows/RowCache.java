@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -121,6 +120,18 @@ final class RowCache implements AutoCloseable {
   }
 
   /** Records the writes of the newest batch. One thread calls this. */
+  void update(RowBatch batch, long batchNumber) {
+    for (StagedWrites.Segment segment : batch.stagedSegments) {
+      if (batch.cachesStagedWrites) {
+        segment.forEachBatch(
+            segment.writeCount, GROUP_SIZE, group -> update(group.writes, batchNumber));
+      } else {
+        segment.tableSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
+      }
+    }
+    update(batch.writes, batchNumber);
+  }
+
   void update(List<RowBatch.Write> writes, long batchNumber) {
     for (int start = 0; start < writes.size(); start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, writes.size() - start);
@@ -139,11 +150,6 @@ final class RowCache implements AutoCloseable {
         storeAndUnlock(hash, groupAddresses[number], batchNumber);
       }
     }
-  }
-
-  /** Records that the newest batch may write any key of the tables in {@code tableSlots}. */
-  void invalidateTables(BitSet tableSlots, long batchNumber) {
-    tableSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
   }
 
   @Override

@@ -83,10 +83,7 @@ public final class RowStore extends ReferenceCounted {
   /** Writes {@code batch} atomically. It is durable only after a flush. */
   public void write(RowBatch batch) {
     batch.sort();
-    cache.update(batch.writes, ++lastBatchNumber);
-    for (StagedWrites.Segment segment : batch.stagedSegments) {
-      cache.invalidateTables(segment.tableSlots, lastBatchNumber);
-    }
+    cache.update(batch, ++lastBatchNumber);
     keyCeilings.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
     emptyRanges.update(batch, lastBatchNumber);

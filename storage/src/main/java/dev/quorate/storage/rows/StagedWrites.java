@@ -3,15 +3,18 @@ package dev.quorate.storage.rows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Changes that are sorted before their commit, and that no reader sees until a {@link RowBatch}
- * includes them. The store then adopts their runs, with no work for each key. One thread uses an
+ * includes them. The store then adopts their runs without copying them. One thread uses an
  * instance. See journal/large-commits.md.
  */
 public final class StagedWrites {
   /** Bounds one merge, and the writes that a truncation sorts again. */
   private static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
+
+  private static final int RESORT_BATCH_SIZE = 1 << 18;
 
   /** Consecutive batches, merged into one run with pages of its own. */
   static final class Segment {
@@ -24,6 +27,27 @@ public final class StagedWrites {
     SortedRun run = SortedRun.create(List.of(), new EntryPages(), 0);
     long sizeBytes;
     int writeCount;
+
+    /**
+     * Passes the first {@code count} writes in their original order, {@code batchSize} at a time.
+     */
+    void forEachBatch(int count, int batchSize, Consumer<RowBatch> action) {
+      EntryPages pages = run.pages;
+      RowBatch batch = new RowBatch();
+      long address = 0;
+      for (int index = 0; index < count; index++) {
+        address = index == 0 ? 0 : pages.getNextAddress(address);
+        if (pages.isDeletion(address)) {
+          batch.delete(pages.getKey(address));
+        } else {
+          batch.put(pages.getKey(address), pages.getValue(address));
+        }
+        if (batch.writes.size() == batchSize || index + 1 == count) {
+          action.accept(batch);
+          batch = new RowBatch();
+        }
+      }
+    }
   }
 
   /** Oldest first. */
@@ -69,22 +93,8 @@ public final class StagedWrites {
       Segment segment = segments.removeLast();
       writeCount -= segment.writeCount;
       if (writeCount < keptCount) {
-        add(readWrites(segment.run.pages, keptCount - writeCount));
+        segment.forEachBatch(keptCount - writeCount, RESORT_BATCH_SIZE, this::add);
       }
     }
-  }
-
-  private static RowBatch readWrites(EntryPages pages, int count) {
-    RowBatch batch = new RowBatch();
-    long address = 0;
-    for (int index = 0; index < count; index++) {
-      address = index == 0 ? 0 : pages.getNextAddress(address);
-      if (pages.isDeletion(address)) {
-        batch.delete(pages.getKey(address));
-      } else {
-        batch.put(pages.getKey(address), pages.getValue(address));
-      }
-    }
-    return batch;
   }
 }

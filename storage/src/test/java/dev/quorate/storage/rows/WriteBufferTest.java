@@ -83,7 +83,7 @@ class WriteBufferTest {
       }
     }
     writes.forEach(write -> rows.compute(write.bytes, (_, _) -> write.value));
-    return addChanges(new RowBatch(staged), random, rows);
+    return addChanges(new RowBatch(staged, random.nextBoolean()), random, rows);
   }
 
   private static RowBatch generateBatch(Random random, Map<byte[], byte[]> rows) {
@@ -143,7 +143,7 @@ class WriteBufferTest {
       // The lock stops the drain, unless a write waits for capacity and so releases it.
       store.pipeline.lock.lock();
       try {
-        store.write(new RowBatch(staged));
+        store.write(new RowBatch(staged, false));
         backpressure = store.getBackpressure();
         for (int round = 0; round < 900; round++) {
           store.write(
@@ -185,7 +185,7 @@ class WriteBufferTest {
     staged.add(batch);
     staged.truncate(80);
     try (RowStore store = RowStore.open(directory, 0)) {
-      store.write(new RowBatch(staged));
+      store.write(new RowBatch(staged, false));
       try (RowSnapshot snapshot = store.createSnapshot()) {
         checkScan(new Expectation(snapshot, rows), encodeInt(0), encodeInt(100), false);
       }
@@ -210,7 +210,7 @@ class WriteBufferTest {
       rows.forEach(second::put);
       StagedWrites staged = new StagedWrites();
       staged.add(second);
-      RowBatch commit = new RowBatch(staged);
+      RowBatch commit = new RowBatch(staged, false);
       commit.deleteRange(keys[2], keys[4]);
       store.write(commit);
       try (RowSnapshot after = store.createSnapshot()) {

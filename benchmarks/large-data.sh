@@ -10,6 +10,7 @@
 # LIMIT_MIB is each node's limit in a cgroup (version 1) below the caller's, which needs root.
 # Environment: RATE (transactions a second, of which four in five are writes; default 15000), CLIENTS (256),
 # MEMORY_PERCENT (--memory as a share of LIMIT_MIB, 75), RETAINED_SHIPMENTS (300000), PROTOCOL (pipelined), SQL_PORT (5441).
+# QUORATE_JAVA_OPTIONS applies to the nodes, not to the load generator.
 set -euo pipefail
 quorate=${QUORATE:-$(dirname "$(readlink -f "$0")")/../bin/quorate}
 command=${1:?usage: large-data.sh load|run|faults|check DIRECTORY ...}
@@ -23,6 +24,7 @@ get_status_field() { curl -s -m 2 "$(get_address "$1" 200)/status" | sed -nE "s/
 get_coordinator_address() { get_address "$(get_status_field 1 coordinator_id)"; }
 get_millis() { date +%s%3N; }
 get_mebibytes() { du -sm "$1" 2>/dev/null | cut -f1 || true; }
+get_page_cache_mebibytes() { awk '$1 == "cache" { print int($2 / 2^20) }' "$cgroup_prefix$1/memory.stat" 2>/dev/null || echo -; }
 list_hosts() { for node in "${nodes[@]}"; do get_address "$node"; done | paste -sd,; }
 list_peers() { for node in "${nodes[@]}"; do echo "$node=$(get_address "$node" 100)"; done | paste -sd,; }
 
@@ -74,7 +76,8 @@ limit_memory() {
 
 # Arguments: HOSTS SECONDS. A closed loop first compiles the nodes' code, which would otherwise leave a backlog.
 start_bench() {
-    local run=("$quorate" bench run --hosts "$1" --clients "${CLIENTS:-256}" --protocol "${PROTOCOL:-pipelined}" --skip-invariants)
+    local run=(env -u QUORATE_JAVA_OPTIONS "$quorate" bench run --hosts "$1"
+        --clients "${CLIENTS:-256}" --protocol "${PROTOCOL:-pipelined}" --skip-invariants)
     "${run[@]}" --warmup 0 --seconds 25 >"$directory/warm-up.log" 2>&1
     "${run[@]}" --warmup 20 --seconds "$2" --rate "${RATE:-15000}" --retain-shipments "${RETAINED_SHIPMENTS:-300000}" \
         --timeline "$directory/$command.csv" 2>"$directory/$command.log" &
@@ -82,9 +85,10 @@ start_bench() {
 }
 
 print_usage() {
-    echo -n "$SECONDS s, MiB resident/log/rows:"
+    echo -n "$SECONDS s, MiB resident/page cache/log/rows:"
     for node in "${nodes[@]}"; do
         echo -n " $(awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/${pids[node]}/status")"
+        echo -n "/$(get_page_cache_mebibytes "$node")"
         echo -n "/$(get_mebibytes "$directory/node$node/log")/$(get_mebibytes "$directory/node$node/rows")"
     done
     echo ", coordinator $(get_status_field 1 coordinator_id), term $(get_status_field 1 term)"

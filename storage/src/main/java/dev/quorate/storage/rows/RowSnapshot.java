@@ -145,7 +145,10 @@ public final class RowSnapshot extends ReferenceCounted {
       boolean reverse,
       DiskPolicy policy,
       boolean fillCache) {
-    ReadOptions readOptions = new ReadOptions(base.getReadOptions(policy)).setFillCache(fillCache);
+    ReadOptions readOptions = new ReadOptions(base.getReadOptions(policy));
+    if (!fillCache) {
+      readOptions.setFillCache(false);
+    }
     return new StoredIterator(this, rocksDb, readOptions, policy, from, to, reverse);
   }
 

@@ -45,9 +45,12 @@ final class RowStoreOptions implements AutoCloseable {
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
 
-  /** Compacts a file early if it has a long run of tombstones, as a queue or a purge leaves. */
+  /**
+   * Compacts a file early if it has a long run of tombstones, as a bulk delete leaves. The run is
+   * longer than a steady purge leaves in one flush, since each such file rewrites the next level.
+   */
   private final TablePropertiesCollectorFactory deletionCollector =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(65_536, 60_000, 0);
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(524_288, 500_000, 0);
 
   private final Options options;
 
@@ -88,7 +91,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
             // A filter that cannot stay cached costs a disk read, and so saves none.
-            .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes)
+            .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes / 2)
             // Files end at table boundaries, so a table's settled rows are not compacted again.
             .setSstPartitionerFactory(partitioner)
             // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Holder;
 import org.rocksdb.ReadOptions;
@@ -17,22 +18,41 @@ final class StoredSnapshot extends ReferenceCounted {
    */
   private static final boolean INLINE_FILE_READS = Boolean.getBoolean("quorate.inlineFileReads");
 
+  /**
+   * Where the files exceed the block cache, one read in this many adds its blocks to the cache.
+   * Blocks that are read once would otherwise evict the indexes and the small, busy tables.
+   */
+  private static final int READS_PER_CACHE_FILL = 8;
+
   final ReadOptions readOptions;
 
   private final ReadOptions cacheOnlyOptions;
+  private final ReadOptions noFillOptions;
+  private final boolean exceedsBlockCache;
   private final RocksDB rocksDb;
   private final Snapshot snapshot;
 
   StoredSnapshot(RocksDB rocksDb) {
     this.rocksDb = rocksDb;
+    exceedsBlockCache = exceedsBlockCache(rocksDb);
     snapshot = rocksDb.getSnapshot();
     readOptions = new ReadOptions().setSnapshot(snapshot);
     cacheOnlyOptions = new ReadOptions(readOptions).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+    noFillOptions = new ReadOptions(readOptions).setFillCache(false);
+  }
+
+  private static boolean exceedsBlockCache(RocksDB rocksDb) {
+    try {
+      return rocksDb.getLongProperty("rocksdb.live-sst-files-size")
+          > rocksDb.getLongProperty("rocksdb.block-cache-capacity");
+    } catch (RocksDBException e) {
+      throw new RowStoreException(e);
+    }
   }
 
   byte @Nullable [] get(byte[] key, DiskPolicy policy) throws RocksDBException {
     if (mayReadFiles(policy)) {
-      return rocksDb.get(readOptions, key);
+      return rocksDb.get(chooseFileReadOptions(), key);
     }
     // Unlike get, this reads only caches and throws neither for an absent key nor for a miss.
     Holder<byte[]> holder = new Holder<>();
@@ -49,7 +69,13 @@ final class StoredSnapshot extends ReferenceCounted {
 
   /** Returns options with which a read fails as incomplete where {@code policy} forbids waiting. */
   ReadOptions getReadOptions(DiskPolicy policy) {
-    return mayReadFiles(policy) ? readOptions : cacheOnlyOptions;
+    return mayReadFiles(policy) ? chooseFileReadOptions() : cacheOnlyOptions;
+  }
+
+  private ReadOptions chooseFileReadOptions() {
+    return exceedsBlockCache && ThreadLocalRandom.current().nextInt(READS_PER_CACHE_FILL) > 0
+        ? noFillOptions
+        : readOptions;
   }
 
   private static boolean mayReadFiles(DiskPolicy policy) {
@@ -60,6 +86,7 @@ final class StoredSnapshot extends ReferenceCounted {
   protected void free() {
     readOptions.close();
     cacheOnlyOptions.close();
+    noFillOptions.close();
     rocksDb.releaseSnapshot(snapshot);
   }
 }

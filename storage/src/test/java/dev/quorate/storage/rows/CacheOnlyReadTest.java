@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.RocksDB;
@@ -20,6 +22,9 @@ class CacheOnlyReadTest {
   private static final int TABLE_COUNT = 24;
 
   private static final int ID_COUNT = 9_000;
+
+  /** Blocks of one incompressible row each, which together exceed the smallest block cache. */
+  private static final int BLOCK_COUNT = 1_000;
 
   private static final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -70,6 +75,45 @@ class CacheOnlyReadTest {
       store.checkIntact();
     }
     assertThat(refusalCount).isBetween(readCount / 10, readCount * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cachesFewReadsOnlyWhenTheFilesExceedTheBlockCache(boolean scan) {
+    Random random = new Random(1);
+    try (RowStore store = RowStore.open(directory, 256 << 20)) {
+      RowBatch batch = new RowBatch();
+      for (int id = 0; id < BLOCK_COUNT; id++) {
+        byte[] value = new byte[20 << 10];
+        random.nextBytes(value);
+        batch.put(encodeKey(0, id), value);
+      }
+      store.write(batch);
+    }
+    assertThat(countBlocksCachedByOneRead(256 << 20, scan)).isEqualTo(BLOCK_COUNT);
+    assertThat(countBlocksCachedByOneRead(0, scan)).isBetween(1, BLOCK_COUNT / 2);
+  }
+
+  private int countBlocksCachedByOneRead(long memoryBytes, boolean scan) {
+    refusalCount = 0;
+    try (RowStore store = RowStore.open(directory, memoryBytes);
+        RowSnapshot snapshot = store.createSnapshot()) {
+      for (int id = 0; id < BLOCK_COUNT; id++) {
+        byte[] key = encodeKey(0, id);
+        byte[] value = scan ? scanValue(snapshot, key, DiskPolicy.ALWAYS) : snapshot.get(key);
+        // A scan bypasses the row cache.
+        byte[] secondValue = readWithRetry(policy -> scanValue(snapshot, key, policy));
+        assertThat(secondValue).isEqualTo(value);
+      }
+    }
+    return BLOCK_COUNT - refusalCount;
+  }
+
+  private static byte[] scanValue(RowSnapshot snapshot, byte[] key, DiskPolicy policy) {
+    try (RowIterator iterator = snapshot.iterate(key, encodeKey(1, 0), false, policy)) {
+      assertThat(iterator.next()).isTrue();
+      return iterator.getValue();
+    }
   }
 
   private void writeFileForEachTable() throws RocksDBException {

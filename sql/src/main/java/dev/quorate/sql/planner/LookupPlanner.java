@@ -1,8 +1,10 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.AdaptiveLookup;
+import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.FullJoin;
 import dev.quorate.sql.executor.HashLookup;
+import dev.quorate.sql.executor.Join;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
@@ -17,6 +19,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -168,26 +171,34 @@ final class LookupPlanner {
       }
     }
     Request inputRequest = request.withoutOrder().requiring(List.of(join.condition()));
-    Plan outer = planner.planInParallel(join.left(), inputRequest);
+    Plan outer = planner.planNode(join.left(), inputRequest);
     Lookup inner = planLookup(join.right(), equalities, inputRequest);
-    int[] outerSlots =
-        SlotSets.intersect(request.requiredSlots(), join.left().getProducedSlots()).stream()
-            .toArray();
-    Operator operator =
-        new FullJoin(
-            outer.operator(),
-            outerSlots,
-            inner.operator(),
-            planner.compiler.compileConjuncts(residual));
+    int bitmapSlot = planner.slots.allocate(Types.VOID, "matched rows").index();
+    Operator probe =
+        new FullJoin.Probe(
+            inner.operator(), planner.compiler.compileConjuncts(residual), bitmapSlot);
     double rowCount = outer.rowCount() + inner.build().rowCount();
     double startupCost = inner.build().totalCost();
-    return new Plan(
-        operator,
-        rowCount,
-        startupCost,
-        startupCost + outer.totalCost() + rowCount * Costs.HASHED_ROW,
-        false,
-        false);
+    Plan leftJoin =
+        planner.parallel.parallelize(
+            new Plan(
+                new Join(outer.operator(), probe, getRequiredSlots(join.right(), request), true),
+                rowCount,
+                startupCost,
+                startupCost + outer.totalCost() + rowCount * Costs.HASHED_ROW,
+                false,
+                false),
+            join,
+            request);
+    Operator unmatched =
+        new FullJoin.UnmatchedRows(
+            inner.operator(), getRequiredSlots(join.left(), request), bitmapSlot);
+    Operator both = new Append(List.of(leftJoin.operator(), unmatched));
+    return leftJoin.extend(new FullJoin(both, inner.operator(), bitmapSlot), 1);
+  }
+
+  private static int[] getRequiredSlots(LogicalNode node, Request request) {
+    return SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()).stream().toArray();
   }
 
   private Lookup planLookup(LogicalNode node, List<Compare> equalities, Request request) {

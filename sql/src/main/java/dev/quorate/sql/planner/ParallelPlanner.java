@@ -2,6 +2,7 @@ package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.Filter;
+import dev.quorate.sql.executor.FullJoin;
 import dev.quorate.sql.executor.Gather;
 import dev.quorate.sql.executor.Join;
 import dev.quorate.sql.executor.Measured;
@@ -66,6 +67,7 @@ final class ParallelPlanner {
   static boolean isGathered(Operator operator) {
     return switch (Measured.unwrap(operator)) {
       case Gather _ -> true;
+      case FullJoin join -> isGathered(join.input());
       case Append append -> append.inputs().stream().anyMatch(ParallelPlanner::isGathered);
       case MergeAppend merge -> merge.inputs().stream().anyMatch(ParallelPlanner::isGathered);
       default -> false;
@@ -94,6 +96,7 @@ final class ParallelPlanner {
             Math.min(gather.partitionCount(), maxCount),
             isReducing);
       }
+      case FullJoin join -> new FullJoin(push.apply(join.input()), join.inner(), join.bitmapSlot());
       case Append append -> new Append(append.inputs().stream().map(push).toList());
       case MergeAppend merge ->
           new MergeAppend(merge.inputs().stream().map(push).toList(), layout, merge.order());

@@ -119,6 +119,9 @@ class CustomPlanTest {
         "SELECT id, amount, count(code) FROM parent LEFT JOIN child ON parent_id = id GROUP BY 1 ORDER BY 1",
         "SELECT id, parent_id, line FROM parent JOIN child ON code = day ORDER BY 1, 2, 3",
         "SELECT count(id), count(line) FROM (SELECT * FROM parent WHERE day < 9) p FULL JOIN child ON code = id",
+        "SELECT id, parent_id, line FROM parent FULL JOIN child ON code = id AND day > line ORDER BY 1, 2, 3",
+        "SELECT line, count(*), count(id), sum(day) FROM parent FULL JOIN child ON code = id GROUP BY 1 ORDER BY 1",
+        "SELECT id, code FROM child FULL JOIN parent ON code = id ORDER BY 2 DESC, 1 LIMIT 40",
         "SELECT id FROM parent WHERE NOT EXISTS (SELECT FROM child WHERE parent_id = id AND line = 2)",
         "SELECT id FROM parent WHERE amount > (SELECT avg(amount) FROM parent) AND id NOT IN (SELECT line FROM child)"
       })

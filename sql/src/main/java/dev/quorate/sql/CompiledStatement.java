@@ -18,4 +18,5 @@ record CompiledStatement(
     long expiryTimestamp,
     int[] tableOids,
     boolean hasScans,
+    LengthPredictor lengthPredictor,
     StatementPlan plan) {}

@@ -26,6 +26,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
 import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -186,6 +187,9 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
+    if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
+      context.requireBlocking();
+    }
     for (int tableOid : compiled.tableOids()) {
       transaction.lockTable(tableOid, TableLockMode.READ);
     }
@@ -194,7 +198,15 @@ public final class SqlEngine {
     try {
       result = choosePlan(statement, compiled, context).execute(context, sink);
       context.flushNotices(sink);
+      if (!transaction.isBlocking()) {
+        compiled.lengthPredictor().recordShortAttempt();
+      }
       return result;
+    } catch (WouldBlockException wait) {
+      if (wait.getReadiness() == null && !wait.isDiskRead()) {
+        compiled.lengthPredictor().recordLongAttempt();
+      }
+      throw wait;
     } finally {
       if (result == null) {
         session.setSessionSettings(settingsBefore);

@@ -3,8 +3,12 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.transaction.Transaction;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +33,39 @@ class PlanCacheTest extends DatabaseTest {
     assertThat((Object) other.execute(join).columns).isSameAs(columns);
     database.setClockOffset(Duration.ofHours(2));
     assertThat((Object) other.execute(join).columns).isNotSameAs(columns).isEqualTo(columns);
+  }
+
+  @Test
+  void planThatKeepsProvingLongSkipsMostAttemptsUntilOneIsShort() {
+    session.execute(
+        "CREATE TABLE u (a int PRIMARY KEY); INSERT INTO u SELECT generate_series(1, 900)");
+    SqlStatement count =
+        database.getEngine().prepare("SELECT count(*) FROM u WHERE a <= $1", new int[0]);
+    assertThat(countNonBlockingScans(count, 900, 36)).isEqualTo(4 + 2);
+    assertThat(countNonBlockingScans(count, 9, 36)).isEqualTo(36 - 15);
+    assertThat(countNonBlockingScans(count, 900, 4)).isEqualTo(4);
+  }
+
+  private int countNonBlockingScans(SqlStatement count, long rowCount, int executionCount) {
+    AtomicInteger scanCount = new AtomicInteger();
+    session.setTransactionDecorator(transaction ->
+        (Transaction)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Transaction.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("scan") && !transaction.isBlocking()) {
+                    scanCount.incrementAndGet();
+                  }
+                  return MethodHandles.lookup()
+                      .unreflect(method)
+                      .bindTo(transaction)
+                      .invokeWithArguments(arguments);
+                }));
+    for (int execution = 0; execution < executionCount; execution++) {
+      assertThat(session.execute(count, rowCount).formatRows()).containsExactly("" + rowCount);
+    }
+    return scanCount.get();
   }
 
   @Test

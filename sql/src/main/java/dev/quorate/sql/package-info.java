@@ -1,5 +1,5 @@
 /**
- * The front door of the SQL layer: {@link dev.quorate.sql.SqlEngine} parses, classifies, plans and
+ * The entry point of the SQL layer: {@link dev.quorate.sql.SqlEngine} parses, classifies, plans and
  * executes statements inside transactions that its caller begins and ends.
  *
  * <p>Statements and plans are shared by all sessions. A plan is reused only with the catalog, role,

@@ -95,7 +95,7 @@ final class Applier {
     boolean isNew = event.getLsn() > snapshot.state().appliedLsn();
     boolean requestsChecksum = false;
     switch (event.getStatus()) {
-      case ACTIVE -> buffer(event);
+      case ACTIVE -> bufferEvent(event);
       case COMMITTED -> {
         ChangeBuffer buffer = removeBuffer(event);
         if (isNew) {
@@ -160,7 +160,7 @@ final class Applier {
     return true;
   }
 
-  private void buffer(LogEvent event) {
+  private void bufferEvent(LogEvent event) {
     ChangeBuffer buffer =
         buffers.computeIfAbsent(
             event.getTransactionId(), id -> new ChangeBuffer(event.getLsn(), lastTerm));

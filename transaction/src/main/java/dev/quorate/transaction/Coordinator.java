@@ -36,7 +36,7 @@ public final class Coordinator implements AutoCloseable {
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
 
-  /** The number of transactions that hold or want a table lock that conflicts with writing. */
+  /** The number of transactions that hold or request a table lock that conflicts with writing. */
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
 
   private final long term;

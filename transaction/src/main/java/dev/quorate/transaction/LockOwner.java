@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The locks of one transaction.
  *
  * <p>Every writer of a table holds the same intent lock, so that lock would be the hottest in the
- * system. While no transaction wants a stronger table lock, intent locks are only noted here. A
- * transaction that wants one first raises a shared count, then moves the noted locks of all others
- * into the row table, where they are waited for, and checked for deadlocks, like any other.
+ * system. While no transaction requests a stronger table lock, intent locks are only recorded here.
+ * A transaction that requests one first raises a shared count, then moves the recorded locks of all
+ * others into the row table, where they are waited for, and checked for deadlocks, like any other.
  */
 final class LockOwner {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
@@ -28,7 +28,7 @@ final class LockOwner {
   private final MemoryAccount memory;
   private final List<RowEntry> entries = new ArrayList<>();
   private long timeoutMillis;
-  private boolean wantsStrongTableLock;
+  private boolean hasRequestedStrongTableLock;
 
   /** The request being waited for, which is also that of {@link #group}. */
   private Lock.@Nullable Request request;
@@ -178,16 +178,16 @@ final class LockOwner {
     if (hasWrittenTable(tableId)) {
       return false;
     }
-    if (!noteWrittenTable(tableId, false)) {
+    if (!recordWrittenTable(tableId, false)) {
       acquire(getTableKey(tableId), LockModes.INTENT_WRITE);
-      noteWrittenTable(tableId, true);
+      recordWrittenTable(tableId, true);
     }
     return true;
   }
 
   void lockTableStrongly(long tableId, int mode) {
-    if (!wantsStrongTableLock) {
-      wantsStrongTableLock = true;
+    if (!hasRequestedStrongTableLock) {
+      hasRequestedStrongTableLock = true;
       coordinator.strongTableLockerCount.incrementAndGet();
     }
     coordinator.forEachLockOwner(owner -> owner.moveIntentLock(tableId));
@@ -230,12 +230,12 @@ final class LockOwner {
     if (moved != null) {
       moved.forEach(entry -> rows.release(entry, this));
     }
-    if (wantsStrongTableLock) {
+    if (hasRequestedStrongTableLock) {
       coordinator.strongTableLockerCount.decrementAndGet();
     }
   }
 
-  private synchronized boolean noteWrittenTable(long tableId, boolean lockedInRowTable) {
+  private synchronized boolean recordWrittenTable(long tableId, boolean lockedInRowTable) {
     if (!lockedInRowTable && coordinator.strongTableLockerCount.get() != 0) {
       return false;
     }

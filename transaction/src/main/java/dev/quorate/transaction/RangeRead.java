@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A scanned key range [{@link #from}, {@link #to}), with the columns and rows that mattered. */
 final class RangeRead {
-  byte[] from;
-  byte[] to;
+  // One fork may validate the range while the cursor of another shrinks it.
+  volatile byte[] from;
+  volatile byte[] to;
+
   long columnMask;
   private final @Nullable RowPredicate predicate;
 

@@ -221,7 +221,7 @@ final class Snapshot {
     position = target;
   }
 
-  /** Lets go of old history where the reads allow, so that a long writer can still commit. */
+  /** Releases old history where the reads allow, so that a long writer can still commit. */
   void catchUpIfLagging() {
     if (!mayCatchUp || !history.isLagging(view)) {
       return;

@@ -115,7 +115,7 @@ final class StatementRunner {
     writes.expose();
   }
 
-  /** Makes a long statement wait until earlier large commits have given back their memory. */
+  /** Makes a long statement wait until earlier large commits have released their memory. */
   private void awaitCleanup(Snapshot current) {
     CompletableFuture<?> cleanup;
     while (control.isBlocking()

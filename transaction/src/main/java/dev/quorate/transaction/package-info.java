@@ -9,7 +9,7 @@
  *
  * <ul>
  *   <li>Commit order is log order, and every snapshot is a prefix of it.
- *   <li>Uncommitted writes never reach the row store.
+ *   <li>Uncommitted writes never reach the row store. A {@code StorageLoader} commits its own.
  *   <li>Locks are released when the commit record is appended. A reply that depends on a commit
  *       that is not yet durable waits at {@link
  *       dev.quorate.transaction.Transaction#getReplyBarrier}.

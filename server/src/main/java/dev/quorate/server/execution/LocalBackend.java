@@ -277,11 +277,11 @@ public final class LocalBackend implements Backend {
   }
 
   /** Within the transaction's term, only fencing makes the outcome final; afterwards it is. */
-  private CompletableFuture<Reply> settle(long doubtfulId) {
+  private CompletableFuture<Reply> settle(long inDoubtId) {
     CompletableFuture<Outcome> outcome =
-        coordinator != null && coordinator.getTerm() == TransactionIds.getTerm(doubtfulId)
-            ? coordinator.settle(doubtfulId)
-            : services.readCurrentData(eventLoop, reader -> reader.getOutcome(doubtfulId));
+        coordinator != null && coordinator.getTerm() == TransactionIds.getTerm(inDoubtId)
+            ? coordinator.settle(inDoubtId)
+            : services.readCurrentData(eventLoop, reader -> reader.getOutcome(inDoubtId));
     return handleOnEventLoop(
         outcome,
         (result, _) ->

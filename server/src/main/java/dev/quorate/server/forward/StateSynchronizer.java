@@ -71,7 +71,7 @@ final class StateSynchronizer {
     }
   }
 
-  /** Takes the place of {@link #writeChanges} while a worker may be changing the state. */
+  /** Replaces {@link #writeChanges} while a worker may be changing the state. */
   static void writeNoChanges(ByteBuf output) {
     output.writeByte(0);
   }

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places each transaction of a session on a backend at its first request, and hides a change of
+ * Routes each transaction of a session to a backend at its first request, and hides a change of
  * coordinator wherever that is safe: it repeats a first request that was lost, and settles a commit
  * that is in doubt.
  */
@@ -227,9 +227,9 @@ final class RoutedTransaction {
     return reply;
   }
 
-  private CompletableFuture<Reply> settle(long doubtfulId, int retryCount) {
+  private CompletableFuture<Reply> settle(long inDoubtId, int retryCount) {
     if (isClosed || retryCount == MAX_RETRY_COUNT) {
-      return completedFuture(createUnknownOutcome(doubtfulId));
+      return completedFuture(createUnknownOutcome(inDoubtId));
     }
     return router
         .awaitRoute()
@@ -239,14 +239,14 @@ final class RoutedTransaction {
                   new SessionState(
                       state.getDatabaseName(), state.getProcessId(), state.getSessionSettings()));
           return backend
-              .submit(new Request.Settle(doubtfulId))
+              .submit(new Request.Settle(inDoubtId))
               .whenComplete((_, _) -> backend.close());
         })
         .thenCompose(reply ->
             reply.status() == Status.IN_DOUBT
-                ? retryLater(() -> settle(doubtfulId, retryCount + 1))
+                ? retryLater(() -> settle(inDoubtId, retryCount + 1))
                 : completedFuture(reply))
-        .exceptionally(_ -> createUnknownOutcome(doubtfulId));
+        .exceptionally(_ -> createUnknownOutcome(inDoubtId));
   }
 
   /** A second run would add another index, or with IF NOT EXISTS accept the invalid one. */
@@ -268,18 +268,18 @@ final class RoutedTransaction {
     return new SqlException(SqlState.QUERY_CANCELED, "the session ended");
   }
 
-  private static Reply createUnknownOutcome(long doubtfulId) {
+  private static Reply createUnknownOutcome(long inDoubtId) {
     return Reply.createFailure(
         Status.FAILED,
         new SqlException(
                 SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                 "the outcome of transaction "
-                    + doubtfulId
+                    + inDoubtId
                     + " is unknown, because this node cannot reach a coordinator")
-            .with(SqlException.Field.DETAIL, "Transaction ID: " + doubtfulId)
+            .with(SqlException.Field.DETAIL, "Transaction ID: " + inDoubtId)
             .with(
                 SqlException.Field.HINT,
-                "Run SELECT pg_xact_status('" + doubtfulId + "') on any node before retrying."));
+                "Run SELECT pg_xact_status('" + inDoubtId + "') on any node before retrying."));
   }
 
   private CompletableFuture<Reply> retryLater(Supplier<CompletableFuture<Reply>> retry) {

@@ -5,7 +5,7 @@
  *
  * <ul>
  *   <li>A {@link dev.quorate.sql.catalog.Catalog} never changes; DDL derives a new one.
- *   <li>A column keeps its position for ever: a dropped column stays in the list, hidden.
+ *   <li>A column never changes its position: a dropped column stays in the list, hidden.
  *   <li>OIDs and storage IDs are never reused.
  *   <li>Temporary objects are session state that overlays the stored catalog. No stored object
  *       refers to one by OID.

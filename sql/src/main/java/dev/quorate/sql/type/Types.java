@@ -278,8 +278,6 @@ public final class Types {
   public static final DataType ANYCOMPATIBLE = definePseudo(5077, "anycompatible");
   public static final DataType ANYCOMPATIBLEARRAY = definePseudo(5078, "anycompatiblearray");
 
-  public static final DataType TEXT_ARRAY = TEXT.getArrayType();
-
   /** PostgreSQL's built-in types that have no implementation here. */
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(

@@ -52,7 +52,7 @@ record SampleValues(DataType type, List<String> texts) {
         create(
             Types.INT4.getArrayType(),
             "{};{-1};[0:0]={1};{1};{1,2};{{1,2}};{{1},{2}};{1,NULL};{2};{NULL}"),
-        create(Types.TEXT_ARRAY, "{};{\"\"};{a};{a,\"\"};{ab}"));
+        create(Types.TEXT.getArrayType(), "{};{\"\"};{a};{a,\"\"};{ab}"));
   }
 
   private static SampleValues create(DataType type, String texts) {

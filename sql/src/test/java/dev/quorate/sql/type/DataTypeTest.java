@@ -96,7 +96,7 @@ final class DataTypeTest {
         () -> Types.JSONB.parseText("[".repeat(1_000_000), CONTEXT),
         SqlState.STATEMENT_TOO_COMPLEX);
     assertState(
-        () -> Types.TEXT_ARRAY.parseText("{".repeat(1_000_000), CONTEXT),
+        () -> Types.TEXT.getArrayType().parseText("{".repeat(1_000_000), CONTEXT),
         SqlState.PROGRAM_LIMIT_EXCEEDED);
     assertState(
         () -> Types.NUMERIC.parseText("9".repeat(10_000_000), CONTEXT),

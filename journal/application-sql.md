@@ -22,6 +22,22 @@ migration engine was not available, so statements in its style were written from
 | `RETURNING xmax = 0`, the idiom that tells an upsert's insert from its update | Added for `INSERT` alone |
 | Sequelize and Knex list columns in another order | Their catalog queries have no `ORDER BY`. Left |
 
+## Second pass
+
+200 more statements, and applications on TypeORM, Sequelize, Knex, Kysely, MikroORM, Drizzle and
+postgres.js, with enums and generated keys, and a second schema diff where the tool has one.
+
+| Finding | Result |
+|---|---|
+| Sequelize creates each enum in a `DO` block | Added; see [DO blocks](do-blocks.md) |
+| TypeORM ignores the failure of `CREATE EXTENSION "uuid-ossp"`, and then uses `uuid_generate_v4()` | The function is built in. Extensions stay refused |
+| Drizzle reads `pg_stat_user_indexes`. It also joins `pg_opclass`, which was empty, so it silently saw no index | Both have rows. Stored views refer to system views by OIDs that are assigned in file order, so the new views are in a last file, and a test pins the last old OID |
+| MikroORM sets `session_replication_role = replica` to disable foreign keys | Added for superusers. A startup parameter bypasses `SET`, so the role is checked where a foreign key would be skipped |
+| `DROP TRIGGER IF EXISTS`, `GRANT EXECUTE ON ALL FUNCTIONS` | Accepted: no such object can exist, so doing nothing is PostgreSQL's result |
+| `DROP OWNED`, `jsonb` subscripts in `SET`, `json_populate_recordset(NULL::t, ...)` | Added |
+| MikroORM parses `= ANY (ARRAY[...])` out of printed checks | Left. Printing needs the bound expression, and the catalog stores the written one |
+| Sequelize's `findOrCreate` creates a PL/pgSQL function | Left refused |
+
 ## Still refused, and why
 
 | Feature | Reason |

@@ -65,3 +65,26 @@ On one node, with new seeds unless noted:
 | Statements | 120 | 0 |
 | Statements, with views, bulk inserts and more DDL added | 73 | Only the type of a whole row |
 | Schedules | 50 (85 waits; the first seeds again, with the documented cases taken out of the grammar) | 0 |
+
+## Independent check of parallel plans, bulk writes and the newer SQL
+
+The generated tables have under 130 rows, so by default they seldom reach a parallel plan. These runs used three
+nodes, through the coordinator and both followers.
+
+| Workload | Size | Differences |
+|---|---|---|
+| Expressions, stored values and statements | 100 new seeds | 1: PostgreSQL did not capitalize `é` in `initcap(convert_from(...))` |
+| Stored values and statements with `force_custom_plan` and `parallel_setup_cost = 1` | 100 seeds | 0 |
+| Statements on tables of up to 6,000 rows, some temporary, some with `work_mem = '64kB'` | 80 seeds | 0; PostgreSQL timed out twice |
+| Schedules | 300 seeds | PostgreSQL waited in `FOR KEY SHARE SKIP LOCKED`, which is now documented. 0 without `NOWAIT` or `SKIP LOCKED` at that strength |
+| Random Parse, Bind, Describe and Execute sequences with DDL and savepoints | 150 seeds | 21, each another SQLSTATE for a statement that fails in both: a table in an empty `pg_temp`, or Bind after a failed Parse |
+| 74 variants of a CSV file, each with six sets of `COPY` options | | 1: `HEADER MATCH` accepted empty input. Fixed |
+| Concurrent clients with invariants: deferrable keys, `MERGE`, write skew and sums through parallel scans, ascending keys, rewrites beside writers | 10 to 30 s each | No violation |
+
+Written cases and reading the code found three more:
+
+| Defect | Cause |
+|---|---|
+| A large `COPY` could undo a concurrent `REVOKE` on its table | A long statement's snapshot catches up past schema changes that do not alter its tables. Taking the schema lock then compared only the last step, so the load would store its old table definition. The lock now compares with the version that the statement was planned for |
+| A large index build on a temporary table got 40001 | It holds no schema lock, and its loader treated any schema change as a conflict. It appeared only because a fuzzer ran DDL on the same cluster |
+| `ON CONFLICT (column)` needed no `SELECT` privilege | The conflict target is not bound as a read |

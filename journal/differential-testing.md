@@ -81,10 +81,11 @@ nodes, through the coordinator and both followers.
 | 74 variants of a CSV file, each with six sets of `COPY` options | | 1: `HEADER MATCH` accepted empty input. Fixed |
 | Concurrent clients with invariants: deferrable keys, `MERGE`, write skew and sums through parallel scans, ascending keys, rewrites beside writers | 10 to 30 s each | No violation |
 
-Written cases and reading the code found three more:
+Written cases and reading the code found four more:
 
 | Defect | Cause |
 |---|---|
 | A large `COPY` could undo a concurrent `REVOKE` on its table | A long statement's snapshot catches up past schema changes that do not alter its tables. Taking the schema lock then compared only the last step, so the load would store its old table definition. The lock now compares with the version that the statement was planned for |
 | A large index build on a temporary table got 40001 | It holds no schema lock, and its loader treated any schema change as a conflict. It appeared only because a fuzzer ran DDL on the same cluster |
 | `ON CONFLICT (column)` needed no `SELECT` privilege | The conflict target is not bound as a read |
+| An autocommit statement held its session-level advisory lock twice, so one unlock left it locked | The transaction forbids a rerun after such a lock, but the session then retries on 40001. The failed try now gives its locks back. Not retrying would have left a job queue with an error and a lock that it does not know of |

@@ -235,6 +235,7 @@ public final class LocalBackend implements Backend {
       }
       running = null;
       SqlException error = reply.error();
+      undoSessionLocksIfRetryable(reply);
       return new Reply(
           reply.status(),
           reply.output(),
@@ -273,7 +274,23 @@ public final class LocalBackend implements Backend {
       permit = null;
     }
     return handleOnEventLoop(
-        end, (_, failure) -> failure == null ? Reply.COMPLETE : Errors.toReply(failure));
+        end,
+        (_, failure) ->
+            failure == null
+                ? Reply.COMPLETE
+                : undoSessionLocksIfRetryable(Errors.toReply(failure)));
+  }
+
+  /** Returns {@code reply}. The session runs an autocommit statement again after 40001. */
+  private Reply undoSessionLocksIfRetryable(Reply reply) {
+    SqlException error = reply.error();
+    if (error != null
+        && error.getState() == SqlState.SERIALIZATION_FAILURE
+        && coordinator != null
+        && !session.isInTransactionBlock()) {
+      AdvisoryLocks.undoSessionLockChanges(session);
+    }
+    return reply;
   }
 
   /** Within the transaction's term, only fencing makes the outcome final; afterwards it is. */

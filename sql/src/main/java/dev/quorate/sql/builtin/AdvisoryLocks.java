@@ -13,6 +13,7 @@ import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -42,10 +43,31 @@ public final class AdvisoryLocks implements SessionState.Resource {
   private final Map<Request, Integer> holdCounts = new HashMap<>();
   private final Set<Key> transactionKeys = new HashSet<>();
 
+  /** The net change of {@link #holdCounts} in the running transaction, without zeros. */
+  private final Map<Request, Integer> holdCountChanges = new HashMap<>();
+
   /** Returns whether {@code session} holds a session-level lock, which a failover would lose. */
   public static boolean isHoldingSessionLocks(SessionState session) {
     AdvisoryLocks locks = session.findResource(AdvisoryLocks.class);
     return locks != null && !locks.holders.isEmpty();
+  }
+
+  /**
+   * Restores the hold counts that {@code session} had before its transaction, so that a retry does
+   * not count twice. A lock that the transaction released entirely stays released.
+   */
+  public static void undoSessionLockChanges(SessionState session) {
+    AdvisoryLocks locks = session.findResource(AdvisoryLocks.class);
+    if (locks == null) {
+      return;
+    }
+    Map<Request, Integer> changes = Map.copyOf(locks.holdCountChanges);
+    changes.forEach((request, change) -> {
+      if (locks.holders.containsKey(request.key())) {
+        locks.changeHoldCount(request, -change);
+      }
+    });
+    changes.keySet().forEach(request -> locks.releaseIfUnused(request.key()));
   }
 
   boolean lockForTransaction(ExecutionContext context, Request request, boolean isWaiting) {
@@ -77,7 +99,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       boolean isHeld =
           SideTransactions.runStatement(context, holder, () -> acquire(holder, request, isWaiting));
       if (isHeld) {
-        holdCounts.merge(request, 1, Integer::sum);
+        changeHoldCount(request, 1);
       }
       return isHeld;
     } finally {
@@ -96,7 +118,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
               "you don't own a lock of type " + modeName));
       return false;
     }
-    holdCounts.computeIfPresent(request, (_, count) -> count == 1 ? null : count - 1);
+    changeHoldCount(request, -1);
     releaseIfUnused(request.key());
     return true;
   }
@@ -104,6 +126,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
   @Override
   public void resetTransactionState() {
     transactionKeys.clear();
+    holdCountChanges.clear();
   }
 
   @Override
@@ -111,6 +134,13 @@ public final class AdvisoryLocks implements SessionState.Resource {
     holders.values().forEach(SideTransactions::abandon);
     holders.clear();
     holdCounts.clear();
+    holdCountChanges.clear();
+  }
+
+  private void changeHoldCount(Request request, int change) {
+    for (Map<Request, Integer> counts : List.of(holdCounts, holdCountChanges)) {
+      counts.merge(request, change, (count, _) -> count + change == 0 ? null : count + change);
+    }
   }
 
   private void releaseIfUnused(Key key) {

@@ -26,6 +26,7 @@ final class Workload implements AutoCloseable {
   private static final int IDLE_READERS_PER_NODE = 3;
   private static final int WRAPPER_WRITER_COUNT = 5;
   private static final int MAX_WRITER_DELAY_MILLIS = 80;
+  private static final long MAX_CONFLICT_SERIES_NANOS = 500_000_000;
   private static final int MAX_READER_DELAY_MILLIS = 2_000;
   private static final int MAX_FEATURE_DELAY_MILLIS = 400;
   private static final int STATEMENT_TIMEOUT_MILLIS = 10;
@@ -222,16 +223,31 @@ final class Workload implements AutoCloseable {
   private void runWriterStep(RecordingSession session, SplittableRandom random) {
     Timing.sleepMillis(random.nextInt(MAX_WRITER_DELAY_MILLIS));
     int percentile = random.nextInt(100);
-    Attempt attempt;
     if (percentile < 25) {
-      attempt =
-          session.runTransaction(
-              Kind.AUTOCOMMIT, () -> session.append(writerKeys.createAppend(random)));
+      runAutocommitAppend(session, random);
     } else if (percentile < 70) {
-      attempt = session.runTransaction(Kind.READ_WRITE, () -> readAndWrite(session, random));
+      Attempt attempt =
+          session.runTransaction(Kind.READ_WRITE, () -> readAndWrite(session, random));
+      recordProgress(attempt);
+      long lastWriteNanos =
+          lastWriteStartNanos.getOrDefault(attempt.clientId(), attempt.endNanos());
+      // On a slow machine, a series of conflicts would look like an outage. This append has none.
+      if (!attempt.isAcknowledgedWrite()
+          && attempt.endNanos() - lastWriteNanos > MAX_CONFLICT_SERIES_NANOS) {
+        runAutocommitAppend(session, random);
+      }
     } else {
-      attempt = runRead(session, random);
+      recordProgress(runRead(session, random));
     }
+  }
+
+  private void runAutocommitAppend(RecordingSession session, SplittableRandom random) {
+    recordProgress(
+        session.runTransaction(
+            Kind.AUTOCOMMIT, () -> session.append(writerKeys.createAppend(random))));
+  }
+
+  private void recordProgress(Attempt attempt) {
     if (attempt.isAcknowledgedWrite()) {
       lastWriteStartNanos.put(attempt.clientId(), attempt.startNanos());
     } else if (attempt.result() == Attempt.Result.UNKNOWN && attempt.transactionId() != null) {

@@ -242,8 +242,7 @@ public final class Binder {
     statement.inlinesParameters = true;
     planner.enableCustomPlans(
         new CustomPlanOptions(
-            Integer.parseInt(settings.get("max_parallel_workers_per_gather")),
-            Integer.parseInt(settings.get("parallel_setup_cost"))));
+            settings.getMaxHelperCount(), Integer.parseInt(settings.get("parallel_setup_cost"))));
   }
 
   /** Returns whether the plans so far can read many rows, so that a custom plan may be better. */

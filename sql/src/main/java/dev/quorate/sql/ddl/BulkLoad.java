@@ -26,7 +26,7 @@ public final class BulkLoad {
     transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
-    TableSweep.visitAllColumns(ddl, table, (_, _, row) -> output.addRow(row, 0));
+    TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0));
     ddl.discardStorage(table);
   }
 

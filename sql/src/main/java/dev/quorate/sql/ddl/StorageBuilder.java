@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.ddl.TableSweep.EncodedPart;
 import dev.quorate.sql.dml.ForeignKeyMapping;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.Violations;
@@ -30,7 +31,11 @@ final class StorageBuilder {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
     TableSweep.visitRows(
-        context, table, columns, (key, _, row) -> output.addIndexEntries(key, row, 0));
+        context,
+        table,
+        columns,
+        EncodedPart.KEY,
+        (key, row) -> output.addIndexEntries(key, row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
@@ -50,7 +55,7 @@ final class StorageBuilder {
     TableSweep.visitAllColumns(
         context,
         oldTable,
-        (_, _, oldRow) -> {
+        (_, oldRow) -> {
           Object[] row = transform.apply(oldRow);
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
@@ -78,7 +83,8 @@ final class StorageBuilder {
         context,
         oldTable,
         columns,
-        (_, value, row) -> {
+        EncodedPart.VALUE,
+        (value, row) -> {
           for (int position : positions) {
             checkNotNull(execution, newTable, position, row);
           }
@@ -106,7 +112,11 @@ final class StorageBuilder {
     BitSet columns = new BitSet();
     columns.set(position);
     TableSweep.visitRows(
-        context, table, columns, (_, _, row) -> checkNotNull(execution, table, position, row));
+        context,
+        table,
+        columns,
+        EncodedPart.NONE,
+        (_, row) -> checkNotNull(execution, table, position, row));
   }
 
   static void validateCheck(DdlContext context, Table table, Constraint.Check check) {
@@ -116,7 +126,8 @@ final class StorageBuilder {
         context,
         table,
         Scalars.getSlots(condition),
-        (_, _, row) -> {
+        EncodedPart.NONE,
+        (_, row) -> {
           if (condition.evaluate(row, execution) instanceof Boolean holds && !holds) {
             String message =
                 "check constraint \""
@@ -142,7 +153,8 @@ final class StorageBuilder {
         context,
         table,
         columns,
-        (_, _, row) -> {
+        EncodedPart.NONE,
+        (_, row) -> {
           ForeignKeyMapping.Reference reference = mapping.fromChildRow(execution, row);
           if (reference == null) {
             mapping.checkNulls(execution, row);

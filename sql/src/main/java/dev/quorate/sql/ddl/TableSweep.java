@@ -28,26 +28,38 @@ final class TableSweep {
   @FunctionalInterface
   interface Visitor {
     /** {@code row} is a new array, in which the requested columns are set. */
-    void visit(byte[] key, byte[] value, Object[] row);
+    void visit(byte[] encodedPart, Object[] row);
   }
+
+  /**
+   * The bytes of a row that a visitor needs. Buffering no others leaves memory for more threads.
+   */
+  enum EncodedPart {
+    NONE,
+    KEY,
+    VALUE
+  }
+
+  private static final byte[] NO_BYTES = {};
 
   /** A long scan keeps its snapshot recent, so that the transaction's reads can be validated. */
   private static final int REFRESH_INTERVAL_ROWS = 16_384;
 
   /** Small enough for every helper to have a partition within the default {@code work_mem}. */
-  private static final int PARTITION_KEY_COUNT = 4_096;
+  private static final int PARTITION_KEY_COUNT = 2_048;
 
-  private static final int MAX_HELPER_COUNT = 4;
+  private static final int MIN_PARTITION_COUNT = 10;
 
   private TableSweep() {}
 
   static void visitAllColumns(DdlContext context, Table table, Visitor visitor) {
     BitSet columns = new BitSet();
     table.getLivePositions().forEach(columns::set);
-    visitRows(context, table, columns, visitor);
+    visitRows(context, table, columns, EncodedPart.NONE, visitor);
   }
 
-  static void visitRows(DdlContext context, Table table, BitSet columns, Visitor visitor) {
+  static void visitRows(
+      DdlContext context, Table table, BitSet columns, EncodedPart part, Visitor visitor) {
     if (context.isKnownEmpty(table)) {
       return;
     }
@@ -55,23 +67,32 @@ final class TableSweep {
     // The frame holds the columns, the key, the value and the partition.
     int keySlot = table.columns().size();
     Object[] frame = new Object[keySlot + 3];
-    try (Cursor rows = planScan(context, table, columns, keySlot).open(frame, execution)) {
+    int partSlot = part == EncodedPart.VALUE ? keySlot + 1 : keySlot;
+    frame[partSlot] = NO_BYTES;
+    try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
         if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
           context.transaction.refreshSnapshot();
         }
-        visitor.visit(
-            (byte[]) frame[keySlot], (byte[]) frame[keySlot + 1], Arrays.copyOf(frame, keySlot));
+        visitor.visit((byte[]) frame[partSlot], Arrays.copyOf(frame, keySlot));
       }
     }
   }
 
-  private static Operator planScan(DdlContext context, Table table, BitSet columns, int keySlot) {
+  private static Operator planScan(
+      ExecutionContext context, Table table, BitSet columns, EncodedPart part) {
+    int keySlot = table.columns().size();
     TableLayout layout = new TableLayout(table);
     TableScan scan =
         new TableScan(
             new TableReader(
-                layout, 0, keySlot, columns.stream().toArray(), ColumnMasks.ALL, true, true),
+                layout,
+                0,
+                keySlot,
+                columns.stream().toArray(),
+                ColumnMasks.ALL,
+                part == EncodedPart.KEY,
+                true),
             List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null)),
             null,
             false,
@@ -81,17 +102,19 @@ final class TableSweep {
             keySlot + 2,
             () -> Description.of("Seq Scan on " + table.name()));
     long partitionCount =
-        context.transaction.estimateKeyCount(layout.getStartKey(), layout.getEndKey())
+        context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey())
             / PARTITION_KEY_COUNT;
-    if (partitionCount <= MAX_HELPER_COUNT) {
+    int helperCount = context.getSession().getSettings().getMaxHelperCount();
+    if (partitionCount < MIN_PARTITION_COUNT || helperCount == 0) {
       return scan;
     }
     List<Slot> slots = new ArrayList<>();
     columns.stream()
         .forEach(
             position -> slots.add(new Slot(position, table.columns().get(position).type(), "")));
-    slots.add(new Slot(keySlot, Types.BYTEA, ""));
-    slots.add(new Slot(keySlot + 1, Types.BYTEA, ""));
-    return new Gather(scan, scan, new RowLayout(slots), MAX_HELPER_COUNT, partitionCount, false);
+    if (part != EncodedPart.NONE) {
+      slots.add(new Slot(part == EncodedPart.KEY ? keySlot : keySlot + 1, Types.BYTEA, ""));
+    }
+    return new Gather(scan, scan, new RowLayout(slots), helperCount, partitionCount, false);
   }
 }

@@ -127,6 +127,10 @@ public final class Settings {
         : planCacheMode.equals("force_custom_plan");
   }
 
+  public int getMaxHelperCount() {
+    return Integer.parseInt(get("max_parallel_workers_per_gather"));
+  }
+
   public long getWorkMemoryBytes() {
     return workMemoryBytes;
   }

@@ -24,8 +24,31 @@ requirements and the manual, before reading the server's code.
 | A 2 s disk stall, a follower's pause or a clock jump causes no election | `NO_NEEDLESS_ELECTION` |
 | A failed sync halts a node with code 70, and nothing else ends one | The run itself fails |
 
-Not covered here: loss of unsynced writes, membership changes, switchover, TLS, READ COMMITTED, and
-jumps of the monotonic clock.
+Before the second release, a model that had written none of the code listed the promises again, before
+it read the suite. These had no check:
+
+| Promise | Check |
+|---|---|
+| Row locks and cluster-wide advisory locks prevent lost updates at READ COMMITTED | `MUTUAL_EXCLUSION` |
+| Validation covers predicates, not only rows | `STRICT_SERIALIZABILITY`: no dock is booked twice |
+| Unique and foreign keys hold at every isolation level; an index agrees with its table | `INTEGRITY` |
+| DDL and `COPY` are atomic, across a failover too | `ATOMIC_DDL` |
+| A sequence never repeats a value | `UNIQUE_SEQUENCE_VALUES` |
+| A session keeps its settings, prepared statements, temporary tables and held cursors | `SESSION_STATE` |
+| A node without a quorum answers within 5 s of noticing | `BOUNDED_WAIT`, with the fault `KILL_MAJORITY` |
+| A switchover or SIGTERM fails no transaction on another node | `SESSION_SURVIVAL`: at READ COMMITTED, no conflict can explain a 40001 |
+| A timeout never interrupts a commit | `NO_ABORTED_WRITE`: 57014 must leave nothing |
+| All of this holds for pipelines, `RETURNING` and the simple protocol | Clients that use them |
+| Learners serve current reads, and membership changes under load | The fault `KILL_COORDINATOR_OF_SIX` |
+| Replicas hold identical rows, index entries and catalogs | `quorate verify` ends each run |
+| Commits survive the loss of unsynced writes; failover works over TLS | `scripts/fault-test remote` |
+
+With the locks, constraints, serializable isolation and the DDL's transaction removed from the clients, and a
+cycling sequence, one run broke each of the first five checks 46 to 196 times.
+
+Left to other tests: backup and restore (`BackupIT`), damaged files (`RepairIT`), session-level advisory locks and
+`CREATE INDEX CONCURRENTLY` in a failover (`FailoverTest`), the retention of outcomes (`DurabilityTest`), and clocks
+that run at the wrong rate (the simulator).
 
 ## Method
 
@@ -54,6 +77,11 @@ The first three runs found 1 to 4. None of the findings was in replication.
 | 3 | Wrapper clients waited 4.2 s in a partition | pgjdbc retries a timed-out login without TLS: 2,112 ms on a silent socket with 1 s timeouts | `loginTimeout`: 1,008 ms |
 | 4 | They still waited 3.3 s | A cut-off node sent keep-alives for 0.75 s more, and a second cut-off node then held the login | Keep-alives stop after 250 ms, and such a node refuses logins |
 | 5 | They waited 4.2 s, in two steps of 2 s | A connection left a working node for a failure older than the connection, and tried the failed nodes in rotation | Only a later failure counts, and the oldest failure is tried first |
+
+The first run with `SESSION_STATE` found another: an autocommit `EXECUTE` got 40001 in a failover. `EXECUTE` and its
+target counted as two statements, which form a transaction block, and a block is never run again. They now count as one,
+and each attempt evaluates the arguments again. `DECLARE ... WITH HOLD` had the same exposure, and now reads on the
+session's node.
 
 ## Defects of the suite itself
 
@@ -85,6 +113,37 @@ The first three runs found 1 to 4. None of the findings was in replication.
 
 - **Blocked proxies polled every 2 ms.** In a run confined to two cores, the load average reached 616
   during a long partition and a node could not start. They now wait on a monitor.
+
+- **25 more clients made the outage measure useless.** The clients of the second promise list first ran beside the 31
+  list clients, and on their keys. A writer's outage includes its conflicts and lock waits, so it grows with
+  contention and with CPU starvation.
+
+  | Machines | Clients | Rounds with an outage over 3 s | Longest, s |
+  |---|---|---|---|
+  | 14 shared cores, load average 99 to 128 | 31 | 0 of 92 | 2.5 |
+  | The same, load average 84 to 114 | 56 | 34 of 108 | 8.5 |
+  | 4 idle cores | 56 | 0 of 27 | 2.96 |
+  | 2 idle cores | 56 | 12 of 32 | 5.7 |
+  | 2 idle cores | 31, of either mix | 0 of 25 | 2.6 |
+  | Five of 2 cores, with the ledger at 1,500 transactions a second | 56 | 20 of 21 | 12.3 |
+  | The same at 150 a second, with the new clients on keys of their own | 56 | 17 of 20 | 8.7 |
+  | Five of 2 cores | 31 | 0 of 9 | 2.1 |
+
+  No other check failed in these runs. Within those outages, the longest gap between two commits of any client was
+  1.3 s on the shared cores and 1.5 s on five machines, and rounds with no failover failed too. Separate keys were the
+  first guess, and were not enough. The five machines, whose network runs through a user-space tunnel, carry only
+  about 900 ledger transactions a second with nothing else running. In their first run, some clients also waited 30 s
+  on a connection to a machine that had lost power; they now use TCP keep-alive.
+
+  The new clients became the `FEATURES` mix, and `LISTS` is the earlier workload. An independent model review found both
+  as strict as before. What remains true is that on a saturated cluster, one client of hot rows can go without a
+  commit for much longer than 3 s.
+
+- **A series of conflicts looked like an outage.** On two cores, a `LISTS` writer went 5.8 s without a commit while the
+  cluster's longest gap was 351 ms: its eight read-write transactions in a row met conflicts. A writer whose
+  transaction fails over 500 ms after its last write now sends an autocommit append, which waits instead of
+  conflicting. A model that did not write the change checked it: any 3 s in which a client can commit nothing is still a
+  violation. A period that refused only explicit transactions would pass, and was found only by chance before.
 
 ## Results
 

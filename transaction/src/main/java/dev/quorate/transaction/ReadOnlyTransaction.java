@@ -304,6 +304,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public void reserveMemory(long sizeBytes) {
+    throw refuseWrite();
+  }
+
+  @Override
   public long revealId() {
     throw refuseWrite();
   }

@@ -286,6 +286,12 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public void reserveMemory(long sizeBytes) {
+    memory.add(sizeBytes);
+    memory.check();
+  }
+
+  @Override
   public double getUsedSizeFraction() {
     return memory.getUsedFraction();
   }

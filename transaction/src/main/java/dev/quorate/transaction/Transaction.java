@@ -180,6 +180,9 @@ public interface Transaction extends KeyReader {
   /** Returns whether the transaction has written or revealed its ID. */
   boolean hasEffects();
 
+  /** Counts {@code sizeBytes} that the caller keeps toward the size limit, until the end. */
+  void reserveMemory(long sizeBytes);
+
   /** Returns how much of its size limit the transaction's locks and writes take, from 0 to 1. */
   double getUsedSizeFraction();
 

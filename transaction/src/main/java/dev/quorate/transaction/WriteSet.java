@@ -142,6 +142,9 @@ final class WriteSet {
       encodedBytes -= Payload.getEncodedSize(change);
       if (change instanceof Version version) {
         version.entry.pop(version);
+        if (index != null && !hasWritten(version.entry)) {
+          index.remove(version.key());
+        }
       }
     }
     exposedCount = Math.min(exposedCount, keptCount);

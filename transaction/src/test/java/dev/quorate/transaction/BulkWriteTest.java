@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.transaction.TransactionException.Reason;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -121,5 +122,22 @@ class BulkWriteTest extends TransactionFixture {
       loader.put(encodeKey(id), encodeValue(id));
     }
     loader.flush();
+  }
+
+  @Test
+  void scannedWriteIsNotRetainedAfterItsRollback() {
+    Transaction transaction = begin();
+    put(transaction, 1, 1);
+    int savepoint = transaction.createSavepoint();
+    put(transaction, 1, 2);
+    put(transaction, 2, 2);
+    assertThat(scan(transaction, 0, 3, false)).hasSize(2);
+    var entry = new WeakReference<>(database.getCoordinator().rows.find(new Key(encodeKey(2))));
+    transaction.rollbackToSavepoint(savepoint);
+    System.gc();
+
+    assertThat(entry.get()).isNull();
+    assertThat(scan(transaction, 0, 3, false)).isEqualTo(Map.of(1, 1L));
+    transaction.rollback().join();
   }
 }

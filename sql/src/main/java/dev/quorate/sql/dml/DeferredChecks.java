@@ -11,6 +11,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,8 @@ public final class DeferredChecks implements SessionState.Resource {
   // is an optional sign for ALL, and then <OID> and a sign for each constraint that was named.
   private static final String DEFERRED = "+";
   private static final String IMMEDIATE = "-";
+
+  private static final int SUSPECT_OVERHEAD_BYTES = 24;
 
   private record NamedConstraint(Table table, Constraint constraint) {}
 
@@ -87,6 +90,11 @@ public final class DeferredChecks implements SessionState.Resource {
               + table.name()
               + "\" has pending constraint checks");
     }
+  }
+
+  /** Returns what a check of {@code values} counts toward its transaction's size limit. */
+  static long estimateBytes(Object[] values) {
+    return SUSPECT_OVERHEAD_BYTES + Values.estimateRowBytes(values);
   }
 
   /** Keeps {@code suspects} for later if {@code constraint} is deferred; returns whether it is. */

@@ -110,8 +110,16 @@ final class ForeignKeyEnforcer {
   }
 
   private void checkOrDeferSuspects(ExecutionContext context, List<Suspect> suspects) {
-    if (!DeferredChecks.tryDefer(
+    if (DeferredChecks.tryDefer(
         context.getSession(), mapping.child, mapping.constraint, suspects)) {
+      context
+          .getTransaction()
+          .reserveMemory(
+              suspects.stream()
+                  .map(Suspect::values)
+                  .mapToLong(DeferredChecks::estimateBytes)
+                  .sum());
+    } else {
       checkSuspects(context, suspects);
     }
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -146,5 +148,23 @@ class ConcurrentConstraintTest extends DatabaseTest {
     session.execute("COMMIT");
 
     assertThat(insert.join()).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UNIQUE", "REFERENCES parent"})
+  void checksOfRolledBackWritesCountTowardTheSizeLimit(String constraint) {
+    session.execute("CREATE TABLE item (code int " + constraint + " INITIALLY DEFERRED)");
+    List<Transaction> transactions = new ArrayList<>();
+    session.setTransactionDecorator(transaction -> {
+      transactions.add(transaction);
+      return transaction;
+    });
+    String undoneInsert = "INSERT INTO item SELECT generate_series(1, 1000); ROLLBACK TO empty";
+    session.execute("BEGIN; SAVEPOINT empty;" + undoneInsert);
+    double firstFraction = transactions.getLast().getUsedSizeFraction();
+    session.execute(undoneInsert);
+
+    assertThat(transactions.getLast().getUsedSizeFraction()).isGreaterThan(1.9 * firstFraction);
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
   }
 }

@@ -41,6 +41,12 @@ run_sysbench --threads="$client_count" --time="$seconds" run |
     awk -F'[( ]+' '$2 == "transactions:" { printf "sysbench_tps=%.0f\n", $4 }'
 run_sysbench cleanup >/dev/null
 
+orders_directory=$(dirname "$(readlink -f "$0")")/orders
+psql -X -q -v ON_ERROR_STOP=1 -v warehouses=32 -f "$orders_directory/schema.sql"
+print_pgbench_rate order_entry -c "$client_count" -D warehouses=32 \
+    --file="$orders_directory"/{new-order.sql@45,payment.sql@43,order-status.sql@4,delivery.sql@4,stock-level.sql@4}
+run_sql 'DROP SCHEMA sales CASCADE'
+
 run_sql 'CREATE TABLE job (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, payload text NOT NULL)'
 run_sql 'INSERT INTO job (payload) SELECT md5(n::text) FROM generate_series(1, 1000) AS n'
 print_pgbench_rate queue -c 32 -f - <<'SQL'

@@ -30,6 +30,7 @@ opens one iterator for each segment between known ranges.
 | What about puts between the scan's snapshot and now? | They are read from the write buffer. If it has drained them, the report is dropped, and the next scan makes another |
 | What do older snapshots use? | The last 256 versions of the set, each for its own batches |
 | How are tombstones told from a disk read or a lost core? | After a step of 100 µs, a seek that may skip only 64 keys. Before, every slow first step was recorded |
+| What does that check cost? | 0.8% of the ledger's event loops on busy cores, when every slow step made it. Steps under 2 ms are now sampled in proportion to their time |
 
 Only the first 128 steps of a scan are timed, so tombstones that lie beyond that many rows are never recorded.
 

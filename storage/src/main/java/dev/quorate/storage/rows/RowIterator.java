@@ -3,6 +3,7 @@ package dev.quorate.storage.rows;
 import dev.quorate.storage.rows.RowBatch.KeyRange;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowIterator implements AutoCloseable {
   /** The time to step over a few hundred tombstones. */
   private static final long SLOW_SEEK_NANOS = 100_000;
+
+  private static final long ALWAYS_CHECKED_NANOS = 2_000_000;
 
   private static final int MIN_REPORTED_DELETION_COUNT = 128;
 
@@ -107,7 +110,7 @@ public final class RowIterator implements AutoCloseable {
     boolean isCostly =
         openedSegmentCount >= MIN_REPORTED_SEGMENT_COUNT
             || bufferedDeletionCount >= MIN_REPORTED_DELETION_COUNT;
-    if (isCostly || System.nanoTime() - startNanos >= SLOW_SEEK_NANOS) {
+    if (isCostly || isWorthChecking(System.nanoTime() - startNanos)) {
       byte[] key = found ? getKey() : null;
       KeyRange crossed =
           reverse ? getRangeBetween(key, previousKey) : getRangeBetween(previousKey, key);
@@ -119,6 +122,12 @@ public final class RowIterator implements AutoCloseable {
       }
     }
     return found;
+  }
+
+  /** Samples slow steps in proportion to their time, so that checking costs about 1% of it. */
+  private static boolean isWorthChecking(long stepNanos) {
+    return stepNanos >= SLOW_SEEK_NANOS
+        && stepNanos >= ThreadLocalRandom.current().nextLong(ALWAYS_CHECKED_NANOS);
   }
 
   /** Returns the range strictly between two keys, where null stands for that end of the scan. */

@@ -39,10 +39,10 @@ class EmptyRangesTest {
   void scanRecordsTombstonesBetweenRowsAndInsertsKeepThem(boolean reverse, boolean isDrained) {
     try (RowStore store = RowStore.open(directory, 256 << 20)) {
       RowBatch batch = new RowBatch();
-      for (int id = 1_000; id < 30_000; id++) {
+      for (int id = 1_000; id < 200_000; id++) {
         batch.delete(encodeKey(id));
       }
-      List<Integer> expected = new ArrayList<>(List.of(0, 30_000));
+      List<Integer> expected = new ArrayList<>(List.of(0, 200_000));
       expected.forEach(id -> batch.put(encodeKey(id), new byte[1]));
       store.write(batch);
       if (isDrained) {
@@ -53,7 +53,7 @@ class EmptyRangesTest {
         try (RowSnapshot snapshot = store.createSnapshot()) {
           assertThat(snapshot.getEmptyRanges(encodeKey(0)).overlaps(encodeRange(2_000, 2_001)))
               .isEqualTo(id > 2);
-          assertThat(scanIds(snapshot, 0, 40_000, reverse))
+          assertThat(scanIds(snapshot, 0, 300_000, reverse))
               .isEqualTo(reverse ? expected.reversed() : expected);
         }
         RowBatch insert = new RowBatch();

@@ -92,6 +92,12 @@ enum FloatFormat implements TypeFormat {
           precision++) {
         decimal = exact.round(new MathContext(precision, RoundingMode.HALF_EVEN));
       }
+    } else if (Math.abs(number) < (this == REAL ? (double) Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      // Java prints at least two digits, where the smallest numbers need only one.
+      BigDecimal oneDigit = new BigDecimal(number).round(new MathContext(1));
+      if ((this == REAL ? (double) oneDigit.floatValue() : oneDigit.doubleValue()) == number) {
+        return oneDigit;
+      }
     }
     return decimal;
   }

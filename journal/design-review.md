@@ -1,6 +1,7 @@
 # Design review
 
-There were two reviews. The first used scans, and the [second](#second-review) read the source.
+There were three reviews. The first used scans, the [second](#second-review) read the source, and the
+[third](#third-review) read the concurrent code that followed 0.1.0.
 
 ## First review
 
@@ -23,6 +24,7 @@ The scan for unused names matches words, so it misses a dead method that shares 
 
 - `ReadWriteTransaction` implements the whole `Transaction` interface, in short methods that share
   one attempt's state. A split would expose that state between two classes on the commit path.
+  The third review found a split that does not.
 - SCRAM looked duplicated between `pgwire` and `sql.ddl`. Only `PasswordVerifiers` derives keys.
   What both hold is the stored form (one writes it, one parses it) and two constants, the iteration
   count and the salt length, which the decoy for an unknown user must match. Neither module depends on
@@ -34,10 +36,10 @@ The scan for unused names matches words, so it misses a dead method that shares 
   effective limit into the session's initial settings, which travel with forwarded statements.
 - `SHOW is_superuser` failed, because SHOW runs without a catalog. Keeping the value in the settings
   would have needed an update at every SET ROLE, rollback and ALTER ROLE. It is now planned as a
-  read. `SHOW ALL` and `pg_settings` still omit it.
+  read. `SHOW ALL` and `pg_settings` omit it, as in PostgreSQL.
 - Named prepared statements were limited only by count, so 10,000 long ones could fill the heap. A
   session now has 256 MB for them, by the estimate that already limits planning. The limit is for
-  each session; there is none for a node's total.
+  each session; `SessionMemory` has since added one for a node's total.
 
 ### A flaky test
 
@@ -86,8 +88,8 @@ The first guess for the regular expression was that 5,000 wide ranges were slow 
 | `split_part` of a text with millions of fields | 54000 |
 | `--cluster` with an underscore in a host name; `--node-id 5000` | Refused; accepted by the option parser |
 
-Left: PostgreSQL prints `5e-324` where Quorate prints `4.9e-324`, limits `to_char` of a float to its
-significant digits, and gives `MSK` its historical offsets.
+PostgreSQL limits `to_char` of a float to its significant digits, and gives `MSK` its historical
+offsets. Both differences remain, and docs/compatibility.md lists them. `4.9e-324` for `5e-324` has since been fixed.
 
 ### Structure
 
@@ -108,3 +110,61 @@ fields stay in both the parser and `IntervalFormat`: they are six constants of P
   the port of another cluster's restarting node.
 - The differential schedule gave a statement 100 ms to start waiting, and now reads `quorate_locks`.
 - One test ran a cold `UPDATE` under a statement timeout of 200 ms.
+
+## Third review
+
+A third model that had written none of the code read `storage.rows` and `transaction` nearly in full;
+admission, statement execution, session memory and the exit signal in `server`; and the parallel
+executor, bulk DDL, temporary storage, `MERGE`, `DO` and deferred checks in `sql`. It only skimmed the
+changes to `replication`. It did not read those to the parser, the functions, most of the planner or `cli`.
+
+### Defects
+
+| Defect | Effect | Change |
+|---|---|---|
+| After 32 ascending ranges, `RangeReader` steps to the next one. If that step met an uncached block on an event loop, no list held the reader | A RocksDB iterator and snapshot stayed open for the life of the process, with their memtables and files. An `IN` list or a small join on cold data was enough | It is closed on failure |
+| Deferred checks were in no account, and outlive a rollback to a savepoint | 31 rolled-back inserts of 10 MB ended a 700 MB coordinator with `OutOfMemoryError` | They count toward the transaction's size. The 18th insert now gets 54000 |
+| The scan index of `WriteSet` kept undone keys | Their entries and old values stayed on the heap, uncounted | Undo removes them |
+| `AscendingLookup` kept the write buffers of its creation | Each paused `COPY` or parallel join could hold two drained buffers | It follows drains, as `RowIterator` does |
+| Fenced transaction IDs were never removed | One entry for each commit in doubt, until the term ended | See below |
+| `readCurrentData` did not end its transaction if the worker pool refused it at once | A leaked snapshot | Fixed; by reading, with no test |
+| One fork could validate a `RangeRead` while another shrank it | A data race on the bounds | They are volatile; by reading, with no test |
+
+The first four have tests that failed before. The growth of `History` under aborts had already been fixed.
+
+A fenced ID cannot simply expire, because a delayed request may not have used it yet. Reading the
+stored outcome at each commit would cost every transaction a lookup, and a timer would make safety
+depend on a clock. Instead the hourly retention mark removes the IDs that are over an hour old and
+not open, and no transaction with an ID up to the highest removed one is admitted afterwards. The
+price is 40001 for a transaction that runs its first statement over an hour after it got its ID.
+
+### Fault injection
+
+A temporary patch made cache-only reads fail at random, as an uncached block does, and counted open
+iterators and snapshots.
+
+| Run | Result |
+|---|---|
+| The 622 tests of `sql` other than the fuzzer, with up to six discarded attempts for each statement | All passed, with no iterator open at the end. This was before the first fix above, so it missed that leak |
+| Three nodes for 200 s: 25,600 transactions of transfers with savepoints, deferred unique swaps, `IN` lists and parallel sums, beside index builds, `MERGE` and timeouts of 1 to 60 ms | Every sum was right, 220 deadlocks were detected, and nothing hung. Each node ended with no iterator and one snapshot |
+
+### Structure
+
+| Check | Result |
+|---|---|
+| `ReadWriteTransaction`, 544 lines | `StatementRunner` took the attempt loop and all of an attempt's state, leaving about 410. No file has over 450 |
+| Runs of six identical lines | Six pairs, none of them logic |
+| Repeated definitions | The length of a table's key prefix stood three times in `storage` and `transaction`, and a key's successor twice. Both are now in `Keys` |
+| Unused names, by a text scan | One constant that only tests used |
+| Methods over 70 lines | One, a list of setting names |
+
+### Tests on two cores
+
+The whole suite ran on two cores that other work shared, at load averages of 66 to 109 on 14 cores.
+Every unit test passed each time.
+
+| Run | Failure | Cause |
+|---|---|---|
+| 1 | `LedgerIT`, 54000 in its load | A real defect in the size limit, not one of speed; see large-commits.md |
+| 1 | `FaultsIT`: a node shut down cleanly although the test had not stopped it | Not found. Only a signal or the end of its standard input does that, and it logged neither; it now logs both. A stray signal on the shared machine is the guess |
+| 2 | `FaultsIT`, outages of 5.8 and 3.3 s | The test took a series of conflicts for an outage; see fault-testing.md |

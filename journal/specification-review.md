@@ -1,6 +1,7 @@
 # Review against the specifications
 
-There were two reviews. The [second](#second-review) read the documents themselves.
+There were three reviews. The [second](#second-review) read the documents themselves, and the
+[third](#third-review) covered the library and system calls that followed 0.1.0.
 
 ## First review
 
@@ -57,8 +58,9 @@ or handler removal.
 ### Left open
 
 Event loops that block on the disk, the growth of `History` and of the fenced IDs, the SCRAM salt of
-an unknown role, and four differences from PostgreSQL in the protocol. The second review lists what
-became of each. The salt and the growth of `History` have since been fixed.
+an unknown role, and four differences from PostgreSQL in the protocol. The salt and both kinds of growth
+have since been fixed, and reads of rows have left the event loops. docs/architecture.md lists the disk
+accesses that remain there, and docs/sessions.md the differences in the protocol.
 
 ## Second review
 
@@ -116,3 +118,19 @@ and follow from planning where the statement runs and from holding a reply until
 
 The JDK's HTTP server has no limit on connections or on the time of a request, and its port has no
 authentication, so it could use up the descriptors that `ConnectionLimit` saves. It now has both.
+
+## Third review
+
+A third model that had written none of the code found no mismatch with a specification. The leaks that
+it found are in [design-review.md](design-review.md#third-review).
+
+| Assumption | Source | Finding |
+|---|---|---|
+| A cache-only `get` of an uncached block fails as incomplete, and `keyMayExist` returns true | RocksDB issue 8453 reports success with an empty value instead, which would be a wrong row | It holds in 11.8.1. `CacheOnlyReadTest` now fails on a release where it does not |
+| An iterator with a failed status is not valid, so the status is read only at the end | Issue 3558 shows the opposite in 2018; a later `iterator.h`, as ArangoDB's pull request 9019 quotes it, promises it | It holds; `UncachedReadTest` meets an uncached block in the middle of a scan |
+| `recv` with `MSG_TRUNC` needs no buffer on TCP | tcp(7) | It discards the bytes |
+| `CLOSE_RANGE_UNSHARE` closes descriptors only in the thread's own copy of the table | close_range(2) | It does |
+| `closeForcibly` may close a deregistered channel | The Javadoc of Netty's `Channel.Unsafe`, from other releases | It fires no event, so no handler frees anything. `ExitSignal` removes the `SslHandler` first |
+
+The changes to portals, prepared statements and `ParameterStatus` were read against knowledge of the
+protocol. The manual was not read again, and no message sequences were compared.

@@ -153,9 +153,9 @@ iterators and snapshots.
 | Check | Result |
 |---|---|
 | `ReadWriteTransaction`, 544 lines | `StatementRunner` took the attempt loop and all of an attempt's state, leaving about 410. No file has over 450 |
-| Runs of six identical lines | Six pairs, none of them logic |
+| Runs of six identical lines | Nine pairs: parameter lists, tables, `with…` methods, and test code |
 | Repeated definitions | The length of a table's key prefix stood three times in `storage` and `transaction`, and a key's successor twice. Both are now in `Keys` |
-| Unused names, by a text scan | One constant that only tests used |
+| Unused names, by a text scan | `RowLayout.clearSlots`, and a constant that only tests used. Both are removed |
 | Methods over 70 lines | One, a list of setting names |
 
 ### Tests on two cores

@@ -41,10 +41,6 @@ public final class RowLayout {
     }
   }
 
-  void clearSlots(Object[] frame) {
-    Slot.clearAll(slots, frame);
-  }
-
   int getWidth() {
     return slots.length;
   }

@@ -129,7 +129,8 @@ session's node.
   | The same at 150 a second, with the new clients on keys of their own | 56 | 17 of 20 | 8.7 |
   | Five of 2 cores | 31 | 0 of 9 | 2.1 |
 
-  No other check failed in these runs. Within those outages, the longest gap between two commits of any client was
+  No other check failed, though one run on 4 cores and one on 2 were stopped before their histories were checked.
+  Within those outages, the longest gap between two commits of any client was
   1.3 s on the shared cores and 1.5 s on five machines, and rounds with no failover failed too. Separate keys were the
   first guess, and were not enough. The five machines, whose network runs through a user-space tunnel, carry only
   about 900 ledger transactions a second with nothing else running. In their first run, some clients also waited 30 s
@@ -146,6 +147,20 @@ session's node.
   violation. A period that refused only explicit transactions would pass, and was found only by chance before.
 
 ## Results
+
+### On overloaded cores
+
+Two campaigns shared 14 cores with other work, at a load average of 79 to 110: `FEATURES` with seeds 101 to 106 on
+commit 5c46659, and `LISTS` with seeds 201 to 204 on bbc30de. They had 270 faults and 182 failovers, and lost or
+misreported nothing. Two runs failed, within the same 30 s, in which six JVMs were starting:
+
+| Seed | Violation | What the history and logs show |
+|---|---|---|
+| 202 | An outage of 5.0 s in a disk stall, with no failover | A wrapper client's read waited 2.5 s on the stalled node. Then came a read, a conflict and a lock wait, of 0.4, 0.9 and 1.2 s. The cluster's longest gap was 379 ms |
+| 105 | An outage of 3.1 s after SIGTERM | Batches took 1.4 to 2 s instead of 0.6 s, so the handover held new transactions several times. The client had two conflicts and a commit, of about 1 s each |
+| 105 | Two 40001 at READ COMMITTED in that round | A second election, 8 s after the handover. The coordinator answered neither its peers nor its own clients for 500 ms. Starvation is the likely cause; the pause itself was not recorded |
+
+### Before the first release
 
 `scripts/fault-test --failovers 200 --seed 1 --clusters 7` on commit 4cddba8, at a load average of 28 to 79, failed
 in seed 4. One autocommit statement got 40001 after 582 ms, where the documented behaviour is a delay and then its

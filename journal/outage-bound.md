@@ -58,6 +58,14 @@ The aim was 2.5 s. The chains above it begin with a stall of the coordinator tha
 wait is the price of causing no election in a two-second stall. [The guarantees](../docs/guarantees.md#the-three-seconds)
 add up the worst case.
 
-**One very large commit** is applied as a whole, and a successor serves only after it. Bounding that needs either a
-limit on transactions, which would refuse index builds that work today, or an applier that sorts and copies the rows
-as their events arrive. Neither is built. The successor no longer gets extra time once two followers have finished.
+[Large commits](large-commits.md) have their own entry.
+
+## Consecutive stalls of a successor
+
+Each step of a takeover had its own timer. A successor that stalled for 200 ms in shipping, then for 250 ms in its
+applier, then in shipping again, extended an outage to 3,001 simulated ms. Its stalls now add up to one timeout.
+
+The first rule applied to every first successor, and ended that chain at 2,539 ms. It failed an existing test: where
+every sync takes 400 to 500 ms, it deposed a healthy node. Stalls now add up only once the outage has lasted 1.5 s,
+like the halved timeouts. The first rule also shortened the longest outage of 10,000 seeds from 3,000,000, from 2,698
+to 1,892 ms. With the final one, 100,000 unused seeds from 5,000,000 passed at the first attempt, with at most 2,299 ms.

@@ -62,4 +62,4 @@ now has an initial warm-up, and hands over to each node in turn.
 The class loading log showed where a cold takeover goes: 20 ms in `Coordinator` and its collaborators before the first
 heartbeat, and 12 ms in the queue library. On a host with a load average of 80, the first took so long that the voters
 gave up on their candidate, and a second term was needed. `ElectionWarmUp` now runs three terms among three state
-machines in memory at startup.
+machines in memory at startup. Its gain was not measured by itself.

@@ -90,5 +90,5 @@ it is set for readers, who search each run.
 ## What is left
 
 Each of the two threads now takes under 10 µs, so the pipeline should carry 100,000 transactions a second; no load
-that high was run. The coordinator's applier also prunes the history, and takes 16 to 18 µs. A commit is still decoded
-and sorted only at its commit record, so a takeover waits for a huge one.
+that high was run. The coordinator's applier also prunes the history, and takes 16 to 18 µs. A large transaction is
+[sorted before its commit record](large-commits.md).

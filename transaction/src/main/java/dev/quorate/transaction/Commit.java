@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction's changes and, once its commit record is appended, its position in the history. As
  * a snapshot, it stands for the state after itself. The transaction's thread fills it in; it is
- * immutable once {@link History#getLast} has reached it.
+ * immutable once {@link History#getLast} has reached it, except for {@link #releaseChanges}.
  */
 final class Commit {
   private static final long UNASSIGNED = Long.MAX_VALUE;
@@ -23,7 +23,7 @@ final class Commit {
       (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
   final long transactionId;
-  final List<Change> changes = new ArrayList<>();
+  volatile List<Change> changes = new ArrayList<>();
   final CompletableFuture<Void> durability = new CompletableFuture<>();
 
   /** The number of commit records in the term up to this one. */
@@ -48,6 +48,9 @@ final class Commit {
   /** The estimated heap size of the term's commits up to this one. */
   long cumulativeBytes;
 
+  /** Whether a frozen view reads this commit after its pruning. Set before that starts. */
+  boolean isFrozen;
+
   private volatile Version @Nullable [] sortedVersions;
 
   /** The start of each change's key, in one array: reading each key would be a cache miss. */
@@ -59,6 +62,17 @@ final class Commit {
 
   boolean isDurable() {
     return durability.state() == Future.State.SUCCESS;
+  }
+
+  /**
+   * Frees the changes of a large, pruned commit, which stays reachable as a snapshot's position. A
+   * caller of {@link #collectVersions} must check afterwards that the commit was not pruned.
+   */
+  void releaseChanges() {
+    if (changes.size() > MAX_INLINE_SORT_COUNT && !isFrozen) {
+      changes = List.of();
+      sortedVersions = null;
+    }
   }
 
   /** Returns whether {@link #collectVersions} would first sort for too long for an event loop. */

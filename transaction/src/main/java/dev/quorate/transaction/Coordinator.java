@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ public final class Coordinator implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("cleanup-", 0).daemon().factory());
 
   private static final int COMMIT_OVERHEAD_BYTES = 200;
+  private static final long PRUNE_RETRY_MILLIS = 50;
   private static final int MAX_LISTED_LOCKS = 100_000;
 
   /** The waits of a switchover: for open transactions to end, and of new ones for its result. */
@@ -52,6 +54,7 @@ public final class Coordinator implements AutoCloseable {
 
   private volatile @Nullable Drain drain;
   private volatile boolean closed;
+  private CompletableFuture<Void> pruneRetry = CompletableFuture.completedFuture(null);
   private long lastRetentionMarkNanos = System.nanoTime();
 
   Coordinator(TermLog log, RowStore store, AppliedSnapshot applied, MemoryLimits limits) {
@@ -153,6 +156,13 @@ public final class Coordinator implements AutoCloseable {
       return false;
     }
     history.advance(applied);
+    if (history.exceedsLimit() && pruneRetry.isDone()) {
+      // Without another event, a large commit would stay in memory beside the next statement.
+      pruneRetry =
+          new CompletableFuture<Void>()
+              .completeOnTimeout(null, PRUNE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = pruneRetry.thenRunAsync(() -> commitInternal(Payload.COMMIT, List.of()), BACKGROUND);
+    }
     if (System.nanoTime() - lastRetentionMarkNanos >= OutcomeRetention.MARK_INTERVAL.toNanos()) {
       lastRetentionMarkNanos = System.nanoTime();
       addRetentionMark();

@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,11 @@ final class History {
   /** Returns whether {@code view} holds back so much history that it risks being frozen. */
   boolean isLagging(View view) {
     return getRetainedBytes(view) > limits.historyBytes() / 4;
+  }
+
+  /** Returns whether old views keep more than the limit. Only {@link #advance} frees that. */
+  boolean exceedsLimit() {
+    return currentView.base.cumulativeBytes - lastHorizon.cumulativeBytes > limits.historyBytes();
   }
 
   View peekView() {
@@ -159,7 +165,9 @@ final class History {
         || System.nanoTime() - oldest.supersededNanos < limits.historyAge().toNanos()) {
       return false;
     }
-    oldest.frozenCommits = View.listCommits(oldest.base, oldest.lastWhileCurrent);
+    List<Commit> commits = View.listCommits(oldest.base, oldest.lastWhileCurrent);
+    Objects.requireNonNull(commits).forEach(commit -> commit.isFrozen = true);
+    oldest.frozenCommits = commits;
     return true;
   }
 
@@ -202,6 +210,7 @@ final class History {
           rows.prune(version);
         }
       }
+      commit.releaseChanges();
       lastPruned = commit;
     }
   }

@@ -314,6 +314,10 @@ final class Snapshot {
       }
       commit.collectVersions(from, to, versions);
     }
+    // A view is frozen before any commit after it is pruned, and so may have lost its changes.
+    if (view.frozenCommits != null && view.getCommitsUpTo(position) == null) {
+      return collectVersions(from, to, columnMask);
+    }
     if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {
       control.requireBlocking();
     }

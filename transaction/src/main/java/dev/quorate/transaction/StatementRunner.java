@@ -117,6 +117,7 @@ final class StatementRunner {
 
   /** Makes a long statement wait until earlier large commits have released their memory. */
   private void awaitCleanup(Snapshot current) {
+    awaitStoreCapacity();
     CompletableFuture<?> cleanup;
     while (control.isBlocking()
         && (cleanup = coordinator.history.getCleanupBackpressure()) != null) {
@@ -127,11 +128,15 @@ final class StatementRunner {
     }
   }
 
-  private void awaitLogCapacity() {
+  private void awaitStoreCapacity() {
     // The memory of a change exceeds its cost, so this covers a transaction that is staged alone.
     if (memory.getUsedBytes() > Applier.DEFAULT_MAX_UNSTAGED_COST) {
       coordinator.awaitStoreCapacity(control);
     }
+  }
+
+  private void awaitLogCapacity() {
+    awaitStoreCapacity();
     coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
   }
 

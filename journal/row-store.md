@@ -53,6 +53,7 @@ thread and fell behind; at 20 files RocksDB throttled writes to 6 MB/s, the appl
 resigned. With subcompactions, files cut at table boundaries, a compressed level 0 and later throttling, all changed
 together, 60 million shipments loaded in 852 s. That load showed a second cause of elections: applying one commit of
 a million rows looked like a stalled disk. The watchdog now allows time in proportion to a commit's size.
+Subcompactions were [later removed](large-data.md).
 
 Replicas receive the same writes, so with equal memtables they flush at the same moment and a quorum cannot avoid the
 busy ones. Each now draws its memtable size at random; that was not measured by itself.

@@ -1,0 +1,113 @@
+# Data larger than memory
+
+## Problem
+
+The goal is 12,000 ledger writes a second at a p99 of 25 ms over 110 million shipments, with purging, and with caches
+of a fifth of the data on disk. The first attempt used five separate machines and 60 million shipments, 8.1 GB on each
+disk. Each node had `--memory 4g` in a 4.6 GB control group, under 768 pipelined clients in a closed loop.
+
+| Measurement | Result |
+|---|---|
+| Load, with `--memory 20g` | 852 s |
+| Restart of all nodes, until a coordinator serves | 5 s |
+| Writes a second before purging began | 7,100-8,300 |
+| With purging, which held hot rows over several round trips | 2,700, falling to 2,200 over ten minutes; p99 of several seconds |
+| Outage after SIGKILL of the coordinator | 681 ms |
+| Rebuild of an empty replica under load | 79 s |
+| Log size | 593-641 MB throughout |
+| Resident memory after 16 minutes | 1.9-2.2 GB on followers, 4.1 GB on the coordinator |
+
+After 23 minutes the coordinator had grown to the control group's limit. It stalled for a minute and was replaced.
+
+## Roofline
+
+With purging, a third of the writes are moves of a uniformly random shipment. Each reads the shipment, and checks that
+its new event's key is absent. Four in five tracking reads are uniform too, and read the shipment and its events.
+That is 2 x 4,000 + 2 x 2,400 = 12,800 uncached blocks a second. The disk served 11,000 to 15,000 reads a second for
+all five nodes, in 0.14 to 0.4 ms each, so it was not the limit. CPU was. In cores, at 12,000 writes a second:
+
+| Event loops | Workers that read the disk | Compaction, five nodes | Replication and apply, five nodes | Client |
+|---|---|---|---|---|
+| 3.8-4.7 | 2.3-3.4 | 1.6-4.2 | 2.7 | 2.4-3.1 |
+
+A quarter of the loops' and workers' time is context switches and wake-ups, and a third is RocksDB's `Get`.
+
+## First changes
+
+No record of their measurements survives, apart from the shares that their commit messages give.
+
+| Change | Reason | Evidence |
+|---|---|---|
+| Zstandard in 16 KiB blocks below the first level | Less disk, and a smaller index | A shipment now takes 84 bytes, against 135 above; the two were not measured apart |
+| A statement that misses the caches is run again on a worker | A disk read stalled every session of its event loop | See the inline reads below |
+| It stays a short statement there | It was planned again, and held its worker through lock waits | None |
+| Validation compares inline key prefixes | A purge's range read was checked against every key of every concurrent commit | That was 18% of the event loops |
+| Eight malloc arenas | Each arena keeps the cache blocks that were freed in it | With two, malloc was a fifth of the workers' time |
+| Fewer, larger memtables; no last-level filters that cannot stay cached | Fewer probes and disk reads | None |
+| A suspended scan pins no write buffer | It kept two on the heap | A test only |
+
+The purge now sends its updates of hot rows together with its COMMIT when it is pipelined.
+
+## Experiments on 110 million shipments
+
+Five nodes and the client shared 18 of a machine's 32 virtual cores, and its one disk. Unrelated work saturated the
+other 14 (load average 60 to 125). That mattered more than any setting: one build with one configuration did 17,600
+writes a second in a closed loop at no steal, and with slightly smaller caches 9,700 at 4.6% steal, seven minutes later.
+**Every row below is one run**, so only large differences mean anything.
+
+| Step | Control group, `--memory` | Closed loop, no purge | At 12,000 a second, with purge |
+|---|---|---|---|
+| Start | 1,750 MiB, 1312m | 5,600-8,500, while the load's last compactions ran | Backlogs; p99 1,495 ms |
+| One point read in eight fills the block cache | The same | 13,100-17,100 | Backlogs; p99 740 ms |
+| Larger caches, a fixed heap, huge pages | 2,970 MiB, 4098m | 12,200-15,100 | No backlog; p99 of each second 13-110 ms |
+| Last-level filters are skipped unless they fit half the cache | The same | 15,200-17,500 | 13,300 disk reads a second, against 16,100-17,200 |
+| A purge no longer marks files for compaction | 2,970 MiB, 3564m | 19,700-21,400 | p99 of each second 12-130 ms, mostly under 45 |
+
+**Cache admission.** 10,000 cold blocks of 16 KiB a second replace a 200 MB cache every 1.3 s, together with the index
+partitions and the accounts. Where the files exceed the cache, a read now fills it with probability 1/8, so a block
+that is read often still enters soon. Scans follow the same rule, which was not measured by itself. A smaller database
+always fills, since there each new file would otherwise be read eight times.
+
+**Compaction on deletions.** A file with 60,000 tombstones in a row was compacted at once. A steady purge leaves that
+many in every flush, so each 20 MB flush rewrote the 150 MB level below it, and the marks cascaded down. RocksDB's logs
+of five nodes showed 0.45 cores of compaction each, 53% of it for marked files. With a threshold of 500,000 it was 0.31
+cores, and 9%. The cost is that a smaller bulk delete keeps its disk space until an ordinary compaction.
+
+**G1's heap.** With 30 MB live, G1 shrank the heap to 114 MB. It collected five times a second, with frequent remark
+pauses of 9 ms. A fixed heap of 1 GB had one pause of 5 ms every 1.4 s. A default `-Xms` would stop a JVM whose
+user sets a smaller `-Xmx`, so the launcher sets `MaxHeapFreeRatio=90`, which was not measured by itself.
+
+**Subcompactions** were added against [stalls in bulk loads](row-store.md), with three other settings. On a million
+shipments and 32 quiet cores, in single runs of 20 s:
+
+| Setting | Writes a second | p99, ms |
+|---|---|---|
+| Four subcompactions (steal 2.7%) | 33,200 | 27; at a fixed rate, bursts in which 5.6% of writes took over 25 |
+| **One** | 37,100 | 20.4, and no bursts |
+| One, at lowered CPU priority | 37,700 | 20.3 |
+
+For the second half of the large load, one follower ran with one beside four nodes with four, at about 110,000 shipments
+a second. It kept up, with no level-0 stall. Switching at run time was the first plan, but RocksDB's Java API lacks it.
+
+### Not made defaults
+
+| Option | Result | Why not |
+|---|---|---|
+| Inline reads (`-Dquorate.inlineFileReads=true`), with 20 or 24 event loops | 5.3-6.3 cores for SQL, against 6.1-7.0; the same p99 | A slow disk would stall whole loops |
+| Compaction at nice 19 | No visible change, in three intervals | |
+| Compaction under `SCHED_IDLE` | With the cores divided, the median p99 of a second was 29 and 22 ms, against 39 and 35 in the intervals after each. No change when they were not | Another busy process would starve it into a write stall |
+| Ten cores for the coordinator, eight for the rest | p99 24, 28 and 1,283 ms, against 570, 1,101 and 1,332, alternating | A property of the benchmark, which offers it with `SCHED_IDLE` |
+| Nine, six for the followers, three for the client | 94, 3,195 and 601 ms in the same rounds | Worse |
+
+### Native memory
+
+Eight arenas did not end the growth. A coordinator with a row store budget of 742 MiB grew by 239 MiB in 150 s, and
+malloc then held 1,346 MiB, of which 577 were free. Followers, which read little, did not grow that way.
+
+| Option | Result |
+|---|---|
+| Huge pages for malloc (`glibc.malloc.hugetlb=1`) | The coordinator reached 860 MiB beyond its heap and row store budget, and was killed at its limit |
+| `-XX:TrimNativeHeapInterval=10000` | Each trim returned 160-350 MiB, but took 190-990 ms, for which it locks each arena in turn |
+| jemalloc 5.3, preloaded | Flat for 30 minutes, and malloc left the top of the profile, where it had been 4% |
+
+The launcher does not preload jemalloc: it is a system library that the test suites do not run with.

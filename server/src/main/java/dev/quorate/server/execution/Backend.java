@@ -1,7 +1,6 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -22,8 +21,14 @@ public interface Backend {
   /**
    * Announces the requests that will follow the one just submitted, as long as each succeeds. A
    * backend to which a request costs a round trip may start them early.
+   *
+   * @param transactionId the transaction's ID, or 0 if the session does not know it
+   * @param settlement settles the transaction if the reply to an early commit is lost
    */
-  default void prefetch(Supplier<List<Request.Execute>> followingRequests) {}
+  default void prefetch(
+      Supplier<Pipeline> lookahead,
+      long transactionId,
+      Supplier<CompletableFuture<Reply>> settlement) {}
 
   /** Returns whether an announced request has started, so that it must be submitted next. */
   default boolean hasPrefetched() {

@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a transaction. */
 public sealed interface Request {
+  /** Returns whether this is an {@link Execute} with {@code flag}. */
+  default boolean hasFlag(int flag) {
+    return false;
+  }
+
   /** Analyzes a statement without running it; the reply has its {@link Description}. */
   record Describe(StatementSource source) implements Request {}
 
@@ -35,6 +40,19 @@ public sealed interface Request {
     /** The parameters stand for literals, so the reply may be TEMPLATE_REJECTED. */
     public static final int LITERAL_TEMPLATE = 8;
 
+    /**
+     * The coordinator may commit after this prefetched request, if each reply since the last
+     * request that was not prefetched was predictable. Release 0.1.0 ignores it, and waits for the
+     * commit.
+     */
+    public static final int COMMIT_IF_PREDICTED = 16;
+
+    public Execute withFlag(int flag) {
+      return new Execute(
+          source, parameters, resultFormats, expectedTypeOids, rowLimit, flags | flag);
+    }
+
+    @Override
     public boolean hasFlag(int flag) {
       return (flags & flag) != 0;
     }

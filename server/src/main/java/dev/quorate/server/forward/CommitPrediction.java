@@ -9,31 +9,45 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the coordinator commit an autocommit statement without waiting for the session's node, which
- * would add a round trip to the time that its locks are held. It may do so only if the transaction
- * has the ID, and the statement the reply, that the node expects. The node can then settle the
- * commit and answer its client even if the coordinator dies.
+ * Lets the coordinator commit an autocommit statement, or a pipeline that ends with COMMIT, without
+ * waiting for the session's node, which would add a round trip to the time that its locks are held.
+ * It may do so only if the transaction has the ID, and the statement the reply, that the node
+ * expects. The node can then settle the commit and answer its client even if the coordinator dies.
  */
 record CommitPrediction(long transactionId, String tag, byte[] output) {
+  private static final String INSERT_TAG = "INSERT 0 1";
+  private static final String UPDATE_TAG = "UPDATE 1";
+  private static final String DELETE_TAG = "DELETE 1";
   private static final byte[] NO_DATA_MESSAGE = {'n', 0, 0, 0, Integer.BYTES};
 
   /** Predicts that a write without RETURNING changes one row; returns null for other requests. */
   static @Nullable CommitPrediction predict(Request request, long transactionId) {
-    if (!(request instanceof Request.Execute execute)
-        || !execute.hasFlag(Request.Execute.COMMIT_FOLLOWS)) {
+    if (!(request instanceof Request.Execute execute)) {
       return null;
     }
     SqlStatement statement = execute.source().parsed();
     String tag =
         switch (statement == null ? null : statement.getSyntaxTree()) {
-          case DataStatement.Update update when update.returning().isEmpty() -> "UPDATE 1";
-          case DataStatement.Insert insert when insert.returning().isEmpty() -> "INSERT 0 1";
-          case DataStatement.Delete delete when delete.returning().isEmpty() -> "DELETE 1";
+          case DataStatement.Update update when update.returning().isEmpty() -> UPDATE_TAG;
+          case DataStatement.Insert insert when insert.returning().isEmpty() -> INSERT_TAG;
+          case DataStatement.Delete delete when delete.returning().isEmpty() -> DELETE_TAG;
           case null, default -> null;
         };
-    byte[] output =
-        execute.hasFlag(Request.Execute.DESCRIBE_NO_DATA) ? NO_DATA_MESSAGE : Reply.NO_OUTPUT;
-    return tag == null ? null : new CommitPrediction(transactionId, tag, output);
+    return tag == null ? null : new CommitPrediction(transactionId, tag, predictOutput(execute));
+  }
+
+  /** Returns whether {@code reply} is the predicted one, given that {@code request} has one. */
+  static boolean isPredictable(Request request, Reply reply) {
+    return switch (reply.tag()) {
+      case INSERT_TAG, UPDATE_TAG, DELETE_TAG ->
+          request instanceof Request.Execute execute
+              && Arrays.equals(reply.output(), predictOutput(execute));
+      default -> false;
+    };
+  }
+
+  private static byte[] predictOutput(Request.Execute execute) {
+    return execute.hasFlag(Request.Execute.DESCRIBE_NO_DATA) ? NO_DATA_MESSAGE : Reply.NO_OUTPUT;
   }
 
   static CommitPrediction read(ByteBuf input) {

@@ -29,6 +29,9 @@ final class ForwardedSession {
   /** Whether the transaction began with a request that could have had a commit prediction. */
   private boolean isAutocommit;
 
+  /** Whether the session's node could reconstruct every reply since the last REQUEST frame. */
+  private boolean areRepliesPredictable;
+
   ForwardedSession(
       FrameChannel channel, int streamId, StateSynchronizer state, LocalBackend backend) {
     this.channel = channel;
@@ -52,10 +55,9 @@ final class ForwardedSession {
     Request request = MessageCodec.readRequest(body);
     if (beginsTransaction) {
       backend.beginTransaction();
-      isAutocommit =
-          request instanceof Request.Execute execute
-              && execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
+      isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     }
+    areRepliesPredictable = true;
     run(request, (flags & RemoteBackend.PREDICTS_COMMIT) != 0 ? CommitPrediction.read(body) : null);
   }
 
@@ -81,7 +83,15 @@ final class ForwardedSession {
     awaitReply(
         backend.submit(request),
         reply -> {
-          if (prediction != null && prediction.matches(reply) && !state.hasChanges()) {
+          areRepliesPredictable =
+              areRepliesPredictable
+                  && CommitPrediction.isPredictable(request, reply)
+                  && !state.hasChanges();
+          boolean isCommitRequested =
+              prediction == null
+                  ? request.hasFlag(Request.Execute.COMMIT_IF_PREDICTED)
+                  : prediction.matches(reply);
+          if (isCommitRequested && areRepliesPredictable) {
             awaitReply(
                 backend.submit(Request.Step.COMMIT),
                 commitReply -> finishRequest(reply, commitReply));

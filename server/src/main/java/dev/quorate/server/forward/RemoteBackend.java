@@ -3,6 +3,7 @@ package dev.quorate.server.forward;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Backend;
+import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
@@ -11,6 +12,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,10 @@ final class RemoteBackend implements Backend {
   /** A request's flag: a {@link CommitPrediction} follows. */
   static final int PREDICTS_COMMIT = 4;
 
+  /** A pipeline that the coordinator may commit, which it does only after {@code replies}. */
+  private record PredictedPipeline(
+      List<Reply> replies, Supplier<CompletableFuture<Reply>> settlement) {}
+
   private final ForwardingClient channel;
   private final int streamId;
   private final StateSynchronizer state;
@@ -41,6 +47,7 @@ final class RemoteBackend implements Backend {
   private int nextRequestFlags = OPENS_SESSION;
   private @Nullable Request lastSentRequest;
   private @Nullable CommitPrediction prediction;
+  private @Nullable PredictedPipeline predictedPipeline;
 
   /** The answer to the next commit request, if the coordinator may have committed already. */
   private @Nullable Reply commitReply;
@@ -65,13 +72,16 @@ final class RemoteBackend implements Backend {
   @Override
   public CompletableFuture<Reply> submit(Request request) {
     canPrefetch = false;
-    Reply earlyReply = commitReply;
+    Reply earlyReply = prefetchedReplies.isEmpty() ? commitReply : null;
     if (earlyReply != null || !prefetchedReplies.isEmpty()) {
       if (earlyReply != null ? request != Step.COMMIT : !(request instanceof Request.Execute)) {
         throw new IllegalStateException("the coordinator has run ahead of request " + request);
       }
+      if (earlyReply == null) {
+        return prefetchedReplies.remove();
+      }
       commitReply = null;
-      return earlyReply != null ? completedFuture(earlyReply) : prefetchedReplies.remove();
+      return completedFuture(earlyReply);
     }
     if (channel.isClosed()) {
       return completedFuture(
@@ -83,13 +93,22 @@ final class RemoteBackend implements Backend {
   }
 
   @Override
-  public void prefetch(Supplier<List<Request.Execute>> followingRequests) {
+  public void prefetch(
+      Supplier<Pipeline> lookahead,
+      long transactionId,
+      Supplier<CompletableFuture<Reply>> settlement) {
     if (!canPrefetch) {
       return;
     }
-    for (Request.Execute request : followingRequests.get()) {
+    Pipeline pipeline = lookahead.get();
+    List<Reply> replies = predictReplies(pipeline, transactionId);
+    predictedPipeline = replies == null ? null : new PredictedPipeline(replies, settlement);
+    int remainingCount = pipeline.requests().size();
+    for (Request.Execute request : pipeline.requests()) {
+      boolean mayCommit = --remainingCount == 0 && replies != null;
       ByteBuf frames = channel.beginFrame(FrameType.PREFETCH, streamId);
-      MessageCodec.writeRequest(frames, request);
+      MessageCodec.writeRequest(
+          frames, mayCommit ? request.withFlag(Request.Execute.COMMIT_IF_PREDICTED) : request);
       channel.endFrame(frames);
       prefetchedReplies.add(expectReply());
     }
@@ -138,7 +157,9 @@ final class RemoteBackend implements Backend {
     if (owedReplies.isEmpty()) {
       return;
     }
-    if (prediction != null) {
+    if (predictedPipeline != null) {
+      settlePipeline(predictedPipeline);
+    } else if (prediction != null) {
       // If the transaction turns out to have committed, the statement's reply was the predicted
       // one.
       commitReply = Reply.createInDoubt();
@@ -150,9 +171,60 @@ final class RemoteBackend implements Backend {
     }
   }
 
+  /**
+   * Predicts the replies to the request just sent and to {@code pipeline}, if it can commit early.
+   */
+  private @Nullable List<Reply> predictReplies(Pipeline pipeline, long transactionId) {
+    if (!pipeline.endsWithCommit()
+        || pipeline.requests().isEmpty()
+        || transactionId == 0
+        || lastSentRequest == null) {
+      return null;
+    }
+    List<Request> requests = new ArrayList<>(pipeline.requests());
+    requests.addFirst(lastSentRequest);
+    List<Reply> replies = new ArrayList<>();
+    for (Request request : requests) {
+      CommitPrediction predicted = CommitPrediction.predict(request, transactionId);
+      if (predicted == null) {
+        return null;
+      }
+      replies.add(predicted.createReply());
+    }
+    return replies;
+  }
+
+  /** The outcome comes first, since the predicted replies are true only if it is a commit. */
+  private void settlePipeline(PredictedPipeline pipeline) {
+    List<CompletableFuture<Reply>> lostReplies = List.copyOf(owedReplies);
+    owedReplies.clear();
+    var _ =
+        pipeline
+            .settlement()
+            .get()
+            .thenAccept(outcome -> {
+              if (outcome.error() != null) {
+                for (int count = 1; count < lostReplies.size(); count++) {
+                  prefetchedReplies.removeLast();
+                }
+                lostReplies.getFirst().complete(outcome);
+                return;
+              }
+              commitReply = outcome;
+              int index = pipeline.replies().size() - lostReplies.size();
+              for (CompletableFuture<Reply> lost : lostReplies) {
+                lost.complete(pipeline.replies().get(index++));
+              }
+            });
+  }
+
   private void sendRequest(Request request) {
+    predictedPipeline = null;
     boolean isFirst = (nextRequestFlags & BEGINS_TRANSACTION) != 0;
-    prediction = isFirst && reservedId != 0 ? CommitPrediction.predict(request, reservedId) : null;
+    prediction =
+        isFirst && reservedId != 0 && request.hasFlag(Request.Execute.COMMIT_FOLLOWS)
+            ? CommitPrediction.predict(request, reservedId)
+            : null;
     ByteBuf frames = channel.beginFrame(FrameType.REQUEST, streamId);
     frames.writeByte(nextRequestFlags | (prediction == null ? 0 : PREDICTS_COMMIT));
     if ((nextRequestFlags & OPENS_SESSION) != 0) {

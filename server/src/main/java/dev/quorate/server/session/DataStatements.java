@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
@@ -13,7 +14,6 @@ import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -26,11 +26,14 @@ final class DataStatements {
   private static final int COPY_BATCH_BYTES = 256 << 10;
 
   private final Session session;
-  private final Supplier<List<Request.Execute>> lookahead;
+  private final Supplier<Pipeline> lookahead;
 
   DataStatements(Session session) {
     this.session = session;
-    lookahead = () -> PipelineLookahead.findRequests(session.input, session.statements);
+    lookahead =
+        () ->
+            PipelineLookahead.findRequests(
+                session.input, session.statements, session.services.execution().engine());
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
@@ -45,6 +48,9 @@ final class DataStatements {
       session.transaction.prefetch(lookahead);
     }
     return firstReply.thenCompose(reply -> {
+      if (canPrefetch) {
+        session.block.handleUnknownOutcome(reply);
+      }
       boolean isWhole =
           rowLimit == 0
               || (!reply.isIntermediate() && BufferedResult.countRows(reply.output()) < rowLimit);

@@ -1,9 +1,14 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,28 +16,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the executions that a client has pipelined behind the current one, as in a JDBC batch, so
  * that they can be forwarded together. It accepts only messages whose handling on this node cannot
- * fail or change what a later one means: the session must submit every request that it returns.
+ * fail: the session must submit every request that it returns.
  */
 final class PipelineLookahead {
   private static final int MAX_REQUEST_COUNT = 128;
 
   private PipelineLookahead() {}
 
-  static List<Request.Execute> findRequests(ClientInput input, PreparedStatements statements) {
+  static Pipeline findRequests(ClientInput input, PreparedStatements statements, SqlEngine engine) {
     List<Request.Execute> requests = new ArrayList<>();
     int index = 0;
-    while (requests.size() < MAX_REQUEST_COUNT
-        && input.peek(index++) instanceof FrontendMessage.Bind bind) {
+    PreparedStatement unnamed = statements.find("");
+    while (requests.size() < MAX_REQUEST_COUNT) {
+      if (input.peek(index) instanceof FrontendMessage.Parse parse) {
+        unnamed = parseUnnamedStatement(parse, engine);
+        if (unnamed == null) {
+          break;
+        }
+        index++;
+      }
+      if (!(input.peek(index++) instanceof FrontendMessage.Bind bind)) {
+        break;
+      }
       boolean isDescribed =
           input.peek(index) instanceof FrontendMessage.Describe describe
               && describe.target() == FrontendMessage.Target.PORTAL
               && describe.name().isEmpty();
       index += isDescribed ? 1 : 0;
-      Portal portal = bindUnnamedPortal(bind, statements);
+      Portal portal =
+          bindUnnamedPortal(
+              bind,
+              bind.statementName().isEmpty() ? unnamed : statements.find(bind.statementName()));
       if (portal == null
           || !(input.peek(index++) instanceof FrontendMessage.Execute execute)
           || !execute.portalName().isEmpty()) {
         break;
+      }
+      if (isCommit(portal.prepared.getStatement())) {
+        return new Pipeline(requests, true);
       }
       // Before Sync, a row limit is part of the request.
       if (execute.rowLimit() != 0 && !(input.peek(index) instanceof FrontendMessage.Bind)) {
@@ -40,13 +61,33 @@ final class PipelineLookahead {
       }
       requests.add(portal.createRequest(isDescribed ? MessageHandler.DESCRIBE_PORTAL : 0, 0));
     }
-    return requests;
+    return new Pipeline(requests, false);
+  }
+
+  private static boolean isCommit(@Nullable SqlStatement statement) {
+    return statement != null
+        && statement.getSyntaxTree() instanceof TransactionStatement.Commit commit
+        && !commit.chain();
+  }
+
+  private static @Nullable PreparedStatement parseUnnamedStatement(
+      FrontendMessage.Parse parse, SqlEngine engine) {
+    if (!parse.statementName().isEmpty()
+        || parse.sql().length() > StatementSource.MAX_INLINE_LENGTH) {
+      return null;
+    }
+    try {
+      return new PreparedStatement(engine.prepare(parse.sql(), parse.parameterTypeOids()), null);
+    } catch (SqlException _) {
+      // The session reports the error when it reaches the message.
+      return null;
+    }
   }
 
   private static @Nullable Portal bindUnnamedPortal(
-      FrontendMessage.Bind bind, PreparedStatements statements) {
-    PreparedStatement prepared = statements.find(bind.statementName());
+      FrontendMessage.Bind bind, @Nullable PreparedStatement prepared) {
     if (prepared == null
+        || prepared.commitsAtOnce()
         || !bind.portalName().isEmpty()
         || (prepared.getDescription() == null && !bind.statementName().isEmpty())) {
       return null;
@@ -57,9 +98,11 @@ final class PipelineLookahead {
     boolean isValid =
         statement != null
             && (statement.getKind() == StatementKind.READ
-                || statement.getKind() == StatementKind.WRITE)
+                || statement.getKind() == StatementKind.WRITE
+                || isCommit(statement))
             && parameters.values().length == prepared.getParameterCount()
             && parameters.formats().covers(prepared.getParameterCount());
-    return isValid ? new Portal(prepared, parameters, bind.resultFormats()) : null;
+    Portal portal = new Portal(prepared, parameters, bind.resultFormats());
+    return isValid && !Portals.isLarge(portal) ? portal : null;
   }
 }

@@ -44,6 +44,11 @@ final class Portals {
     return name.isEmpty() ? unnamedPortal : namedPortals.get(name);
   }
 
+  /** Returns whether {@code portal} reserves memory, which can fail, even if it is unnamed. */
+  static boolean isLarge(Portal portal) {
+    return portal.countParameterBytes() > MAX_UNRESERVED_BYTES || portal.prepared.isLong();
+  }
+
   /** Adds {@code portal}. The unnamed portal must have been closed first. */
   void add(String name, Portal portal) {
     if (!name.isEmpty() && namedPortals.size() >= MAX_COUNT) {
@@ -57,10 +62,10 @@ final class Portals {
     if (isClosed) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the session ended");
     }
-    long parameterBytes = portal.countParameterBytes();
-    if (!name.isEmpty() || parameterBytes > MAX_UNRESERVED_BYTES || portal.prepared.isLong()) {
+    if (!name.isEmpty() || isLarge(portal)) {
       portal.reservation =
-          memory.reserve(portal.prepared.getStatement(), name.length() + parameterBytes);
+          memory.reserve(
+              portal.prepared.getStatement(), name.length() + portal.countParameterBytes());
     }
     portal.number = nextNumber++;
     if (name.isEmpty()) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Backend;
 import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.server.execution.Request;
@@ -14,7 +15,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -106,9 +106,9 @@ final class RoutedTransaction {
   }
 
   /** See {@link Backend#prefetch}. */
-  void prefetch(Supplier<List<Request.Execute>> followingRequests) {
+  void prefetch(Supplier<Pipeline> lookahead) {
     if (active != null && !isClosed) {
-      active.prefetch(followingRequests);
+      active.prefetch(lookahead, transactionId, () -> settle(transactionId, 0));
     }
   }
 

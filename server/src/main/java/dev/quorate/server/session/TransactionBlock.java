@@ -120,13 +120,21 @@ final class TransactionBlock {
         .prepareCommit()
         .thenCompose(_ -> transaction.commit())
         .thenApply(reply -> {
-          SqlException error = reply.error();
-          if (error != null && error.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-            forgetTemporaryObjectsIfChanged();
-          }
-          close(error == null);
+          handleUnknownOutcome(reply);
+          close(reply.error() == null);
           return reply;
         });
+  }
+
+  /**
+   * If {@code reply} says that the transaction may have committed, makes its error end the block.
+   */
+  void handleUnknownOutcome(Reply reply) {
+    SqlException error = reply.error();
+    if (error != null && error.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+      state = State.IMPLICIT;
+      forgetTemporaryObjectsIfChanged();
+    }
   }
 
   /** After a commit in doubt, either the old or the new definitions may name freed storage. */

@@ -81,6 +81,25 @@ class ProtocolTest {
   }
 
   @Test
+  void pipelineBindsTheLatestUnnamedStatement() throws IOException {
+    client.run("INSERT INTO t VALUES (1)").run("INSERT INTO t VALUES (2)");
+    client.run("UPDATE t SET k = k * 10").bind("", "").execute("", 0);
+    client.parse("named", "INSERT INTO t VALUES (3)").bind("", "").execute("", 0);
+    assertThat(client.sync()).endsWith("1 2 C(UPDATE 2) 2 C(UPDATE 2) 1 2 C(UPDATE 2) Z(I)");
+    assertKeys("1000 2000");
+  }
+
+  @Test
+  void pipelineRunsNothingAfterAFailedParse() throws IOException {
+    client.query("CREATE SEQUENCE s");
+    String next = "SELECT nextval('s')";
+    assertThat(client.run(next).run(next).run(next).run("SELEC").run(next).sync())
+        .endsWith("1 2 D(3) C(SELECT 1) E(42601@1) Z(I)");
+    assertThat(client.run(next).run(next).run("").run(next).sync())
+        .endsWith("D(5) C(SELECT 1) 1 2 I 1 2 D(6) C(SELECT 1) Z(I)");
+  }
+
+  @Test
   void batchStopsAtItsFirstErrorAndCanBeRolledBackToASavepoint() throws IOException {
     client.query("CREATE SEQUENCE s");
     client

@@ -148,4 +148,26 @@ class ConcurrentQueryTest {
     other.execute("BEGIN");
     return other;
   }
+
+  /** PostgreSQL waits in the last two cases, so the differential schedules omit this strength. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE job SET attempts = 1                               | 00000 | 10
+          SELECT * FROM job FOR SHARE                               | 00000 | 10
+          DELETE FROM job                                           | 55P03 | 0
+          UPDATE job SET attempts = 1; DELETE FROM job              | 55P03 | 0
+          UPDATE job SET attempts = 1; SELECT * FROM job FOR UPDATE | 55P03 | 0
+          """)
+  void keyShareHonorsNowaitAndSkipLocked(String holderSql, String nowaitState, int rowCount) {
+    session.execute("BEGIN; " + holderSql);
+    try (TestSession other = database.connect()) {
+      assertThat(other.getSqlState("SELECT id FROM job FOR KEY SHARE NOWAIT"))
+          .isEqualTo(nowaitState);
+      assertThat(other.query("SELECT id FROM job FOR KEY SHARE SKIP LOCKED")).hasSize(rowCount);
+    }
+    session.execute("ROLLBACK");
+  }
 }

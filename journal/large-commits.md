@@ -53,14 +53,15 @@ Changes 3 and 4 come from reading the code, and were not timed by themselves.
 | Writers | Outage before | Outage now |
 |---|---|---|
 | 1 | 42.1, 33.2 s | 0.71, 0.37, 0.13 s |
-| 32 | 0.44 s | 3.22, 3.37 s |
+| 32, on an open session | 0.90, 2.32 s | 0.87, 1.12, **4.89**, 0.72, 1.22, 0.76 s |
+| 32, on a new connection | 0.44 s | **3.22, 3.37** s |
 
-With 32 writers, the successor served 0.1 and 0.3 s after it stood. The benchmark then opened a new connection, and a
-login waits for its own node's applier. In the one run that was traced, that node was the slowest, 22 MiB behind.
-The benchmark now uses an open session, as in the 0.13 s run. The single run before was lucky or the change made
-this case worse; the host was too noisy to tell. Three more runs with 32 writers were void, because the load alone
-caused elections or lost the coordinator. In one, the appliers took 10 µs of wall time for each key, and the takeover
-4.4 s. The backlog is bounded in bytes, so its time still depends on the CPU that a majority gets.
+With 32 writers, no gain is shown. On new connections, the successor served 0.1 and 0.3 s after it stood, but a login
+also waits for its own node's applier. In the one run that was traced, that node was the slowest, 22 MiB behind. The
+benchmark now uses an open session. The run of 4.89 s was not traced. Three more runs of the new build and one of the
+old were void, because the load alone caused elections or lost the coordinator. In one of the three, the appliers took
+10 µs of wall time for each key, and a takeover 4.4 s. The backlog is bounded in bytes, so its time still depends on the
+CPU that a majority gets. A smaller window would shorten it, but needs followers to report their progress more often.
 
 ## What went wrong
 

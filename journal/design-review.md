@@ -168,3 +168,4 @@ Every unit test passed each time.
 | 1 | `LedgerIT`, 54000 in its load | A real defect in the size limit, not one of speed; see large-commits.md |
 | 1 | `FaultsIT`: a node shut down cleanly although the test had not stopped it | Not found. Only a signal or the end of its standard input does that, and it logged neither; it now logs both. A stray signal on the shared machine is the guess |
 | 2 | `FaultsIT`, outages of 5.8 and 3.3 s | The test took a series of conflicts for an outage; see fault-testing.md |
+| 3 | None, in 1,259 unit tests and 70 on real processes | |

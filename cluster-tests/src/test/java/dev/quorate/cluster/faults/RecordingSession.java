@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -68,6 +69,9 @@ final class RecordingSession implements AutoCloseable {
   private @Nullable String idempotencyKey;
   private boolean rollbackRequested;
 
+  /** The result of the transaction if its connection failed now. */
+  private Result result = Result.ABORTED;
+
   interface Statements {
     void run() throws SQLException;
   }
@@ -86,7 +90,7 @@ final class RecordingSession implements AutoCloseable {
     idempotencyKey = null;
     rollbackRequested = false;
     long startNanos = System.nanoTime();
-    Result result = Result.ABORTED;
+    result = Result.ABORTED;
     Failure failure = null;
     try {
       begin(kind);
@@ -105,14 +109,14 @@ final class RecordingSession implements AutoCloseable {
       failure = new Failure(String.valueOf(e.getSQLState()), String.valueOf(e.getMessage()));
       result = ABORT_STATES.contains(failure.sqlState()) ? Result.ABORTED : result;
     }
-    Attempt attempt = record(kind, startNanos, result, failure);
+    Attempt attempt = record(kind, startNanos, failure);
     if (failure != null) {
       recoverConnection();
     }
     return attempt;
   }
 
-  private Attempt record(Kind kind, long startNanos, Result result, @Nullable Failure failure) {
+  private Attempt record(Kind kind, long startNanos, @Nullable Failure failure) {
     Attempt attempt =
         new Attempt(
             clientId,
@@ -157,7 +161,8 @@ final class RecordingSession implements AutoCloseable {
       transactionId = null;
       idempotencyKey = null;
       Failure failure = new Failure(String.valueOf(e.getSQLState()), "ROLLBACK: " + e.getMessage());
-      record(Kind.AUTOCOMMIT, startNanos, Result.ABORTED, failure);
+      result = Result.ABORTED;
+      record(Kind.AUTOCOMMIT, startNanos, failure);
     }
     close();
     Timing.sleepMillis(RECONNECT_DELAY_MILLIS);
@@ -189,6 +194,18 @@ final class RecordingSession implements AutoCloseable {
       }
       statement.executeBatch();
     }
+  }
+
+  /** Sends COMMIT before the same Sync. With a known ID, a follower forwards all of it at once. */
+  void appendAndCommitInPipeline(List<Append> appends) throws SQLException {
+    readTransactionId();
+    operations.addAll(appends);
+    result = Result.UNKNOWN;
+    execute(
+        (APPEND + ";").repeat(appends.size()) + "COMMIT",
+        appends.stream()
+            .flatMap(append -> Stream.of(append.key(), append.element() + ","))
+            .toArray());
   }
 
   /** Appends an element and rolls it back. It is not recorded, so any read of it is a violation. */

@@ -216,7 +216,11 @@ final class Workload implements AutoCloseable {
           Stream.generate(() -> featureKeys.createAppend(random))
               .limit(random.nextInt(2, 5))
               .toList();
-      session.runTransaction(Kind.READ_WRITE, () -> session.appendInPipeline(appends));
+      session.runTransaction(
+          Kind.READ_WRITE,
+          random.nextInt(3) == 0
+              ? () -> session.appendInPipeline(appends)
+              : () -> session.appendAndCommitInPipeline(appends));
     }
   }
 

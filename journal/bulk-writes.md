@@ -109,6 +109,8 @@ has a key, and small temporary tables are deleted key by key. The applier fell f
 - Inserts without a row entry: a sorted run that others consult, and whose lock is created only when someone
   asks for the key. It would remove most of the lock table, the pruning and the collector's work, which are still over
   half of the coordinator's CPU in a load, and triple the size limit. It changes every read of the row table.
+- A faster `DELETE` of all rows, which takes five times PostgreSQL's time. It locks and logs each index entry, which
+  PostgreSQL leaves to VACUUM. Running it as `TRUNCATE` would need a lock on the whole table.
 - Switching an ordinary `COPY` to the loader early. It would lock the table, and two loaders of one table would deadlock.
 - `ROLLBACK TO SAVEPOINT` still undoes its writes on an event loop, however many they are.
 

@@ -4,7 +4,7 @@
 
 Every workload so far had keys of one column, or a parent's key and a line number. An order-entry mix in the shape of
 TPC-C (`benchmarks/orders`) has keys that all start with a warehouse, as those of any multi-tenant schema start with
-the tenant. It cost 2.5 times PostgreSQL's CPU, and a fifth of its statement time was on workers, though no statement needs over 400 rows.
+the tenant. A lookup of three rows by name was 17% of its statement time, and planning statements again another 13%.
 
 The planner assumed that at most ten rows share the first column of an index, five the first two, and so on. So a
 warehouse's 10,000 stock rows looked cheaper than a few probes. Of eleven ordinary statements on that schema,
@@ -34,11 +34,26 @@ A sample is five keys spread over the key space, and for each prefix length the 
 It counts for at most 1,000 rows and a tenth of the table, because a parameter may be a rare value, and the index must
 still beat a full scan. A generic plan that depends on sizes already expires after a few seconds.
 
-The first rule alone corrected three of the nine plans, and sampling five more. The last reads 98 rows for 10, and is corrected
+Together they corrected eight of the nine plans. The last reads 98 rows for 10, and is corrected
 once that passes 400.
 
 ## Wrong guesses
 
 - **Samples of two indexes agree.** 300 narrow entries fit in one block and measured as none, while the same rows of the
   table measured as 275. A page of 20 orders then read and sorted 390. Ranges with the same conditions now share the larger estimate.
+- **The mix cost 2.5 times PostgreSQL's CPU.** In that first run the JIT was 40% of the process. Warm, it was 1.0 to 1.3 times.
 - **A statement with one table needs no sizes.** It does when it joins the table to `unnest`.
+
+## Results
+
+One node with 8 warehouses and 32 clients, 6 s after a warm-up, in three alternating rounds on fresh data. The 14 cores were shared, at
+a load average of 70 to 105 and 0.2% steal, so CPU time is the steadier figure. "After" is commit ba47f24, which also has
+[empty ranges](empty-ranges.md) and the skipped attempts of [custom plans](custom-plans.md). With this change alone, one run cost 1,198 µs.
+
+| Build | Transactions a second | Server CPU for each, µs |
+|---|---|---|
+| Before | 2,160, 1,890, 2,138 | 1,407, 1,671, 1,383 |
+| After | 3,337, 4,062, 5,873 | 1,053, 895, 855 |
+| PostgreSQL 18, no standby | 2,514, 3,256, 3,489 | 1,450, 1,257, 1,327 |
+
+At most 0.7% of the transactions were retried with 40001, before and after.

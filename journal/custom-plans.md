@@ -60,6 +60,14 @@ Statements just over the limit pay for planning. pgbench with four clients, tran
 Planning was 26% of the first one's profile. The measurement of row width below reads up to 256 rows, so it is now kept
 for two seconds. That change was not timed.
 
+In a news feed query over 500 rows, the discarded attempt was 30% of the statement's time, and planning 14%. So after four
+long attempts in a row, a plan skips the next 15, and then tries one more. CPU for each query, in three alternating rounds
+on 14 cores at a load average near 90: 3,670, 3,983 and 2,317 µs before, and 2,413, 1,676 and 2,881 after. The noise is as large as the gain.
+
+The first version counted every execution that ended on a worker as long. With many clients its own predictions would
+have kept a short statement there, so only real attempts count. Reusing the generic plan when the custom one has the same shape
+would save the planning too. It was not built, since the next parameter value may need the other plan.
+
 ## Wrong guesses
 
 - **Sizes are bytes divided by 24.** A day of 1,440 orders was estimated at 5,651 and ran in parallel for
@@ -68,7 +76,7 @@ for two seconds. That change was not timed.
   several threads. On a node with 320 MB, two queries that worked serially got 53200. The sample now ends at twenty blocks.
 - **A key column is enough to tell a good index.** See the first table.
 
-Unindexed columns still have fixed selectivities. A join on a parameterized index still assumes ten rows for each key.
+Unindexed columns still have fixed selectivities. The rows for each key of an index are now [sampled](composite-keys.md).
 
 ## Testing
 

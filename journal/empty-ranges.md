@@ -36,3 +36,19 @@ Only the first 128 steps of a scan are timed, so tombstones that lie beyond that
 
 With it, `SKIP LOCKED` fetches the row of an index entry by a point read. It had opened an iterator for each, which was 10% of
 the event loops in a purge of expired sessions.
+
+## Results
+
+That queue on one node with 16 clients, three statements for each job, in three alternating rounds on fresh data. The 14 cores were shared,
+at a load average of 70 to 105 and 0.2% steal. Server CPU for each job, in µs; the point read was not timed by itself.
+
+| Seconds | Before | After | PostgreSQL 18, no standby |
+|---|---|---|---|
+| 0-6 | 1,590, 1,783, 1,625 | 859, 806, 737 | 883, 884, 882 |
+| 6-12 | 2,389, 2,408, 2,258 | 609, 604, 574 | 947, 954, 893 |
+| 12-18 | 3,038, 3,535, 3,238 | 611, 555, 518 | 950, 856, 947 |
+
+In single runs, a LIFO stack and the purge of sessions gained nothing. Neither had been degrading.
+
+**The ledger,** on one node with 128 clients, cost 316, 253 and 289 µs for each transaction with this, [index samples](composite-keys.md)
+and skipped attempts, and 290, 259 and 260 with them reverted. That noise cannot exclude a few percent. In profiles, its scan was 6.0% of the event loops before, and 5.5% and 6.3% after.

@@ -61,6 +61,20 @@ Old and new alternating, in ms:
 
 Only the join gained. EXCEPT later fell to 193-236 ms by merging two ordered index scans, with no hash table.
 
+**Full joins** probed on one thread, and took 5.5 times PostgreSQL's time. One is now a left join that marks its matches in a shared
+bitmap, followed by the unmarked rows, so `Gather` and partial aggregates apply to it unchanged.
+
+**Schema changes** buffered each row's key and value, which left memory for four helpers. They now buffer only what the build
+reads, and use as many helpers as a query.
+
+Both were timed on one node and 14 shared cores at a load average of 77 to 124, where helpers mostly pause. Medians of three alternating rounds, in ms:
+
+| Statement | Old | New |
+|---|---|---|
+| Full join of 300,000 rows to 30,000 | 311, 225, 147 | 207, 79, 189 |
+| `CREATE INDEX` on 900,000 rows | 1,701, 1,426, 1,367 | 1,173, 1,265, 1,001 |
+| `ADD FOREIGN KEY` on them | 1,059, 1,096, 761 | 654, 675, 482 |
+
 ## What it costs the ledger
 
 Five nodes and the clients on 18 cores, 8,000 transactions a second offered, and clients that repeat a GROUP BY.
@@ -90,5 +104,5 @@ Sixteen reports overload those cores with or without helpers: the workers' throt
 
 ## Left
 
-The last step of an aggregation is serial, so many groups take 2.4 times as long as in PostgreSQL. A full join
-probes on one thread (5.5 times). Sorts and windows gain only in their scan.
+The last step of an aggregation is serial, so many groups take 2.4 times as long as in PostgreSQL.
+Sorts and windows gain only in their scan.

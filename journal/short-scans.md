@@ -56,3 +56,31 @@ A cache of ranges in Java was rejected on paper. It could save at most the 23%, 
 
 With these and the row store's write buffer, sysbench ran at 5,637 on the same cores, with 1,304 µs in the event loops.
 The rest of its profile is flat.
+
+## A second profile
+
+One node against one PostgreSQL 18 server with no standby, 32 clients on 14 shared cores at a load average near 100.
+Server CPU for each transaction in µs, from single runs:
+
+| Workload | Quorate | PostgreSQL | Largest shares of Quorate's event loops |
+|---|---|---|---|
+| Point reads | 36 | 36 | Sending 42%, `epoll_wait` 26%, the SQL engine 6% |
+| TPC-B, scale 4 | 327 | 1,098 | Sending 35%, `epoll_wait` 27% |
+| FIFO queue | 150 | 328 | The scan 27%, sending 22% |
+| sysbench | 1,377 | 1,377 | The four ranges 37%, sending 29% |
+| sysbench, not prepared | 2,654 | 1,608 | The same, and 13% to parse and plan one statement |
+
+Only the last had a defect. `DISTINCT` stopped the replacement of all later literals, though only those of `DISTINCT ON` can be
+ordinals. In three alternating rounds after a longer warm-up, it cost 2,060, 1,944 and 2,010 µs before, and 1,562, 1,410 and 1,377 at commit ba47f24.
+
+**An iterator pool, again.** The ledger's tracking scan is 6 to 7% of the event loops. Creating and closing its iterator is 2%, and the
+rest is the seek. So the pool is still not built.
+
+**Skew.** sysbench's default distribution sends three quarters of its accesses to 1% of the rows. With 64 clients and eight tables of 50,000 rows:
+
+| Isolation | Quorate, commits a second | Retries for each | PostgreSQL | Retries for each |
+|---|---|---|---|---|
+| SERIALIZABLE | 736, 602, 797 | 3.0-3.1 | 461, 328, 333 | 7.8-10.4 |
+| READ COMMITTED | 1,861, 1,410, 1,836 | 0 | 4,847, 4,356, 4,257 | 0.003 |
+
+At READ COMMITTED the CPU for each commit was alike, 1.5 to 2.2 ms against 1.7 to 1.9. Oversubscribed cores probably favor 64 processes over nine threads.

@@ -27,7 +27,7 @@ transaction.
 Forwarding takes about 30% of the load off the coordinator, whose system calls now carry many
 statements each, and costs about 70% more CPU in total. So on separate machines, where the coordinator
 is the limit, spreading clients should win, and where all nodes share cores, connecting directly
-does. The first was not measured here. Both stay, and the client's address list chooses.
+does. [five-machines.md](five-machines.md) measures the first. Both stay, and the client's address list chooses.
 
 ## What is forwarded
 
@@ -60,6 +60,7 @@ the reply, with its count and `RETURNING` rows, if the coordinator dies after th
 At first a pipeline was forwarded one statement at a time. Now the session's node looks ahead in its
 input and sends up to 128 executions at once. The coordinator runs each only if the one before it
 succeeded with little output, and both ends drop the rest by the same rule.
+[five-machines.md](five-machines.md) extends this to unnamed statements and to COMMIT.
 
 ## Gains of the last two changes
 

@@ -154,6 +154,6 @@ slow) measure_slow_replica "${2:-3}" "${3:-10}" ;;
 batch) run_batch_load "${2:-600}" ;;
 esac
 election_count=$(($(get_status_field 1 term) - first_term))
-grep -h 'resigning\|standing' "$directory"/node*.log | sort | tail -n $((2 * election_count))
+((election_count == 0)) || grep -h 'resigning\|standing' "$directory"/node*.log | sort | tail -n $((2 * election_count))
 echo "elections=$election_count"
 ((election_count == 0))

@@ -51,6 +51,13 @@ final class Applier {
   private final Map<Long, ChangeBuffer> buffers = new LinkedHashMap<>();
 
   private long unstagedCost;
+
+  /**
+   * Stays set until no buffer is staged, or the last commits of a concurrent load would add their
+   * cache updates to a full backlog.
+   */
+  private boolean bypassesCache;
+
   private RowBatch batch = new RowBatch();
   private AppliedSnapshot snapshot;
   private long lastLsn;
@@ -178,8 +185,13 @@ final class Applier {
           Collections.max(
               buffers.values(), Comparator.comparingLong(ChangeBuffer::getUnstagedCost));
       unstagedCost -= largest.getUnstagedCost();
+      bypassesCache &= sumStagedCosts() > 0;
       largest.stage();
     }
+  }
+
+  private long sumStagedCosts() {
+    return buffers.values().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
   }
 
   /** Returns the buffer of the transaction that {@code event} ends, which may be empty. */
@@ -210,10 +222,9 @@ final class Applier {
       if (lastLsn != snapshot.state().appliedLsn()) {
         throw new IllegalStateException("the batch before " + event + " has not been written");
       }
-      long stagedCost =
-          buffer.getStagedCost()
-              + buffers.values().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
-      batch = new RowBatch(staged, stagedCost <= CACHED_STAGING_FACTOR * maxUnstagedCost);
+      bypassesCache |=
+          buffer.getStagedCost() + sumStagedCosts() > CACHED_STAGING_FACTOR * maxUnstagedCost;
+      batch = new RowBatch(staged, !bypassesCache);
     }
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);

@@ -4,7 +4,7 @@
 #
 #   connections.sh [CONNECTIONS_PER_NODE] [TRANSACTIONS_PER_SECOND] [SECONDS] [kill]    default 6800 15000 20
 #
-# Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 40) before the
+# Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 30) before the
 # measurement, and rises to its full rate over RAMP_SECONDS (30). With "kill", the coordinator gets SIGKILL 5 s into
 # the measurement, and all its clients reconnect at once. BENCH_OPTIONS go to the clients, QUORATE_JAVA_OPTIONS to all.
 set -euo pipefail

@@ -114,6 +114,32 @@ and 400 writes a second, at a load average of 90 to 105, a kill caused one elect
 the longest wait was 5,805 ms. With 17,000 connections, already overloaded, writes stopped for about 4 s, and a node
 logged that the first candidate did not win.
 
+## The full job on 32 cores
+
+34,000 TLS connections over five nodes, 12,000 writes a second, with the two client processes on the same host. One run
+each. All but the first raise the rate over 20 or 30 s, so that they show a steady state and not a cold start.
+
+| Client | Event loops | Writes a second | p99 | Steal |
+|---|---|---|---|---|
+| One statement to a round trip, cold | 14 | 7,000-10,000 | Grows past 20 s | 3.9% |
+| The same, warm | 14 | About 9,000 | Grows | 1% |
+| With five carrier threads for each process | 5 | 12,000 for 7 s, then less | 90-190 ms, then grows | 0.4% |
+| Also prepared at once, with no socket timeout and system pollers | 7 | About 11,500 | Grows | 0.6% |
+| Pipelined | 14 | 12,000 | 50-110 ms | 1% |
+| Pipelined, six carriers, `prepareThreshold=1` | 7 | 12,000 | 9-15 ms | 0% |
+| The same | 14 | 12,000 | 14 ms | 0.2% |
+
+The guess had been another defect in admission. It was the host: even 260 such connections take 25 of its cores at that
+rate, with 8 for the client, 2.3 for each follower and 6 for the coordinator. With 34,000, the client takes 11, or 7 with
+fewer carrier threads, which otherwise spend a sixth of their time waking each other. Each round trip then slows down until
+the hottest row cannot keep up. With one statement to a round trip, p99 passes 25 ms at about 8,000 writes a second.
+
+pgjdbc parses a statement again for its first five executions. A connection that runs a transaction every 2.3 s needs half
+a minute to get past that, which is the whole run. After the last row but one, followers also learned to forward
+[such pipelines at once](five-machines.md).
+
+A kill in the fifth run gave a write outage of 175 ms and a longest wait of 11.9 s.
+
 ## What is left
 
 - Under sustained overload the waiting is uneven. With 4,000 closed-loop clients the median was 173 ms and the p99 11 s,

@@ -63,3 +63,20 @@ The class loading log showed where a cold takeover goes: 20 ms in `Coordinator` 
 heartbeat, and 12 ms in the queue library. On a host with a load average of 80, the first took so long that the voters
 gave up on their candidate, and a second term was needed. `ElectionWarmUp` now runs three terms among three state
 machines in memory at startup. Its gain was not measured by itself.
+
+## The long warm-up at full load
+
+The same two versions on 32 cores at 12,000 writes a second, four switchovers to cold nodes for each line. The lines
+ran on different hosts, so they are not an alternating comparison.
+
+| Warm-up transactions | Client | Longest latency, ms | Recovery of p99, s | Steal |
+|---|---|---|---|---|
+| 250 | One statement to a round trip | 395, 241, 445, 232 | 4.4, 2.7, 5.5, 3.6 | 0.7-1.9% |
+| 250 | The same | 620, 371, 338, 318 | Over 7, 4.5, over 7, 4.1 | 0.1% |
+| 30,000 | The same | 316, 201, 181, 173 | All over 7 | 0.6-1.9% |
+| 250 | Pipelined | 275, 129, 87, 115 | 2.9, 2.0, 1.5, 1.7 | 6.3, then 0.6-1.8% |
+
+So "gains nothing" was wrong at this load: the first backlog is about half as long. The recovery was no better, though,
+and a warm-up with its own statements may leave the compiler a profile that slows the real ones. It stays out until that
+is measured. A cold successor carries a third of the load after 0.3 s, and all of it after about 1.2 s. The backlog then
+drains only as fast as the host has cores to spare, and this load already keeps 70% of them busy.

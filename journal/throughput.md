@@ -11,16 +11,17 @@ A write transaction brings 9.25 round trips, its share of tracking reads include
 dependent load that misses the 1 MB L2 cache costs 170-230 ns even in an 8 MB array, so there is effectively no
 L3, and waking an idle core needs an exit to the host. Both were worse than the paper estimate assumed.
 
-| µs for each write transaction | Paper estimate | Baseline | Best run | Floor here |
-|---|---|---|---|---|
-| pgbench | 260 with the server's round trips | 490-550 | 170-190 | 170 |
-| Coordinator's event loops | 50 for execution | 770-870 | 290-330 | 125 in the kernel (42% of the profile), and about 60 |
-| Replication and log, five nodes | 30 | 140-200 | 70 | 50 |
-| Apply and compaction, five nodes | 300 | 270-350 | 190-230 | 120 |
-| Total | 640 | about 1,700 | about 770 | about 525 |
+| µs for each write transaction | Paper estimate | Baseline | 0.1.0 | With the write buffer | Floor here |
+|---|---|---|---|---|---|
+| pgbench | 260 with the server's round trips | 490-550 | 170-190 | 165-180 | 165 |
+| Coordinator's event loops | 50 for execution | 770-870 | 290-330 | 275-320 | 125 in the kernel (42% of the profile), and about 60 |
+| Replication and log, five nodes | 30 | 140-200 | 70 | 60-70 | 50 |
+| Apply and compaction, five nodes | 300 | 270-350 | 190-230 | 115-145 | 100 |
+| Total | 640 | about 1,700 | about 770 | about 670 | about 500 |
 
 The scheduler leaves 15-20% of the host idle under any load that was tried, so the roofline is near 50,000.
-The best run reached 37,405, at a p99 of 26 ms with 512 clients.
+The best run of 0.1.0 reached 37,405. With the [write buffer](write-buffer.md), runs of a few seconds between two
+compactions reach 41,000 to 43,800. [Performance](../docs/performance.md) has the sustained figures.
 
 ## Experiments
 
@@ -75,15 +76,66 @@ Throughput is equal. G1 paused 7-11 ms in the steady state, but 105 ms on averag
 cores, and up to 271 ms: over half the election timeout. So ZGC runs large heaps. G1 stays on small ones, where
 compressed pointers decide whether a large transaction fits.
 
+## Second round
+
+A million shipments, 384 clients, eight pgbench threads, closed-loop runs of 6 to 20 s, and steal mostly under 0.4%.
+Each figure is one run, in thousands of writes a second. A compaction in the run moves it by 15%, which hid more than one answer.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| The write buffer | 32-35 | 41-42, and 32-36 during a compaction | Kept |
+| No uniqueness lookup above a table's last key | 9.7% of the loops' profile | 5.1% | Kept |
+| The row cache read without monitors | 1.6% of that profile | | Kept |
+| Loops poll for 50 or 200 µs before they sleep | 35.1, 32.5 | 33.0, 35.4 | No gain: pgbench saved 14 µs, and the loops lost more |
+| 12 or 16 event loops | | 39.2, 35.0 | One 6 s run each; the default stays 14 |
+| 6 event loops | 33.5 | 21.7 | Too few; both runs were cold |
+| 2 ms between commit groups, not 1 | 24.6, 27.9 | 29.2, 33.9 | Void, since the steal differed. It saved only 4 µs |
+| Huge pages for the heap and malloc | 32.0-41.7 | 38.3-38.9 | Within noise |
+| G1 with huge pages | 32.0-41.7 | 36.1-43.8 | Perhaps 8%, which does not pay for its pauses in a bulk load |
+| Compaction under `SCHED_IDLE` | 35.3, 32.0 | 37.1, 35.1 | A busy neighbour could starve it into a write stall |
+| One thread for each compaction, not four | 33.2, p99 27 ms (steal 2.7%) | 37.1, p99 20.4 ms | Kept |
+| The same at a low priority | 37.1 | 37.7 | Within noise |
+| 12 or 32 pgbench threads | 32-35 | 32-33, 27.5-31 | Eight are used |
+
+The polling and spacing switches were a few lines each and were not kept in the history.
+
+**The idle fifth of the host is not free capacity.** The guess behind polling was that it was. But a core that runs
+ChaCha20 at 3.3 GB/s alone runs at 2.9, 2.8 and 2.5 when 16, 24 and 32 are busy, so a spinning core slows the others.
+
+**Bursts matter more than means at a fixed rate.** Five replicas with four compaction threads each could take 20 cores.
+At 30,200 writes a second, 5.6% of writes then took over 25 ms, and with one thread each there was no such burst.
+
+### pgbench's start
+
+pgbench prepares 21 statements for each client synchronously, after its schedule has started. With 48 clients to a thread
+that is a backlog of 150 to 200 ms, which takes a second to drain near capacity. The first guess was the quorum round of
+each Parse. [It is gone](session-forwarding.md#parse-without-a-quorum-round), Parse is now 0.7% of the server's CPU in
+that second, and the backlog remains: it is the client's 1,000 round trips in a row. It is left in the figures, so a
+fixed-rate run must be long enough for that second to be under 1% of it. An attempt to exclude it once had a broken
+filter, and three rounds showed only the backlog.
+
+### Latency at 12,000 writes a second
+
+The goal is a p99 of 5 ms. pgbench's means for the statements of a dispatch, at 12,000 a second:
+
+| Statement | 14 event loops | 6 event loops |
+|---|---|---|
+| BEGIN and each of seven writes | 0.15-0.18 ms | 0.13-0.16 ms |
+| The first read, which waits for a quorum to confirm the term | 0.59 | 0.53 |
+| COMMIT | 1.55 | 1.51 |
+| Sum | 3.4 | 3.1 |
+
+A statement executes in about 20 µs. The rest is two wake-ups of idle virtual cores, and at this rate the loops spend 457 µs
+on a transaction, not 300. A commit waits for the group in flight, and then for a sync on a disk that five replicas share.
+With that mean, the p99 is about 8 ms. Pipelining removes seven round trips and gives 6.1 to 6.3 ms. Six loops made it
+worse, at 7.5 ms. Skipping the first read's confirmation would let a deposed coordinator show stale rows, so it stays.
+
 ## What is left
 
-- **Fixed-rate latency.** A named Parse outside a transaction costs a quorum round, and pgbench sends 21 for each
-  client, synchronously. That backlog lasts 0.3 s or more and sets the p99 of a short run. A first attempt to
-  exclude it from the figures had a broken filter, and three rounds of fixed-rate runs showed only that backlog.
-- **First runs are slow.** The first run on each fresh machine had 8-18% steal. The guess, not confirmed, is that
-  the host backs memory on first touch; it is why ZGC gets a soft limit of a quarter of the heap.
-- **Reads on the coordinator** wait for its apply thread, though its version chains could serve them at once.
-- **Overload.** With 34,000 connections, throughput fell to 3,300 and stayed there. The first guess was the data set:
-  with 20,000 shipments, each batch locked a quarter of the table. With a million it fell to 2,750, so that was wrong.
-  The next guess, convoys among the 4,096 admitted transactions, was a part of it; see
-  [admission-control.md](admission-control.md).
+- **The kernel** is 45% of the event loops: one receive and one send for each statement.
+- **The tracking read's seek** is 5% of them, and the lookup of a move's new event key 3.5%.
+- **Updates that need no lock until commit.** A hot row is held across one or two client round trips, which caps a slow
+  network and prolongs every overload. An update that returns only its row count could be checked at once and applied at
+  commit. It was not built: a second writer would no longer wait, and a violated constraint would surface late.
+- **First runs are slow.** The first run on each fresh machine had 8-18% steal. Touching 50 GB of memory beforehand removes
+  that, so the host backs memory on first use. It is why ZGC gets a soft limit of a quarter of the heap.

@@ -11,8 +11,7 @@
 # Environment: RATE (transactions a second, of which four in five are writes; default 15000), CLIENTS (256),
 # MEMORY_PERCENT (--memory as a share of LIMIT_MIB, 75), RETAINED_SHIPMENTS (300000), PROTOCOL (pipelined), SQL_PORT (5441).
 # QUORATE_JAVA_OPTIONS applies to the nodes, not to the load generator.
-# COORDINATOR_CPUS and OTHER_CPUS, such as 0-9 and 10-17, give the coordinator of `run` its own cores,
-# and compaction only idle time. See journal/large-data.md.
+# COORDINATOR_CPUS and OTHER_CPUS, such as 0-9 and 10-17, give the coordinator of `run` its own cores.
 set -euo pipefail
 quorate=${QUORATE:-$(dirname "$(readlink -f "$0")")/../bin/quorate}
 command=${1:?usage: large-data.sh load|run|faults|check DIRECTORY ...}
@@ -79,10 +78,7 @@ limit_memory() {
 # The load generator inherits this shell's cores.
 assign_cpus() {
     local pid coordinator_pid=${pids[$(get_status_field 1 coordinator_id)]}
-    for pid in $$ "${pids[@]}"; do
-        taskset -apc "${OTHER_CPUS:?}" "$pid" >/dev/null
-        ps -L -o tid=,comm= -p "$pid" | awk '$2 == "rocksdb:low" { print $1 }' | xargs -rn1 chrt --idle -p 0
-    done
+    for pid in $$ "${pids[@]}"; do taskset -apc "${OTHER_CPUS:?}" "$pid" >/dev/null; done
     taskset -apc "$COORDINATOR_CPUS" "$coordinator_pid" >/dev/null
 }
 

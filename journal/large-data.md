@@ -51,8 +51,9 @@ The purge now sends its updates of hot rows together with its COMMIT when it is 
 ## Experiments on 110 million shipments
 
 Five nodes and the client shared 18 of a machine's 32 virtual cores, and its one disk. Unrelated work saturated the
-other 14 (load average 60 to 125). That mattered more than any setting: one build with one configuration did 17,600
-writes a second in a closed loop at no steal, and with slightly smaller caches 9,700 at 4.6% steal, seven minutes later.
+other 14 (load average 50 to 125). That mattered more than any setting: one build did 17,600
+writes a second in a closed loop at no steal, and seven minutes later 9,700 at 4.6% steal, though with caches a quarter
+smaller, periodic trimming and no huge pages for malloc.
 **Every row below is one run**, so only large differences mean anything.
 
 | Step | Control group, `--memory` | Closed loop, no purge | At 12,000 a second, with purge |
@@ -95,8 +96,8 @@ a second. It kept up, with no level-0 stall. Switching at run time was the first
 |---|---|---|
 | Inline reads (`-Dquorate.inlineFileReads=true`), with 20 or 24 event loops | 5.3-6.3 cores for SQL, against 6.1-7.0; the same p99 | A slow disk would stall whole loops |
 | Compaction at nice 19 | No visible change, in three intervals | |
-| Compaction under `SCHED_IDLE` | With the cores divided, the median p99 of a second was 29 and 22 ms, against 39 and 35 in the intervals after each. No change when they were not | Another busy process would starve it into a write stall |
-| Ten cores for the coordinator, eight for the rest | p99 24, 28 and 1,283 ms, against 570, 1,101 and 1,332, alternating | A property of the benchmark, which offers it with `SCHED_IDLE` |
+| Compaction under `SCHED_IDLE` | With the cores divided, the median p99 of a second was 29 and 22 ms, against 39 and 35 in the intervals after each. No change when they were not | It starved in the long run, below |
+| Ten cores for the coordinator, eight for the rest | p99 24, 28 and 1,283 ms, against 570, 1,101 and 1,332, alternating | An option of the benchmark |
 | Nine, six for the followers, three for the client | 94, 3,195 and 601 ms in the same rounds | Worse |
 
 ### Native memory
@@ -111,3 +112,34 @@ malloc then held 1,346 MiB, of which 577 were free. Followers, which read little
 | jemalloc 5.3, preloaded | Flat for 30 minutes, and malloc left the top of the profile, where it had been 4% |
 
 The launcher does not preload jemalloc: it is a system library that the test suites do not run with.
+
+## The 30-minute run
+
+It kept the rate, with flat memory and log, and **missed the p99 of 25 ms**: [the figures](../docs/performance.md#data-larger-than-memory).
+Two earlier starts were abandoned after about three minutes, with a p99 of 30 to 40 ms in most seconds, to try inline
+reads and then `SCHED_IDLE`. Medians of each second's percentiles, over periods of two minutes:
+
+| Minutes | p50, ms | p99, ms |
+|---|---|---|
+| 0-8 | 10-14 | 31-44 |
+| 8-16 | 27-467 | 62-497 |
+| 16-30 | 1,800-7,500 | 1,900-7,500 |
+
+The coordinator used 8.8 of its ten cores at first, and 9.7 later. Two causes were found, and not separated:
+
+- **`SCHED_IDLE` was a wrong guess**, made from intervals of ten seconds. The coordinator's compaction got a third of a
+  core while about three threads waited, its files grew from 9,800 to 13,300 MiB, and disk reads rose from 13,200 to
+  16,200 a second. The commit "Record the experiments on data larger than memory" has it in the script.
+- In that build, each slow seek was followed by a second one that looked for tombstones, and every disk read is slow.
+  That was 4.6% of the SQL threads' time. The check is now sampled.
+
+With clients spread over all five nodes, so that four in five are forwarded, the same 18 cores carried about 9,000
+writes a second. SIGKILL of the coordinator under that overload gave an outage of 98 ms.
+
+## What is left
+
+- A miss is attempted on the event loop first. Those attempts and the hand-off are about a tenth of the SQL threads'
+  time. A statement that usually misses could start on a worker.
+- Accounts and stock miss the row cache, whose log holds about 20 s of writes. Their lookups are another tenth.
+- The load had 12 elections. Its coordinator had ZGC allocation stalls of up to 725 ms on saturated cores, the likely
+  cause. Bulk writers have since been given a smaller limit on unapplied log; the full load was not repeated.

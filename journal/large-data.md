@@ -110,6 +110,8 @@ malloc then held 1,346 MiB, of which 577 were free. Followers, which read little
 | Huge pages for malloc (`glibc.malloc.hugetlb=1`) | The coordinator reached 860 MiB beyond its heap and row store budget, and was killed at its limit |
 | `-XX:TrimNativeHeapInterval=10000` | Each trim returned 160-350 MiB, but took 190-990 ms, for which it locks each arena in turn |
 | jemalloc 5.3, preloaded | Flat for 30 minutes, and malloc left the top of the profile, where it had been 4% |
+| jemalloc on 32 cores | The coordinator was killed at its limit between two runs, during the client's verification queries, 960 MiB beyond its heap and budget. On 18 cores they once added 300 MiB. The cause was not found |
+| The same with `narenas:8,dirty_decay_ms:1000` and a budget of 619 MiB | 2,036-2,088 MiB resident for 200 s, and at most 2,119 during verification |
 
 The launcher does not preload jemalloc: it is a system library that the test suites do not run with.
 
@@ -132,6 +134,10 @@ The coordinator used 8.8 of its ten cores at first, and 9.7 later. Two causes we
   16,200 a second. The commit "Record the experiments on data larger than memory" has it in the script.
 - In that build, each slow seek was followed by a second one that looked for tombstones, and every disk read is slow.
   That was 4.6% of the SQL threads' time. The check is now sampled.
+
+Neither explains the miss. Without both, six minutes on the same cores still had backlogs, and a p99 of 2,705 ms.
+On all 32 cores, 200 s had a p99 of 45 ms. Steal was 11.5% in that run's warm-up and 4.4% over the run; the median p99
+of a second fell from 32 ms in the first 50 s to 17 ms in the last 25. No run had a quiet host.
 
 With clients spread over all five nodes, so that four in five are forwarded, the same 18 cores carried about 9,000
 writes a second. SIGKILL of the coordinator under that overload gave an outage of 98 ms.

@@ -97,6 +97,9 @@ Each figure is one run, in thousands of writes a second. A compaction in the run
 | The same at a low priority | 37.1 | 37.7 | Within noise |
 | 12 or 32 pgbench threads | 32-35 | 32-33, 27.5-31 | Eight are used |
 
+All of the round together, in three alternating pairs of 10 s: 0.1.0 ran at 25.0 (steal 7.9%), 31.3 and 32.0, and the
+new code at 35.7, 38.9 and 40.5.
+
 The polling and spacing switches were a few lines each and were not kept in the history.
 
 **The idle fifth of the host is not free capacity.** The guess behind polling was that it was. But a core that runs

@@ -148,6 +148,41 @@ session's node.
 
 ## Results
 
+### The last check, on commit 8de6cae
+
+Each run was made once, and all four passed. [The guarantees](../docs/guarantees.md#real-processes-and-power-loss) have
+the totals. On one host, `LISTS` ran seeds 1 to 12 at a load average of 49 to 87, and `FEATURES` seeds 1 to 7 at 89 to
+102. Together they had 1,525 uncertain transactions, 689,487 outcome queries and 89,168 checks of values.
+
+The five virtual machines had 2 cores and `--memory 4g` each, and a round trip of at least 2 ms; the clients ran on a sixth.
+Each fault lasted at least 4 s, so that its repair could not end an outage within the limit. The exception is the power
+loss on all five, which restarted at once. A switchover before a fault put the coordinator on the chosen machine.
+
+| Fault on five machines | Outage with `LISTS`, ms | With `FEATURES` |
+|---|---|---|
+| Power loss on the coordinator | 762 | 689 |
+| The same, after cutting it off from peers and clients | 1,216 | 715 |
+| Power loss on a follower and, a second later, the coordinator | 968 | 876 |
+| Power loss and an empty disk on the coordinator | 752 | 670 |
+| Clocks moved by up to 30 days, and back | 600 | 767 |
+| SIGKILL of the coordinator, while the clocks differ | 666 | 636 |
+| SIGTERM of the coordinator | 796 | 630 |
+| Coordinator paused | 1,134 | 803 |
+| Two followers paused | 2,170 | 713 |
+| Coordinator and a follower isolated | 1,776 | 672 |
+| Coordinator cut off from three followers | 1,006 | 836 |
+| Coordinator cannot send | 1,985 | 827 |
+| Coordinator cannot receive | 1,659 | 899 |
+| Switchover, the longest of 7 and of 5 | 754 | 1,314 |
+
+Only `LISTS` measures writers that use the wrapper, which must first notice that their own node is silent.
+
+The ledger then ran by itself through the three power losses, with 256 clients of stock pgjdbc in a closed loop and
+`socketTimeout=1`. It saturated the machines at 429 writes a second and a median of 459 ms. All acknowledged writes, 43,697 after
+the warm-up, were stored, and 94 uncertain commits were resolved by ID. After the loss of two nodes, the cluster's gap was
+698 ms, but single transactions took up to 3,896 ms, which misses the aim that no client waits over 3 s. Their steps were
+not recorded; stock pgjdbc alone needs 2 s to give up on a silent TLS connection.
+
 ### On overloaded cores
 
 Two campaigns shared 14 cores with other work, at a load average of 79 to 110: `FEATURES` with seeds 101 to 106 on

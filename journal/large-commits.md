@@ -7,7 +7,7 @@ serves only after every earlier commit, so the three-second promise had an excep
 each million keys. The default memory of a 125 GB machine admits about 11 million narrow rows in one transaction.
 With those in random key order, the commit record cost 26 to 28 s of CPU, and writes stopped for 33 and 42 s.
 
-**Every figure here is from 14 cores with a load average of 50 to 120 from other work.** Wall times are therefore
+**Except under "On a quiet host", every figure here is from 14 cores with a load average of 50 to 120 from other work.** Wall times are therefore
 several times too long, and CPU times include a cold compiler.
 
 ## Options
@@ -62,6 +62,14 @@ benchmark now uses an open session. The run of 4.89 s was not traced. Three more
 old were void, because the load alone caused elections or lost the coordinator. In one of the three, the appliers took
 10 µs of wall time for each key, and a takeover 4.4 s. The backlog is bounded in bytes, so its time still depends on the
 CPU that a majority gets. A smaller window would shorten it, but needs followers to report their progress more often.
+
+### On a quiet host
+
+On 32 cores with under 0.5% steal, one writer gave an outage of 0.31 s, and 32 writers 1.45, 2.70 and 0.46 s. The guess
+was that the applier waited for a drain. Stack samples showed it busy instead, last of all in the row cache: as the
+transactions ended, the remaining ones fell under the limit of change 2, and added their cache updates to a full backlog.
+The cache is now bypassed until no buffer is staged. Three runs then gave 0.46, 2.01 and 0.26 s. The two series did not
+alternate and their ranges overlap, so the gain is not established, and the margin to three seconds is still thin.
 
 ## What went wrong
 

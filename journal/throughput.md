@@ -117,6 +117,11 @@ that second, and the backlog remains: it is the client's 1,000 round trips in a 
 fixed-rate run must be long enough for that second to be under 1% of it. An attempt to exclude it once had a broken
 filter, and three rounds showed only the backlog.
 
+More threads shorten it, but cost capacity. In 60 s runs, 320 clients on 10 threads carried 30,400 writes a second with a
+median of 5 ms, a p99 of 40 to 47 ms and a p99.9 of 125 ms, which is about that backlog. On another host, 256 on 16 threads
+halved the p99.9 but queued at 29,500, and 192 on 12 could not carry that rate. These runs kept no timeline, so how much
+of their p99 is the start and how much is compaction is not known. Longer runs were not tried.
+
 ### Latency at 12,000 writes a second
 
 The goal is a p99 of 5 ms. pgbench's means for the statements of a dispatch, at 12,000 a second:

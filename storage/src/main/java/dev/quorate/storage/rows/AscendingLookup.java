@@ -80,16 +80,6 @@ public final class AscendingLookup implements AutoCloseable {
     return positions.getLast();
   }
 
-  /** Returns the next prefix. The first byte of a key is never 0xFF, so there is one. */
-  private static byte[] getNextPrefix(byte[] prefix) {
-    byte[] successor = prefix.clone();
-    int index = TABLE_PREFIX_BYTES - 1;
-    while (++successor[index] == 0) {
-      index--;
-    }
-    return successor;
-  }
-
   /** An iterator over the keys of one prefix. */
   private final class Position {
     final byte[] prefix;
@@ -112,7 +102,8 @@ public final class AscendingLookup implements AutoCloseable {
     Position(byte[] prefix, RowSnapshot.Layers layers) {
       this.prefix = prefix;
       runIndexes = new int[layers.runs().length];
-      upperBound = new Slice(getNextPrefix(prefix));
+      // The first byte of a key is never 0xFF, so there is a next prefix.
+      upperBound = new Slice(Keys.encodeTablePrefix(Keys.getTablePrefix(prefix) + 1));
       iterator = snapshot.createSkipLimitedIterator(layers.base(), upperBound);
     }
 

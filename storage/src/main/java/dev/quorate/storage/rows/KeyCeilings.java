@@ -2,7 +2,6 @@ package dev.quorate.storage.rows;
 
 import static dev.quorate.storage.rows.Keys.TABLE_PREFIX_BYTES;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,8 +58,8 @@ final class KeyCeilings {
   }
 
   private Ceiling readCeiling(long prefix, long batchNumber) {
-    byte[] start = encodePrefix(prefix);
-    byte[] end = encodePrefix(prefix + 1);
+    byte[] start = Keys.encodeTablePrefix(prefix);
+    byte[] end = Keys.encodeTablePrefix(prefix + 1);
     if (Arrays.compareUnsigned(start, end) > 0) {
       return new Ceiling(batchNumber, null);
     }
@@ -102,10 +101,5 @@ final class KeyCeilings {
 
   private static boolean isAbove(byte[] key, Ceiling ceiling) {
     return ceiling.key() != null && Arrays.compareUnsigned(key, ceiling.key()) > 0;
-  }
-
-  private static byte[] encodePrefix(long prefix) {
-    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
-    return Arrays.copyOfRange(bytes, Long.BYTES - TABLE_PREFIX_BYTES, Long.BYTES);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The structure and the order of keys, which compare as unsigned bytes. */
@@ -11,11 +12,18 @@ public final class Keys {
 
   /** Returns the table prefix of {@code key}, padded with zeros, as a number. */
   static long getTablePrefix(byte[] key) {
-    long prefix = 0;
-    for (int index = 0; index < TABLE_PREFIX_BYTES; index++) {
-      prefix = prefix << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
-    }
-    return prefix;
+    return getTablePrefix(ByteStrings.readWord(key, 0));
+  }
+
+  /** Returns the table prefix of a key that starts with {@code firstWord}. */
+  static long getTablePrefix(long firstWord) {
+    return firstWord >>> (Long.SIZE - TABLE_PREFIX_BYTES * Byte.SIZE);
+  }
+
+  /** Returns the smallest key that has the table prefix {@code prefix}. */
+  static byte[] encodeTablePrefix(long prefix) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
+    return Arrays.copyOfRange(bytes, Long.BYTES - TABLE_PREFIX_BYTES, Long.BYTES);
   }
 
   /** Returns the smallest key above {@code key}. */

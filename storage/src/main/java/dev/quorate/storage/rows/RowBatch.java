@@ -113,12 +113,12 @@ public final class RowBatch {
   /** Passes the highest key that the batch puts in each table or index, and some staged keys. */
   void forEachLastPutOfTable(Consumer<byte[]> action) {
     stagedSegments.forEach(segment -> segment.lastPuts.forEach(action));
-    int shift = (Long.BYTES - Keys.TABLE_PREFIX_BYTES) * Byte.SIZE;
     long lastPrefix = -1;
     for (int index = writes.size() - 1; index >= 0; index--) {
       Write write = writes.get(index);
-      if (write.high >>> shift != lastPrefix && write.value != null) {
-        lastPrefix = write.high >>> shift;
+      long prefix = Keys.getTablePrefix(write.high);
+      if (prefix != lastPrefix && write.value != null) {
+        lastPrefix = prefix;
         action.accept(write.bytes);
       }
     }

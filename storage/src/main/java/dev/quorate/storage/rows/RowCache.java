@@ -73,7 +73,7 @@ final class RowCache implements AutoCloseable {
 
   /** Returns the slot of the table or index of a key that starts with {@code firstWord}. */
   static int getTableSlot(long firstWord) {
-    long prefix = firstWord >>> (Long.SIZE - Keys.TABLE_PREFIX_BYTES * Byte.SIZE);
+    long prefix = Keys.getTablePrefix(firstWord);
     return (int) ((prefix * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - TABLE_SLOT_BITS));
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.cluster;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -51,6 +52,29 @@ class ModuleDependencyTest {
         .mayOnlyAccessLayers("replication", "storage", "transaction", "server", "jdbc")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void transactionPackagesHaveNoCycles() {
+    slices().matching("dev.quorate.transaction.(*)..").should().beFreeOfCycles().check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.quorate.transaction")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.quorate.transaction.*..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void sqlUsesOnlyTheTransactionApi() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.quorate.sql..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.quorate.transaction.*..")
         .check(CLASSES);
   }
 

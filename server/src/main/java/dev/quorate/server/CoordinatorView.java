@@ -1,6 +1,6 @@
 package dev.quorate.server;
 
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.quorate.server;
 
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;

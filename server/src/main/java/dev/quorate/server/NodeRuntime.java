@@ -7,7 +7,7 @@ import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.server.session.SqlServer;
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;

@@ -2,9 +2,9 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.type.DateTimes;
-import dev.quorate.transaction.EmbeddedDatabase;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -9,7 +9,7 @@ public final class ColumnMasks {
   public static final long ALL = -1;
 
   /** Part of every read, and of the writes that create or delete a key. */
-  static final long EXISTENCE = Long.MIN_VALUE;
+  public static final long EXISTENCE = Long.MIN_VALUE;
 
   private static final int LAST_COLUMN_BIT = 62;
 

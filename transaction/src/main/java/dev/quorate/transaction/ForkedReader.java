@@ -1,139 +1,17 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.DiskPolicy;
-import dev.quorate.storage.rows.RowSnapshot;
-import org.jspecify.annotations.Nullable;
-
-/**
- * A {@link KeyReader#fork}. It is closed at the latest when its attempt ends.
- *
- * <p>Forks enter their transaction only under its monitor: to count work, and in a read-write
- * transaction to record a read. Cursors then advance without it.
- */
-public final class ForkedReader implements KeyReader, AutoCloseable {
-  /** Bounds the delay of an interrupt to about a millisecond. */
-  private static final int REPORT_INTERVAL_ROWS = 2_000;
-
-  private final BaseTransaction transaction;
-  private final OpenCursors cursors = new OpenCursors(this, DiskPolicy.ALWAYS);
-
-  /** All that a read-only transaction sees; null for a read-write one. */
-  private final @Nullable RowSnapshot rows;
-
-  private @Nullable AscendingLookup lookup;
-  private Runnable throttle = () -> {};
-  private long unreportedRowCount;
-
-  ForkedReader(BaseTransaction transaction, @Nullable RowSnapshot rows) {
-    this.transaction = transaction;
-    this.rows = rows;
-  }
-
-  @Override
-  public byte @Nullable [] get(byte[] key, long columnMask) {
-    if (rows != null) {
-      countWork(1);
-      if (lookup == null) {
-        lookup = new AscendingLookup(rows);
-      }
-      return lookup.get(key);
-    }
-    synchronized (transaction) {
-      return transaction.get(key, columnMask);
-    }
-  }
-
-  @Override
-  public byte @Nullable [] getWithoutValidation(byte[] key) {
-    synchronized (transaction) {
-      return transaction.getWithoutValidation(key);
-    }
-  }
-
-  @Override
-  public KeyCursor scan(
-      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
-    return openCursor(from, to, reverse, new RangeRead(from, to, columnMask, predicate));
-  }
-
-  @Override
-  public KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
-    return openCursor(from, to, reverse, null);
-  }
-
-  @Override
-  public void recordScan(
-      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
-    synchronized (transaction) {
-      transaction.recordScan(from, to, columnMask, predicate);
-    }
-  }
-
-  private KeyCursor openCursor(byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read) {
-    if (rows != null) {
-      return cursors.openStored(rows, from, to, reverse);
-    }
-    synchronized (transaction) {
-      return transaction.openCursor(from, to, reverse, read, cursors);
-    }
-  }
-
-  @Override
-  public long estimateKeyCount(byte[] from, byte[] to) {
-    synchronized (transaction) {
-      return transaction.estimateKeyCount(from, to);
-    }
-  }
-
-  /** Runs {@code newThrottle}, which may pause this reader alone, after every few thousand rows. */
-  public void setThrottle(Runnable newThrottle) {
-    throttle = newThrottle;
-  }
-
-  @Override
-  public void countWork(int rowCount) {
-    unreportedRowCount += rowCount;
-    if (unreportedRowCount >= REPORT_INTERVAL_ROWS) {
-      reportWork();
-      throttle.run();
-    }
-  }
+/** A {@link KeyReader#fork}. It is closed at the latest when its attempt ends. */
+public interface ForkedReader extends KeyReader, AutoCloseable {
+  /** Runs {@code throttle}, which may pause this reader alone, after every few thousand rows. */
+  void setThrottle(Runnable throttle);
 
   /**
-   * Passes on the work counted so far, and throws a pending interrupt. The throttle pauses under
-   * the monitor, so it pauses all the forks of the statement.
+   * Passes on the work counted so far, and throws a pending interrupt. A pause of the transaction's
+   * throttle pauses all the forks of the statement.
    */
-  public void reportWork() {
-    int rowCount = (int) Math.min(unreportedRowCount, Integer.MAX_VALUE);
-    unreportedRowCount = 0;
-    synchronized (transaction) {
-      transaction.countWork(rowCount);
-    }
-  }
-
-  @Override
-  public boolean isReadOnly() {
-    return rows != null;
-  }
-
-  @Override
-  public ForkedReader fork() {
-    synchronized (transaction) {
-      return transaction.fork();
-    }
-  }
+  void reportWork();
 
   /** Closes this reader's cursors. */
   @Override
-  public void close() {
-    cursors.closeFrom(0);
-    if (lookup != null) {
-      lookup.close();
-    }
-
-    synchronized (transaction) {
-      transaction.cursors.removeFork(this);
-    }
-  }
+  void close();
 }

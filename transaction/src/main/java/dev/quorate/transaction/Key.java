@@ -8,7 +8,7 @@ import java.util.Arrays;
  * It is comparable, so that colliding keys cost logarithmic time.
  */
 public final class Key implements Comparable<Key> {
-  final byte[] bytes;
+  public final byte[] bytes;
   private final int hash;
 
   public Key(byte[] bytes) {

@@ -42,7 +42,7 @@ public interface KeyReader {
    */
   void countWork(int rowCount);
 
-  /** Returns whether the transaction came from {@link Database#beginReadOnly}. */
+  /** Returns whether the transaction came from {@code Database.beginReadOnly}. */
   boolean isReadOnly();
 
   /**

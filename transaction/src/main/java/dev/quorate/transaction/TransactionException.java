@@ -40,6 +40,11 @@ public final class TransactionException extends RuntimeException {
     this.reason = reason;
   }
 
+  public static TransactionException createTermEnded() {
+    return new TransactionException(
+        Reason.TERM_ENDED, "the transaction was aborted because the coordinator changed");
+  }
+
   public Reason getReason() {
     return reason;
   }

@@ -13,7 +13,7 @@ public final class WouldBlockException extends RuntimeException {
   private final transient @Nullable CompletableFuture<?> readiness;
   private final boolean diskRead;
 
-  WouldBlockException(@Nullable CompletableFuture<?> readiness) {
+  public WouldBlockException(@Nullable CompletableFuture<?> readiness) {
     this(readiness, false);
   }
 
@@ -23,11 +23,14 @@ public final class WouldBlockException extends RuntimeException {
     this.diskRead = diskRead;
   }
 
-  static WouldBlockException forDiskRead() {
+  public static WouldBlockException forDiskRead() {
     return new WouldBlockException(null, true);
   }
 
-  /** Returns whether {@link Transaction#allowDiskReads} may suffice instead of blocking mode. */
+  /**
+   * Returns whether {@link StatementOperations#allowDiskReads} may suffice instead of blocking
+   * mode.
+   */
   public boolean isDiskRead() {
     return diskRead;
   }

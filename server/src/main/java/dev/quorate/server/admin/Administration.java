@@ -10,8 +10,8 @@ import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.runtime.Extension;
-import dev.quorate.transaction.Coordinator;
 import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 

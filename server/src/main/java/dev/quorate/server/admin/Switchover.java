@@ -6,7 +6,7 @@ import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.replica.LocalReplica;
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -5,7 +5,7 @@ import static dev.quorate.server.admin.AdminException.awaitResult;
 import dev.quorate.replication.Member;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.replica.LocalReplica;
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;

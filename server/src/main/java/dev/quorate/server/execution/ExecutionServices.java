@@ -2,10 +2,10 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.error.SqlException;
-import dev.quorate.transaction.Database;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.engine.Database;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

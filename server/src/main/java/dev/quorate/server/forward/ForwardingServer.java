@@ -2,7 +2,7 @@ package dev.quorate.server.forward;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.LocalBackend;
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.CorruptedFrameException;

@@ -7,7 +7,7 @@ import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;

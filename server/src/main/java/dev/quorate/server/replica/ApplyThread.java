@@ -3,7 +3,7 @@ package dev.quorate.server.replica;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Replica;
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

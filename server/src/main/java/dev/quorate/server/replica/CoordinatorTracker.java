@@ -1,7 +1,7 @@
 package dev.quorate.server.replica;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.transaction.Coordinator;
+import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.quorate.server.replica;
 
-import dev.quorate.transaction.AppliedState;
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.apply.AppliedState;
+import dev.quorate.transaction.engine.Database;
 import java.time.Duration;
 
 /**

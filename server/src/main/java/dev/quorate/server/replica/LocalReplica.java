@@ -19,7 +19,7 @@ import dev.quorate.server.Version;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerStreams;
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

@@ -9,7 +9,7 @@ import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
-import dev.quorate.transaction.Database;
+import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

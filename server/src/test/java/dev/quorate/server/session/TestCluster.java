@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.transaction.Coordinator;
-import dev.quorate.transaction.EmbeddedDatabase;
+import dev.quorate.transaction.engine.Coordinator;
+import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,0 +1,55 @@
+package dev.quorate.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/** The row locks and writes of a running statement. */
+public interface KeyWriter {
+
+  /**
+   * Locks {@code key}, present or not, and returns its newest value, which includes the writes of
+   * the running statement. The snapshot advances to include that value.
+   *
+   * @param revealedMask the columns on which the statement's reply depends if it succeeds: those of
+   *     WHERE and RETURNING, but not those that only feed SET. The reply waits for undurable
+   *     commits that changed them.
+   */
+  byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask);
+
+  /**
+   * Is {@link #getForUpdate} for a key whose {@code snapshotValue} the running statement has read,
+   * which saves reading it again. It returns {@code snapshotValue} itself or a newer value.
+   */
+  byte @Nullable [] lockAndReread(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask);
+
+  /**
+   * Is {@link #getForUpdate} for the target of a statement, rather than for a constraint: at READ
+   * COMMITTED, a key that the snapshot lacks is neither locked nor waited for.
+   */
+  byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask);
+
+  /** Locks {@code key} if that needs no wait, for NOWAIT and SKIP LOCKED. */
+  boolean tryLock(byte[] key, LockMode mode);
+
+  /**
+   * Writes {@code key} under an {@link LockMode#UPDATE} lock, which it takes if needed.
+   *
+   * @param changedMask the changed columns; {@link ColumnMasks#ALL} for a new key
+   */
+  void put(byte[] key, byte[] value, long changedMask);
+
+  /** Deletes {@code key} under an {@link LockMode#EXCLUSIVE} lock, which it takes if needed. */
+  void delete(byte[] key);
+
+  /**
+   * Frees the keys in [{@code from}, {@code to}) at commit. Nothing may read or write the range
+   * afterwards, so DROP and TRUNCATE must retire its key prefix.
+   */
+  void discardRange(byte[] from, byte[] to);
+
+  /** Returns a writer for storage that only this transaction can name, and forbids a rerun. */
+  StorageLoader createLoader();
+
+  /** Returns whether the running statement or substatement has written {@code key}. */
+  boolean isWrittenByStatement(byte[] key);
+}

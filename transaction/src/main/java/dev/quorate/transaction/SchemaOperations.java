@@ -1,0 +1,23 @@
+package dev.quorate.transaction;
+
+/** The table locks and the schema version of a running statement. */
+public interface SchemaOperations {
+
+  /**
+   * Declares a use of a table; call it in every statement before touching the table's keys. It is
+   * cheap when repeated.
+   */
+  void lockTable(long tableId, TableLockMode mode);
+
+  /**
+   * Returns a number that identifies the catalog as this transaction sees it, the same on every
+   * node. It is negative, and private to the transaction, after {@link #markSchemaChanged}.
+   */
+  long getSchemaVersion();
+
+  /** Serializes schema changes and refreshes the snapshot; call it before DDL reads the catalog. */
+  void lockSchema();
+
+  /** Gives the schema a new version and exposes the writes so far; call it after catalog writes. */
+  void markSchemaChanged();
+}

@@ -1,0 +1,26 @@
+package dev.quorate.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sequences. Their state is not transactional. Use a sequence ID once: a restart takes a new one.
+ */
+public interface SequenceOperations {
+
+  /** Returns a positive number, at least 16384, that this cluster has never returned before. */
+  long allocateObjectId();
+
+  /** Returns the next value of a sequence. A rerun gets the values of the discarded attempt. */
+  long nextSequenceValue(long sequenceId, SequenceRange range);
+
+  void setSequenceState(long sequenceId, SequenceState state);
+
+  /**
+   * Returns the state of a sequence, or null if it was never used. A read-only transaction sees the
+   * end of the reserved block.
+   */
+  @Nullable SequenceState getSequenceState(long sequenceId);
+
+  /** Frees the state of a sequence at commit. */
+  void dropSequence(long sequenceId);
+}

@@ -1,0 +1,246 @@
+package dev.quorate.transaction.apply;
+
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.storage.rows.RowSnapshot;
+import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.StagedWrites;
+import dev.quorate.transaction.ReservedKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Redoes and undoes transactions from the committed log. A transaction's changes are buffered until
+ * its commit record writes them; an abort record or the next opening event drops them.
+ *
+ * <p>A takeover waits for every earlier commit, so the work that commit records can cause is
+ * bounded: beyond a limit, buffers are staged as their events arrive. See journal/large-commits.md.
+ *
+ * <p>Events up to the store's applied LSN only rebuild the buffers. One thread uses an applier.
+ */
+public final class Applier {
+  /**
+   * For all buffers together: at most 260,000 changes. See {@link ChangeBuffer#getUnstagedCost}.
+   */
+  public static final long DEFAULT_MAX_UNSTAGED_COST = 32 << 20;
+
+  /** A buffer under this fraction of the limit would leave most of a page of its own empty. */
+  private static final int MIN_STAGING_DIVISOR = 128;
+
+  /**
+   * Staged changes update the row cache at their commit, unless those of all buffers cost more than
+   * this multiple of the limit.
+   */
+  private static final int CACHED_STAGING_FACTOR = 6;
+
+  /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
+  private static final int BATCH_TARGET_BYTES = 4 << 20;
+
+  private final RowStore store;
+  private final long maxUnstagedCost;
+  private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
+  private final Consumer<Change> changeWriter = this::writeChange;
+
+  /** In order of first LSN. */
+  private final Map<Long, ChangeBuffer> buffers = new LinkedHashMap<>();
+
+  private long unstagedCost;
+
+  /**
+   * Stays set until no buffer is staged, or the last commits of a concurrent load would add their
+   * cache updates to a full backlog.
+   */
+  private boolean bypassesCache;
+
+  private RowBatch batch = new RowBatch();
+  private AppliedSnapshot snapshot;
+  private long lastLsn;
+  private long lastTerm;
+  private long configurationLsn;
+  private byte[] configuration;
+  private long schemaVersion;
+  private long commitCount;
+
+  public Applier(RowStore store, long maxUnstagedCost) {
+    this.store = store;
+    this.maxUnstagedCost = maxUnstagedCost;
+    AppliedState state = AppliedState.decode(store.getFlushed(ReservedKeys.APPLIED_STATE));
+    lastLsn = state.replayLsn() - 1;
+    lastTerm = state.termBeforeReplay();
+    configurationLsn = state.configurationLsn();
+    configuration = state.configuration();
+    RowSnapshot rows = store.createSnapshot();
+    schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
+    snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
+  }
+
+  /** Returns the result of the last {@link #write}. The caller owns the reference to its rows. */
+  public AppliedSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /**
+   * Returns whether {@link #write} must precede {@code event}, since staged writes start a batch.
+   */
+  public boolean startsBatch(LogEvent event) {
+    ChangeBuffer buffer =
+        event.getStatus() == EventStatus.COMMITTED ? buffers.get(event.getTransactionId()) : null;
+    return buffer != null && buffer.getStaged() != null;
+  }
+
+  /** Adds the next event to the batch; returns whether it requests a checksum of the rows. */
+  public boolean add(LogEvent event) {
+    if (event.getLsn() != lastLsn + 1) {
+      throw new IllegalStateException("expected LSN " + (lastLsn + 1) + ", but got " + event);
+    }
+    boolean isNew = event.getLsn() > snapshot.state().appliedLsn();
+    boolean requestsChecksum = false;
+    switch (event.getStatus()) {
+      case ACTIVE -> bufferEvent(event);
+      case COMMITTED -> {
+        ChangeBuffer buffer = removeBuffer(event);
+        if (isNew) {
+          redo(event, buffer);
+          requestsChecksum = Payload.getType(event.getPayload()) == Payload.CHECKSUM;
+        }
+      }
+      case ABORTED -> {
+        var _ = removeBuffer(event);
+        if (isNew) {
+          outcomes.record(event.getTransactionId(), false, snapshot.rows());
+        }
+      }
+      case OPENING -> {
+        buffers.clear();
+        unstagedCost = 0;
+        commitCount = 0;
+      }
+      case CONFIGURATION -> {
+        if (isNew) {
+          configurationLsn = event.getLsn();
+          configuration = new byte[event.getPayloadSize()];
+          event.getPayload().get(configuration);
+        }
+      }
+    }
+    lastLsn = event.getLsn();
+    lastTerm = event.getTerm();
+    return requestsChecksum;
+  }
+
+  /** A range deletion ends its batch, so that it applies at the same LSN on every replica. */
+  public boolean isBatchFull() {
+    return batch.hasRangeDeletion()
+        || batch.hasStagedWrites()
+        || batch.getSizeBytes() >= BATCH_TARGET_BYTES;
+  }
+
+  /** Writes the batch with its outcomes and applied state; returns false if nothing is new. */
+  public boolean write() {
+    if (lastLsn <= snapshot.state().appliedLsn()) {
+      return false;
+    }
+    ChangeBuffer oldest = buffers.isEmpty() ? null : buffers.values().iterator().next();
+    AppliedState state =
+        new AppliedState(
+            lastLsn,
+            lastTerm,
+            oldest == null ? lastLsn + 1 : oldest.firstLsn,
+            oldest == null ? lastTerm : oldest.termBeforeFirstLsn,
+            configurationLsn,
+            configuration);
+    outcomes.drainTo(batch);
+    batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+    store.write(batch);
+    RowSnapshot rows = store.createSnapshot();
+    if (batch.hasStagedWrites()) {
+      schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
+    }
+    batch = new RowBatch();
+    snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
+    return true;
+  }
+
+  private void bufferEvent(LogEvent event) {
+    ChangeBuffer buffer =
+        buffers.computeIfAbsent(
+            event.getTransactionId(), id -> new ChangeBuffer(event.getLsn(), lastTerm));
+    ByteBuffer payload = event.getPayload();
+    unstagedCost -= buffer.getUnstagedCost();
+    switch (Payload.getType(payload)) {
+      case Payload.CHANGES -> buffer.add(payload);
+      case Payload.ROLLBACK -> buffer.truncate(Payload.getCount(payload));
+      default -> throw new IllegalStateException("unknown payload type in " + event);
+    }
+    unstagedCost += buffer.getUnstagedCost();
+    if (unstagedCost > maxUnstagedCost
+        && buffer.getUnstagedCost() > maxUnstagedCost / MIN_STAGING_DIVISOR) {
+      ChangeBuffer largest =
+          Collections.max(
+              buffers.values(), Comparator.comparingLong(ChangeBuffer::getUnstagedCost));
+      unstagedCost -= largest.getUnstagedCost();
+      bypassesCache &= sumStagedCosts() > 0;
+      largest.stage();
+    }
+  }
+
+  private long sumStagedCosts() {
+    return buffers.values().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
+  }
+
+  /** Returns the buffer of the transaction that {@code event} ends, which may be empty. */
+  private ChangeBuffer removeBuffer(LogEvent event) {
+    ChangeBuffer buffer = buffers.remove(event.getTransactionId());
+    if (buffer == null) {
+      return new ChangeBuffer(event.getLsn(), lastTerm);
+    }
+    unstagedCost -= buffer.getUnstagedCost();
+    return buffer;
+  }
+
+  private void redo(LogEvent event, ChangeBuffer buffer) {
+    ByteBuffer payload = event.getPayload();
+    if (Payload.getCount(payload) != buffer.logged.getCount()
+        || Payload.getCommitChecksum(payload) != buffer.logged.getChecksum()) {
+      throw new IllegalStateException(
+          "%s expects %d changes with checksum %x, but %d with checksum %x are buffered"
+              .formatted(
+                  event,
+                  Payload.getCount(payload),
+                  Payload.getCommitChecksum(payload),
+                  buffer.logged.getCount(),
+                  buffer.logged.getChecksum()));
+    }
+    StagedWrites staged = buffer.getStaged();
+    if (staged != null) {
+      if (lastLsn != snapshot.state().appliedLsn()) {
+        throw new IllegalStateException("the batch before " + event + " has not been written");
+      }
+      bypassesCache |=
+          buffer.getStagedCost() + sumStagedCosts() > CACHED_STAGING_FACTOR * maxUnstagedCost;
+      batch = new RowBatch(staged, !bypassesCache);
+    }
+    buffer.forEachUnstagedChange(changeWriter);
+    Payload.decodeChanges(payload, changeWriter);
+    outcomes.record(event.getTransactionId(), true, snapshot.rows());
+    commitCount++;
+  }
+
+  private void writeChange(Change change) {
+    change.addTo(batch);
+    if (Arrays.equals(change.key(), ReservedKeys.SCHEMA_VERSION)) {
+      schemaVersion = decodeSchemaVersion(change.value());
+    }
+  }
+
+  private static long decodeSchemaVersion(byte @Nullable [] value) {
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+}

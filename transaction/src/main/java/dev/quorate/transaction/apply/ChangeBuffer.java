@@ -1,0 +1,115 @@
+package dev.quorate.transaction.apply;
+
+import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.storage.rows.StagedWrites;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's copy of the changes of one undecided transaction. A prefix of its events may be
+ * staged: decoded and sorted ahead of the commit record.
+ */
+final class ChangeBuffer {
+  private record RangeDeletion(int changeIndex, Change change) {}
+
+  /** Sorting one change takes about as long as copying this many bytes of it. */
+  private static final int CHANGE_COST_BYTES = 128;
+
+  final long firstLsn;
+  final long termBeforeFirstLsn;
+  final LoggedChanges logged = new LoggedChanges();
+
+  /** The events after the staged ones. */
+  private final List<ByteBuffer> payloads = new ArrayList<>();
+
+  /** Those of the staged events. They apply after all other changes, so they need no staging. */
+  private final List<RangeDeletion> rangeDeletions = new ArrayList<>();
+
+  private @Nullable StagedWrites staged;
+  private int stagedChangeCount;
+  private int stagedEventCount;
+  private long stagedCost;
+  private long unstagedCost;
+
+  ChangeBuffer(long firstLsn, long termBeforeFirstLsn) {
+    this.firstLsn = firstLsn;
+    this.termBeforeFirstLsn = termBeforeFirstLsn;
+  }
+
+  /** Adds a CHANGES payload. */
+  void add(ByteBuffer payload) {
+    payloads.add(payload);
+    logged.add(payload);
+    unstagedCost += getCost(payload);
+  }
+
+  /** Drops all but the first {@code keptCount} changes. */
+  void truncate(int keptCount) {
+    logged.truncate(keptCount);
+    int eventCount = logged.getEventCount();
+    while (!payloads.isEmpty() && stagedEventCount + payloads.size() > eventCount) {
+      unstagedCost -= getCost(payloads.removeLast());
+    }
+    if (staged != null && stagedEventCount > eventCount) {
+      stagedEventCount = eventCount;
+      stagedChangeCount = logged.getCount();
+      rangeDeletions.removeIf(deletion -> deletion.changeIndex() >= stagedChangeCount);
+      staged.truncate(stagedChangeCount - rangeDeletions.size());
+    }
+  }
+
+  /** Returns the work that a commit record would cause, in bytes to copy. */
+  long getUnstagedCost() {
+    return unstagedCost;
+  }
+
+  /** Returns the cost of everything that has been staged, rolled back or not. */
+  long getStagedCost() {
+    return stagedCost;
+  }
+
+  /** Stages every change so far. */
+  void stage() {
+    if (staged == null) {
+      staged = new StagedWrites();
+    }
+    RowBatch batch = new RowBatch();
+    for (ByteBuffer payload : payloads) {
+      Payload.decodeChanges(
+          payload,
+          change -> {
+            if (change.kind() == Change.Kind.DELETE_RANGE) {
+              rangeDeletions.add(new RangeDeletion(stagedChangeCount, change));
+            } else {
+              change.addTo(batch);
+            }
+            stagedChangeCount++;
+          });
+    }
+    staged.add(batch);
+    stagedEventCount += payloads.size();
+    payloads.clear();
+    stagedCost += unstagedCost;
+    unstagedCost = 0;
+  }
+
+  private static long getCost(ByteBuffer payload) {
+    return payload.remaining() + (long) CHANGE_COST_BYTES * Payload.getCount(payload);
+  }
+
+  @Nullable StagedWrites getStaged() {
+    return staged;
+  }
+
+  void forEachUnstagedChange(Consumer<Change> action) {
+    for (int index = 0; index < rangeDeletions.size(); index++) {
+      action.accept(rangeDeletions.get(index).change());
+    }
+    for (int index = 0; index < payloads.size(); index++) {
+      Payload.decodeChanges(payloads.get(index), action);
+    }
+  }
+}

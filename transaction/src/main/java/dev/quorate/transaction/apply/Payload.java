@@ -1,0 +1,104 @@
+package dev.quorate.transaction.apply;
+
+import dev.quorate.storage.rows.ByteStrings;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The payloads of ACTIVE and COMMITTED events. An ABORTED event has none.
+ *
+ * <pre>
+ * CHANGES   type, count (4), changes
+ * ROLLBACK  type, number of changes to keep (4)
+ * COMMIT    type, count (4) and checksum (8) of the changes logged before, changes
+ * CHECKSUM  as COMMIT; each replica also takes a checksum of its rows at this LSN
+ * change    kind (1), key, value unless the kind is DELETE
+ * </pre>
+ */
+public final class Payload {
+  static final byte CHANGES = 1;
+  static final byte ROLLBACK = 2;
+  public static final byte COMMIT = 3;
+  public static final byte CHECKSUM = 4;
+
+  public static final byte[] EMPTY = {};
+
+  private static final int ACTIVE_HEADER_BYTES = 1 + Integer.BYTES;
+  private static final int COMMIT_HEADER_BYTES = ACTIVE_HEADER_BYTES + Long.BYTES;
+  private static final Change.Kind[] KINDS = Change.Kind.values();
+
+  private Payload() {}
+
+  public static byte[] encodeChanges(List<Change> changes) {
+    return putChanges(
+        allocate(ACTIVE_HEADER_BYTES, changes).put(CHANGES).putInt(changes.size()), changes);
+  }
+
+  public static byte[] encodeRollback(int keptCount) {
+    return ByteBuffer.allocate(ACTIVE_HEADER_BYTES).put(ROLLBACK).putInt(keptCount).array();
+  }
+
+  public static byte[] encodeCommit(byte type, LoggedChanges logged, List<Change> changes) {
+    ByteBuffer buffer = allocate(COMMIT_HEADER_BYTES, changes);
+    return putChanges(
+        buffer.put(type).putInt(logged.getCount()).putLong(logged.getChecksum()), changes);
+  }
+
+  static byte getType(ByteBuffer payload) {
+    return payload.get(0);
+  }
+
+  static int getCount(ByteBuffer payload) {
+    return payload.getInt(1);
+  }
+
+  static long getCommitChecksum(ByteBuffer payload) {
+    return payload.getLong(ACTIVE_HEADER_BYTES);
+  }
+
+  static int computeCrc(ByteBuffer payload) {
+    CRC32C crc = new CRC32C();
+    crc.update(payload.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** Passes each change of a CHANGES, COMMIT or CHECKSUM payload to {@code consumer}. */
+  static void decodeChanges(ByteBuffer payload, Consumer<Change> consumer) {
+    ByteBuffer buffer = payload.duplicate();
+    buffer.position(getType(payload) == CHANGES ? ACTIVE_HEADER_BYTES : COMMIT_HEADER_BYTES);
+    while (buffer.hasRemaining()) {
+      Change.Kind kind = KINDS[buffer.get()];
+      byte[] key = ByteStrings.read(buffer);
+      byte[] value = kind == Change.Kind.DELETE ? null : ByteStrings.read(buffer);
+      consumer.accept(new Change.Unversioned(kind, key, value));
+    }
+  }
+
+  public static int getEncodedSize(Change change) {
+    byte[] value = change.value();
+    return 1
+        + ByteStrings.getEncodedSize(change.key())
+        + (value == null ? 0 : ByteStrings.getEncodedSize(value));
+  }
+
+  private static ByteBuffer allocate(int headerBytes, List<Change> changes) {
+    int sizeBytes = headerBytes;
+    for (Change change : changes) {
+      sizeBytes += getEncodedSize(change);
+    }
+    return ByteBuffer.allocate(sizeBytes);
+  }
+
+  private static byte[] putChanges(ByteBuffer buffer, List<Change> changes) {
+    for (Change change : changes) {
+      ByteStrings.write(buffer.put((byte) change.kind().ordinal()), change.key());
+      byte[] value = change.value();
+      if (value != null) {
+        ByteStrings.write(buffer, value);
+      }
+    }
+    return buffer.array();
+  }
+}

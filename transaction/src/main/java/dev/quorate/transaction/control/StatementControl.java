@@ -1,0 +1,122 @@
+package dev.quorate.transaction.control;
+
+import dev.quorate.storage.rows.DiskPolicy;
+import dev.quorate.transaction.WouldBlockException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** How the running statement waits, how much it may do without blocking, and its interruption. */
+public final class StatementControl implements DiskPolicy {
+  /** About half a millisecond of cached reads. */
+  private static final int NON_BLOCKING_ROW_BUDGET = 400;
+
+  private static final int THROTTLE_INTERVAL_ROWS = 4_000;
+
+  private Runnable throttle = () -> {};
+  private boolean blocking = true;
+  private boolean diskReadsAllowed = true;
+  private int remainingRows;
+
+  /** True from a statement's first attempt to its end, the waits between attempts included. */
+  private volatile boolean running;
+
+  private volatile @Nullable RuntimeException interruptReason;
+  private volatile @Nullable CompletableFuture<?> wakeUp;
+
+  public void setBlocking(boolean blocking) {
+    this.blocking = blocking;
+    diskReadsAllowed = blocking;
+  }
+
+  public void allowDiskReads() {
+    diskReadsAllowed = true;
+  }
+
+  @Override
+  public boolean mayReadDisk() {
+    return diskReadsAllowed;
+  }
+
+  @Override
+  public void requireDiskAccess() {
+    if (!diskReadsAllowed) {
+      throw WouldBlockException.forDiskRead();
+    }
+  }
+
+  public boolean isBlocking() {
+    return blocking;
+  }
+
+  public void setThrottle(Runnable throttle) {
+    this.throttle = throttle;
+  }
+
+  public void startAttempt() {
+    if (!running) {
+      interruptReason = null;
+      running = true;
+    }
+    remainingRows = NON_BLOCKING_ROW_BUDGET;
+    checkInterrupt();
+  }
+
+  public void endStatement() {
+    running = false;
+  }
+
+  public void countWork(int rowCount) {
+    checkInterrupt();
+    remainingRows -= rowCount;
+    if (remainingRows < 0) {
+      requireBlocking();
+      remainingRows = THROTTLE_INTERVAL_ROWS;
+      throttle.run();
+    }
+  }
+
+  public void requireBlocking() {
+    if (!blocking) {
+      throw new WouldBlockException(null);
+    }
+  }
+
+  /** Waits for {@code shared} to complete in any way, without completing it on an interrupt. */
+  public void awaitShared(CompletableFuture<?> shared) {
+    if (!shared.isDone()) {
+      await(shared.handle((result, failure) -> null));
+    }
+  }
+
+  /** Waits until {@code owned} is completed, by its source or by {@link #wake}. */
+  public void await(CompletableFuture<?> owned) {
+    wakeUp = owned;
+    checkInterrupt();
+    if (!blocking) {
+      throw new WouldBlockException(owned);
+    }
+    owned.join();
+    checkInterrupt();
+  }
+
+  public void interrupt(RuntimeException reason) {
+    if (running) {
+      interruptReason = reason;
+      wake();
+    }
+  }
+
+  private void wake() {
+    CompletableFuture<?> waiting = wakeUp;
+    if (waiting != null) {
+      waiting.complete(null);
+    }
+  }
+
+  private void checkInterrupt() {
+    RuntimeException reason = interruptReason;
+    if (reason != null) {
+      throw reason;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.control.StatementControl;
+import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.versions.RangeRead;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What read-only and read-write transactions share: waiting, interruption and cursors. */
+abstract class BaseTransaction implements Transaction {
+  static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
+
+  final StatementControl control = new StatementControl();
+  final OpenCursors cursors = new OpenCursors(this, control);
+
+  /** Opens a cursor that belongs to {@code owner}, and is validated by {@code read} if any. */
+  abstract KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner);
+
+  @Override
+  public final KeyCursor scan(
+      byte[] from, byte[] to, boolean reverse, long columnMask, @Nullable RowPredicate predicate) {
+    return openCursor(from, to, reverse, new RangeRead(from, to, columnMask, predicate), cursors);
+  }
+
+  @Override
+  public final KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
+    return openCursor(from, to, reverse, null, cursors);
+  }
+
+  @Override
+  public final void setBlocking(boolean blocking) {
+    control.setBlocking(blocking);
+  }
+
+  @Override
+  public final boolean isBlocking() {
+    return control.isBlocking();
+  }
+
+  @Override
+  public final void allowDiskReads() {
+    control.allowDiskReads();
+  }
+
+  @Override
+  public final void setThrottle(Runnable throttle) {
+    control.setThrottle(throttle);
+  }
+
+  @Override
+  public final void countWork(int rowCount) {
+    control.countWork(rowCount);
+  }
+
+  @Override
+  public final void interrupt(RuntimeException reason) {
+    control.interrupt(reason);
+  }
+}

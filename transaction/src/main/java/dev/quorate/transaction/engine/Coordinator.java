@@ -1,0 +1,361 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.TransactionIds;
+import dev.quorate.storage.rows.RowStore;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.TermLog;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.apply.AppliedSnapshot;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.apply.LoggedChanges;
+import dev.quorate.transaction.apply.OutcomeRetention;
+import dev.quorate.transaction.apply.Payload;
+import dev.quorate.transaction.control.Cleanup;
+import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.control.MemoryLimits;
+import dev.quorate.transaction.control.StatementControl;
+import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.sequences.Sequences;
+import dev.quorate.transaction.versions.Commit;
+import dev.quorate.transaction.versions.History;
+import dev.quorate.transaction.versions.RowTable;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.View;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the read-write transactions of one term. All of its state is speculative, and is dropped
+ * with it when the term ends. It is thread-safe.
+ */
+public final class Coordinator implements AutoCloseable {
+  private static final int COMMIT_OVERHEAD_BYTES = 200;
+  private static final long PRUNE_RETRY_MILLIS = 50;
+  private static final int MAX_LISTED_LOCKS = 100_000;
+
+  /** The waits of a switchover: for open transactions to end, and of new ones for its result. */
+  private record Drain(CompletableFuture<Void> drained, CompletableFuture<Void> finished) {}
+
+  final TermLog log;
+  final RowTable rows;
+  final History history;
+  final Sequences sequences;
+  final FencedIds fencedIds = new FencedIds();
+
+  private final long term;
+  private final RowStore store;
+  private final MemoryLimits limits;
+  private final AtomicLong reservedMemoryBytes = new AtomicLong();
+  private final AtomicLong nextIdCounter = new AtomicLong(1);
+  private final ConcurrentHashMap<Long, ReadWriteTransaction> transactions =
+      new ConcurrentHashMap<>(1_024);
+
+  /** Makes validation, the assignment of a sequence number and the append one atomic step. */
+  private final Object commitMutex = new Object();
+
+  private volatile @Nullable Drain drain;
+  private volatile boolean closed;
+  private CompletableFuture<Void> pruneRetry = CompletableFuture.completedFuture(null);
+  private long lastRetentionMarkNanos = System.nanoTime();
+
+  Coordinator(TermLog log, RowStore store, AppliedSnapshot applied, MemoryLimits limits) {
+    this.log = log;
+    this.store = store;
+    this.limits = limits;
+    term = log.getTerm();
+    rows = new RowTable(() -> transactions.values().stream().map(transaction -> transaction.locks));
+    history = new History(applied, rows, limits);
+    sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  /** Returns the first of {@code count} consecutive unused IDs. Use them within an hour. */
+  public long reserveTransactionIds(int count) {
+    return TransactionIds.of(term, nextIdCounter.addAndGet(count)) - count;
+  }
+
+  public Transaction begin(Isolation isolation) {
+    return begin(reserveTransactionIds(1), isolation, new LockGroup());
+  }
+
+  /** Begins a transaction with a reserved ID, which no other transaction may have used. */
+  public Transaction begin(long transactionId, Isolation isolation, LockGroup lockGroup) {
+    checkTerm(transactionId);
+    return new ReadWriteTransaction(this, transactionId, isolation, lockGroup);
+  }
+
+  /**
+   * Decides a transaction of this term whose session has lost track of it: unless its commit record
+   * is already appended, it can never commit. The result fails if the term ends first.
+   */
+  public CompletableFuture<Outcome> settle(long transactionId) {
+    try {
+      checkTerm(transactionId);
+      synchronized (commitMutex) {
+        fencedIds.add(transactionId);
+      }
+      return findOutcome(transactionId)
+          .thenCompose(outcome ->
+              outcome == Outcome.IN_PROGRESS
+                  ? logAbort(transactionId).thenApply(done -> Outcome.ABORTED)
+                  : CompletableFuture.completedFuture(outcome));
+    } catch (TransactionException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Makes new transactions wait until {@link #resume} or {@link #close}. The result completes when
+   * the open ones have ended and their commits are durable.
+   */
+  public synchronized CompletableFuture<?> drain() {
+    Drain current = drain;
+    if (current == null) {
+      current = new Drain(new CompletableFuture<>(), new CompletableFuture<>());
+      drain = current;
+    }
+    notifyIfDrained();
+    return current.drained().thenCompose(done -> history.getLast().durability);
+  }
+
+  public synchronized void resume() {
+    Drain current = drain;
+    drain = null;
+    if (current != null) {
+      current.finished().complete(null);
+    }
+  }
+
+  /** Logs an event at which every replica takes a checksum of its rows. */
+  public CompletableFuture<?> requestChecksum() {
+    return commitInternal(Payload.CHECKSUM, List.of()).durability;
+  }
+
+  /** Returns up to 100,000 held and awaited locks. */
+  public List<LockInfo> listLocks() {
+    return rows.listLocks(MAX_LISTED_LOCKS);
+  }
+
+  public int getOpenTransactionCount() {
+    return transactions.size();
+  }
+
+  /** Ends the term without blocking. Running and later statements fail with TERM_ENDED. */
+  @Override
+  public void close() {
+    closed = true;
+    resume();
+    TransactionException reason = TransactionException.createTermEnded();
+    transactions.values().forEach(transaction -> transaction.interrupt(reason));
+  }
+
+  /** Follows the applier, on its thread; returns false once the term has ended. */
+  boolean onApplied(AppliedSnapshot applied) {
+    if (closed || applied.state().appliedTerm() != term) {
+      return false;
+    }
+    history.advance(applied);
+    if (history.exceedsLimit() && pruneRetry.isDone()) {
+      // Without another event, a large commit would stay in memory beside the next statement.
+      pruneRetry =
+          new CompletableFuture<Void>()
+              .completeOnTimeout(null, PRUNE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      var _ =
+          pruneRetry.thenRunAsync(
+              () -> commitInternal(Payload.COMMIT, List.of()), Cleanup.EXECUTOR);
+    }
+    if (System.nanoTime() - lastRetentionMarkNanos >= OutcomeRetention.MARK_INTERVAL.toNanos()) {
+      lastRetentionMarkNanos = System.nanoTime();
+      addRetentionMark();
+    }
+    return true;
+  }
+
+  void addRetentionMark() {
+    long markId = reserveTransactionIds(1);
+    fencedIds.prune(markId, transactions::containsKey);
+    try (View view = history.acquireView()) {
+      commitInternal(Payload.COMMIT, OutcomeRetention.addMark(view.rows, markId));
+    }
+  }
+
+  void releaseRows() {
+    history.close();
+  }
+
+  void checkOpen() {
+    if (closed) {
+      throw TransactionException.createTermEnded();
+    }
+  }
+
+  /** Waits while the log's backlog is over its limit; a bulk writer also yields to a catch-up. */
+  void awaitLogCapacity(StatementControl control, boolean isBulk) {
+    awaitBackpressure(control, isBulk ? log.getBulkBackpressure() : log.getBackpressure());
+  }
+
+  /** Waits while the row store drains earlier large commits, so that the applier does not. */
+  void awaitStoreCapacity(StatementControl control) {
+    awaitBackpressure(control, store.getBackpressure());
+  }
+
+  private void awaitBackpressure(
+      StatementControl control, @Nullable CompletableFuture<?> backpressure) {
+    if (backpressure != null) {
+      control.awaitShared(backpressure);
+      checkOpen();
+    }
+  }
+
+  MemoryAccount createMemoryAccount() {
+    return new MemoryAccount(limits, reservedMemoryBytes);
+  }
+
+  /** Registers a transaction at its first statement, after waiting out a drain. */
+  void admit(long transactionId, ReadWriteTransaction transaction) {
+    while (true) {
+      transactions.put(transactionId, transaction);
+      Drain current = drain;
+      checkOpen();
+      if (fencedIds.isExpired(transactionId)) {
+        throw new TransactionException(
+            Reason.SERIALIZATION_FAILURE,
+            "transaction " + transactionId + " ran no statement in its first hour");
+      }
+      if (current == null) {
+        return;
+      }
+      remove(transactionId, transaction);
+      transaction.control.awaitShared(current.finished());
+    }
+  }
+
+  void remove(long transactionId, ReadWriteTransaction transaction) {
+    transactions.remove(transactionId, transaction);
+    notifyIfDrained();
+  }
+
+  /**
+   * Validates the reads of {@code snapshot}, if any, and appends the commit record.
+   *
+   * @throws TransactionException if the transaction did not commit
+   */
+  void commit(
+      Commit commit,
+      @Nullable Snapshot snapshot,
+      boolean changesSchema,
+      byte[] payload,
+      long sizeBytes) {
+    checkOpen();
+    // The first pass leaves only the few commits that arrive meanwhile to the pass under the mutex.
+    validate(snapshot);
+    synchronized (commitMutex) {
+      if (fencedIds.contains(commit.transactionId)) {
+        throw TransactionException.createTermEnded();
+      }
+      validate(snapshot);
+      append(commit, changesSchema, payload, sizeBytes);
+    }
+  }
+
+  /** Commits changes that no transaction reads or locks. */
+  Commit commitInternal(byte payloadType, List<Change> changes) {
+    Commit commit = new Commit(reserveTransactionIds(1));
+    byte[] payload = Payload.encodeCommit(payloadType, new LoggedChanges(), changes);
+    synchronized (commitMutex) {
+      append(commit, false, payload, 0);
+    }
+    return commit;
+  }
+
+  CompletableFuture<?> logAbort(long transactionId) {
+    return log.appendDurably(transactionId, EventStatus.ABORTED, Payload.EMPTY);
+  }
+
+  Outcome getOutcome(long transactionId) {
+    CompletableFuture<Outcome> outcome = findOutcome(transactionId);
+    return outcome.state() == Future.State.SUCCESS ? outcome.resultNow() : Outcome.IN_PROGRESS;
+  }
+
+  /** Returns null if both have succeeded, or else a future that fails with TERM_ENDED. */
+  static @Nullable CompletableFuture<?> joinBarriers(
+      CompletableFuture<?> first, CompletableFuture<?> second) {
+    boolean isFirstMet = first.state() == Future.State.SUCCESS;
+    boolean isSecondMet = second.state() == Future.State.SUCCESS;
+    if (isFirstMet && isSecondMet) {
+      return null;
+    }
+    CompletableFuture<?> pending =
+        isFirstMet ? second : isSecondMet ? first : CompletableFuture.allOf(first, second);
+    return pending.exceptionally(failure -> {
+      throw TransactionException.createTermEnded();
+    });
+  }
+
+  private void append(Commit commit, boolean changesSchema, byte[] payload, long sizeBytes) {
+    history.link(commit, changesSchema, COMMIT_OVERHEAD_BYTES + sizeBytes);
+    CompletableFuture<Void> durability = commit.durability;
+
+    log.appendDurably(commit.transactionId, EventStatus.COMMITTED, payload)
+        .whenComplete((result, failure) -> {
+          if (failure == null) {
+            durability.complete(null);
+          } else {
+            durability.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void validate(@Nullable Snapshot snapshot) {
+    if (snapshot != null && !snapshot.tryAdvanceTo(history.getLast())) {
+      throw Snapshot.createSerializationFailure();
+    }
+  }
+
+  /**
+   * Returns the outcome, which is pending while an appended commit record is not durable. The rows
+   * and the commits after them must come from one view, or a commit could be missing from both.
+   */
+  private CompletableFuture<Outcome> findOutcome(long transactionId) {
+    while (true) {
+      try (View view = history.acquireView()) {
+        List<Commit> commits = view.getCommitsUpTo(history.getLast());
+        if (commits == null) {
+          continue;
+        }
+        for (Commit commit : commits) {
+          if (commit.transactionId == transactionId) {
+            return commit.durability.thenApply(done -> Outcome.COMMITTED);
+          }
+        }
+        return CompletableFuture.completedFuture(view.applied.getOutcome(transactionId));
+      }
+    }
+  }
+
+  private void notifyIfDrained() {
+    Drain current = drain;
+    if (current != null && transactions.isEmpty()) {
+      current.drained().complete(null);
+    }
+  }
+
+  private void checkTerm(long transactionId) {
+    if (TransactionIds.getTerm(transactionId) != term) {
+      throw TransactionException.createTermEnded();
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.storage.rows.RowSnapshot;
+import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.RowStoreDirectory;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.ReadIndex;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.TermLog;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.apply.AppliedSnapshot;
+import dev.quorate.transaction.apply.AppliedState;
+import dev.quorate.transaction.apply.Applier;
+import dev.quorate.transaction.control.MemoryLimits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One node's replica of the data: it applies the committed log, and starts transactions. */
+public final class Database implements AutoCloseable {
+  /** Receives the rows at the LSN of a checksum request, on the apply thread. */
+  @FunctionalInterface
+  public interface ChecksumListener {
+    /** The listener owns a reference to {@code rows}, and must close it. */
+    void onChecksumRequested(long lsn, RowSnapshot rows);
+  }
+
+  /** How long a read waits for this node to apply the log up to its read index. */
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final RowStoreDirectory directory;
+  private final ReadIndex readIndex;
+  private final long maxUnstagedCost;
+
+  /** The reads that wait for an LSN to be applied. Guarded by itself. */
+  private final TreeMap<Long, CompletableFuture<Void>> applyWaiters = new TreeMap<>();
+
+  private volatile RowStore store;
+  private volatile AppliedSnapshot snapshot;
+  private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
+  private volatile boolean closed;
+  private Applier applier;
+  private @Nullable Coordinator coordinator;
+
+  private Database(
+      RowStoreDirectory directory, RowStore store, ReadIndex readIndex, long maxUnstagedCost) {
+    this.directory = directory;
+    this.store = store;
+    this.readIndex = readIndex;
+    this.maxUnstagedCost = maxUnstagedCost;
+    applier = new Applier(store, maxUnstagedCost);
+    snapshot = applier.getSnapshot();
+  }
+
+  /** Opens or creates a replica; {@code memoryBytes} is the row store's budget, off the heap. */
+  public static Database open(Path path, long memoryBytes, ReadIndex readIndex) throws IOException {
+    return open(path, memoryBytes, readIndex, Applier.DEFAULT_MAX_UNSTAGED_COST);
+  }
+
+  static Database open(Path path, long memoryBytes, ReadIndex readIndex, long maxUnstagedCost)
+      throws IOException {
+    RowStoreDirectory directory = new RowStoreDirectory(path, memoryBytes);
+    return new Database(directory, directory.open(), readIndex, maxUnstagedCost);
+  }
+
+  /** Begins a transaction that reads this replica, at a read index taken by its first statement. */
+  public Transaction beginReadOnly(Isolation isolation) {
+    return new ReadOnlyTransaction(this, isolation, this::awaitReadIndex);
+  }
+
+  /** Begins a transaction that reads this replica at once, so it may miss acknowledged commits. */
+  public Transaction beginStaleRead() {
+    return new ReadOnlyTransaction(
+        this, Isolation.SERIALIZABLE, () -> CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * Applies events that are committed and locally durable. They continue the log from {@link
+   * AppliedState#replayLsn} as of opening or of the last {@link #installCheckpoint}. After an
+   * exception the replica is unusable until it is opened again.
+   */
+  public synchronized void apply(List<LogEvent> events) {
+    for (LogEvent event : events) {
+      if (applier.startsBatch(event)) {
+        writeBatch();
+      }
+      if (applier.add(event)) {
+        writeBatch();
+        checksumListener.onChecksumRequested(event.getLsn(), acquireSnapshot().rows());
+      } else if (applier.isBatchFull()) {
+        writeBatch();
+      }
+    }
+    writeBatch();
+  }
+
+  /** Starts accepting writes. The term's opening event must have been applied. */
+  public synchronized Coordinator startTerm(TermLog log) {
+    return startTerm(log, MemoryLimits.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  synchronized Coordinator startTerm(TermLog log, MemoryLimits limits) {
+    if (snapshot.state().appliedTerm() != log.getTerm() || snapshot.commitCount() != 0) {
+      throw new IllegalStateException(
+          "cannot start term " + log.getTerm() + " at " + snapshot.state());
+    }
+    closeCoordinator();
+    coordinator = new Coordinator(log, store, snapshot, limits);
+    return coordinator;
+  }
+
+  public AppliedState getAppliedState() {
+    return snapshot.state();
+  }
+
+  /** Returns the state from which a restart after a power loss would replay. */
+  public AppliedState getFlushedState() {
+    try (RowStore rows = acquireStore()) {
+      return AppliedState.decode(rows.getFlushed(ReservedKeys.APPLIED_STATE));
+    }
+  }
+
+  /** Throws a RowStoreException if any read has met a damaged block. */
+  public void checkIntact() {
+    store.checkIntact();
+  }
+
+  /** Makes everything applied so far durable in the row store. */
+  public void flush() {
+    try (RowStore rows = acquireStore()) {
+      rows.flush();
+    }
+  }
+
+  /** Hard-links a consistent copy of the rows into the new directory {@code checkpoint}. */
+  public AppliedState createCheckpoint(Path checkpoint) {
+    try (RowStore rows = acquireStore()) {
+      rows.createCheckpoint(checkpoint);
+    }
+    return readCheckpointState(checkpoint);
+  }
+
+  public static AppliedState readCheckpointState(Path checkpoint) {
+    return AppliedState.decode(RowStore.getFromCheckpoint(checkpoint, ReservedKeys.APPLIED_STATE));
+  }
+
+  /** Moves a checkpoint to the start of another log, for a restore into a new cluster. */
+  public static void writeCheckpointState(Path checkpoint, AppliedState state) {
+    try (RowStore rows = RowStore.open(checkpoint, 0)) {
+      RowBatch batch = new RowBatch();
+      batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+      rows.write(batch);
+      rows.flush();
+    }
+  }
+
+  /**
+   * Replaces the rows atomically by moving in {@code checkpoint}, whose files are synced. Open
+   * transactions keep reading the previous store.
+   */
+  public synchronized void installCheckpoint(Path checkpoint) throws IOException {
+    closeCoordinator();
+    RowStore previous = store;
+    store = directory.install(checkpoint);
+    applier = new Applier(store, maxUnstagedCost);
+    publishSnapshot();
+    previous.close();
+  }
+
+  public void setChecksumListener(ChecksumListener listener) {
+    checksumListener = listener;
+  }
+
+  /** Closes the row store as soon as the last open transaction has ended. */
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      closeCoordinator();
+      snapshot.rows().close();
+      store.close();
+    }
+  }
+
+  /** Returns the newest snapshot; the caller must close its rows. */
+  AppliedSnapshot acquireSnapshot() {
+    while (true) {
+      checkOpen();
+      AppliedSnapshot current = snapshot;
+      if (current.rows().tryRetain()) {
+        return current;
+      }
+    }
+  }
+
+  /** Completes when this replica holds every commit acknowledged before the call. */
+  private CompletableFuture<?> awaitReadIndex() {
+    return readIndex.requestReadLsn().thenCompose(this::awaitApplied);
+  }
+
+  private CompletableFuture<Void> awaitApplied(Long lsn) {
+    synchronized (applyWaiters) {
+      if (snapshot.state().appliedLsn() >= lsn) {
+        return CompletableFuture.completedFuture(null);
+      }
+      CompletableFuture<Void> waiter = applyWaiters.get(lsn);
+      if (waiter == null || waiter.isDone()) {
+        waiter =
+            new CompletableFuture<Void>()
+                .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        applyWaiters.put(lsn, waiter);
+      }
+      return waiter;
+    }
+  }
+
+  private void writeBatch() {
+    if (applier.write()) {
+      publishSnapshot();
+      if (coordinator != null && !coordinator.onApplied(snapshot)) {
+        closeCoordinator();
+      }
+    }
+  }
+
+  private void publishSnapshot() {
+    AppliedSnapshot previous = snapshot;
+    snapshot = applier.getSnapshot();
+    List<CompletableFuture<Void>> ready;
+    synchronized (applyWaiters) {
+      var applied = applyWaiters.headMap(snapshot.state().appliedLsn(), true);
+      ready = new ArrayList<>(applied.values());
+      applied.clear();
+    }
+    ready.forEach(waiter -> waiter.complete(null));
+    previous.rows().close();
+  }
+
+  private void closeCoordinator() {
+    if (coordinator != null) {
+      coordinator.close();
+      coordinator.releaseRows();
+      coordinator = null;
+    }
+  }
+
+  private RowStore acquireStore() {
+    while (true) {
+      checkOpen();
+      RowStore current = store;
+      if (current.tryRetain()) {
+        return current;
+      }
+    }
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new TransactionException(Reason.NO_QUORUM, "this node is shutting down");
+    }
+  }
+}

@@ -1,0 +1,339 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.ForkedReader;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.SequenceRange;
+import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.StorageLoader;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.apply.AppliedSnapshot;
+import dev.quorate.transaction.apply.OutcomeRetention;
+import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.sequences.Sequences;
+import dev.quorate.transaction.versions.RangeRead;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one node's applied rows, at or after a confirmed read index. It holds nothing but a row
+ * store snapshot, so it never aborts, never blocks a writer, and outlives any coordinator.
+ */
+final class ReadOnlyTransaction extends BaseTransaction {
+  private final Database database;
+  private final Isolation isolation;
+  private final Supplier<CompletableFuture<?>> readBarrier;
+  private @Nullable CompletableFuture<?> pendingReadIndex;
+  private @Nullable AppliedSnapshot snapshot;
+  private boolean needsSnapshot = true;
+
+  /** Each snapshot is taken when a new future of {@code readBarrier} has completed. */
+  ReadOnlyTransaction(
+      Database database, Isolation isolation, Supplier<CompletableFuture<?>> readBarrier) {
+    this.readBarrier = readBarrier;
+    this.database = database;
+    this.isolation = isolation;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+    long firstCursor = cursors.getNextNumber();
+    try {
+      control.startAttempt();
+      if (needsSnapshot) {
+        takeSnapshot();
+      }
+      T result = attempt.get();
+      cursors.endAttempt();
+      endStatement();
+      return result;
+    } catch (RuntimeException | StackOverflowError e) {
+      cursors.closeFrom(firstCursor);
+      if (!(e instanceof WouldBlockException)) {
+        endStatement();
+      }
+      throw e;
+    }
+  }
+
+  private void takeSnapshot() {
+    if (pendingReadIndex == null) {
+      pendingReadIndex = readBarrier.get();
+    }
+    control.awaitShared(pendingReadIndex);
+    if (pendingReadIndex.isCompletedExceptionally()) {
+      throw new TransactionException(
+          Reason.NO_QUORUM,
+          "this node cannot confirm that its data is current: it has no quorum, or is catching up");
+    }
+    releaseSnapshot();
+    snapshot = database.acquireSnapshot();
+    needsSnapshot = false;
+  }
+
+  private void endStatement() {
+    control.endStatement();
+    pendingReadIndex = null;
+    needsSnapshot |= isolation == Isolation.READ_COMMITTED;
+  }
+
+  private AppliedSnapshot getSnapshot() {
+    return Objects.requireNonNull(snapshot, "no statement is running");
+  }
+
+  private void releaseSnapshot() {
+    if (snapshot != null) {
+      snapshot.rows().close();
+      snapshot = null;
+    }
+  }
+
+  @Override
+  public void forbidRerun() {
+    control.requireBlocking();
+  }
+
+  @Override
+  public void setLockTimeout(long timeoutMillis) {
+    // Reads take no locks.
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getReplyBarrier() {
+    return null;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, long columnMask) {
+    control.countWork(1);
+    return getSnapshot().rows().get(key, control);
+  }
+
+  @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    return get(key, ColumnMasks.ALL);
+  }
+
+  @Override
+  KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
+    return owner.openStored(getSnapshot().rows(), from, to, reverse);
+  }
+
+  @Override
+  public void recordScan(
+      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    // Nothing is validated.
+  }
+
+  @Override
+  public ForkedReader fork() {
+    control.requireBlocking();
+    return cursors.addFork(new TransactionFork(this, getSnapshot().rows()));
+  }
+
+  @Override
+  public long estimateKeyCount(byte[] from, byte[] to) {
+    return getSnapshot().rows().estimateKeyCount(from, to);
+  }
+
+  @Override
+  public int startSubstatement() {
+    return 0;
+  }
+
+  @Override
+  public void undoSubstatements(int position) {
+    // There is nothing to undo.
+  }
+
+  @Override
+  public void exposeWrites() {
+    // There are none.
+  }
+
+  @Override
+  public void lockTable(long tableId, TableLockMode mode) {
+    if (mode != TableLockMode.READ) {
+      throw refuseWrite();
+    }
+  }
+
+  @Override
+  public long getSchemaVersion() {
+    return getSnapshot().schemaVersion();
+  }
+
+  @Override
+  public @Nullable SequenceState getSequenceState(long sequenceId) {
+    return Sequences.readState(getSnapshot().rows(), sequenceId);
+  }
+
+  @Override
+  public long getUptimeHours() {
+    AppliedSnapshot newest = database.acquireSnapshot();
+    try {
+      return OutcomeRetention.readMarkCount(newest.rows());
+    } finally {
+      newest.rows().close();
+    }
+  }
+
+  @Override
+  public Outcome getOutcome(long transactionId) {
+    AppliedSnapshot newest = database.acquireSnapshot();
+    try {
+      return newest.getOutcome(transactionId);
+    } finally {
+      newest.rows().close();
+    }
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return true;
+  }
+
+  @Override
+  public double getUsedSizeFraction() {
+    return 0;
+  }
+
+  @Override
+  public boolean hasEffects() {
+    return false;
+  }
+
+  @Override
+  public boolean isWrittenByStatement(byte[] key) {
+    return false;
+  }
+
+  @Override
+  public int createSavepoint() {
+    return 0;
+  }
+
+  @Override
+  public void rollbackToSavepoint(int savepoint) {
+    // There is nothing to undo.
+  }
+
+  @Override
+  public CompletableFuture<?> commit() {
+    return rollback();
+  }
+
+  @Override
+  public CompletableFuture<?> rollback() {
+    cursors.closeFrom(0);
+    releaseSnapshot();
+    return COMPLETED;
+  }
+
+  @Override
+  public Transaction beginInSameLockGroup() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void refreshSnapshot() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public byte @Nullable [] lockAndReread(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public boolean tryLock(byte[] key, LockMode mode) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value, long changedMask) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void discardRange(byte[] from, byte[] to) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public StorageLoader createLoader() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void lockSchema() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void markSchemaChanged() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public long allocateObjectId() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public long nextSequenceValue(long sequenceId, SequenceRange range) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void setSequenceState(long sequenceId, SequenceState state) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void dropSequence(long sequenceId) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void reserveMemory(long sizeBytes) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public long revealId() {
+    throw refuseWrite();
+  }
+
+  private static TransactionException refuseWrite() {
+    return new TransactionException(
+        Reason.READ_ONLY, "cannot write, lock or take an ID in a read-only transaction");
+  }
+}

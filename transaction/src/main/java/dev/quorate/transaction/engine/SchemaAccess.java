@@ -1,0 +1,99 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.locks.LockModes;
+import dev.quorate.transaction.locks.LockOwner;
+import dev.quorate.transaction.versions.Commit;
+import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.RowTable;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.WriteSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The table locks of one read-write transaction, and the schema version that it sees. */
+final class SchemaAccess {
+  private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
+  private static final AtomicLong LAST_PRIVATE_VERSION = new AtomicLong();
+
+  private final RowTable rows;
+  private final LockOwner locks;
+  private final WriteSet writes;
+  private final List<Long> alteredTableIds = new ArrayList<>();
+
+  /** Zero unless the transaction has changed the schema. */
+  private long privateVersion;
+
+  SchemaAccess(RowTable rows, LockOwner locks, WriteSet writes) {
+    this.rows = rows;
+    this.locks = locks;
+    this.writes = writes;
+  }
+
+  boolean isChanged() {
+    return privateVersion != 0;
+  }
+
+  List<Long> getAlteredTableIds() {
+    return alteredTableIds;
+  }
+
+  long getVersion(Snapshot snapshot) {
+    Commit position = snapshot.getPosition();
+    if (position.schemaSequence > snapshot.getView().base.sequence) {
+      // The schema change is not applied yet, so it may not be durable.
+      snapshot.dependOnAll();
+    }
+    return isChanged() ? privateVersion : position.schemaVersion;
+  }
+
+  /** Returns whether a lock was taken, in which case {@code snapshot} may have become stale. */
+  boolean lockTable(Snapshot snapshot, long tableId, TableLockMode mode) {
+    switch (mode) {
+      case READ -> {
+        snapshot.recordTable(tableId);
+        return false;
+      }
+      case WRITE -> {
+        if (!locks.lockTableForWrite(tableId)) {
+          return false;
+        }
+        snapshot.advanceIfSchemaChanged();
+      }
+      case SHARE -> {
+        locks.lockTableStrongly(tableId, LockModes.SHARE);
+        snapshot.advance();
+      }
+      case EXCLUSIVE -> {
+        locks.lockTableStrongly(tableId, LockModes.EXCLUSIVE);
+        alteredTableIds.add(tableId);
+        snapshot.advance();
+      }
+    }
+    return true;
+  }
+
+  RowEntry lockSchema() {
+    return rows.acquire(locks, SCHEMA_KEY, LockModes.EXCLUSIVE);
+  }
+
+  void markChanged() {
+    byte[] version = ByteBuffer.allocate(Long.BYTES).putLong(writes.commit.transactionId).array();
+    writes.write(lockSchema(), ColumnMasks.ALL, version);
+    writes.expose();
+    privateVersion = LAST_PRIVATE_VERSION.decrementAndGet();
+  }
+
+  /** Undone writes may have been to the catalog, so its private version must not be reused. */
+  void onWritesUndone() {
+    if (isChanged()) {
+      privateVersion =
+          writes.hasWritten(rows.find(SCHEMA_KEY)) ? LAST_PRIVATE_VERSION.decrementAndGet() : 0;
+    }
+  }
+}

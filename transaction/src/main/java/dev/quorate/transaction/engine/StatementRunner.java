@@ -1,0 +1,259 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.apply.Applier;
+import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.control.StatementControl;
+import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.locks.LockOwner;
+import dev.quorate.transaction.sequences.SequenceDraws;
+import dev.quorate.transaction.versions.Commit;
+import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.Version;
+import dev.quorate.transaction.versions.WriteSet;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the statements of one read-write transaction, each as a series of attempts. It owns the
+ * snapshot, and decides whether a failed attempt is rerun, suspended or reported.
+ */
+final class StatementRunner {
+  /** Abandons a stale attempt whose plan or output cannot be trusted to go on. */
+  private static final class RerunException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RerunException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
+
+  /** A transaction this large waits for the log's backlog before each statement. */
+  private static final long BULK_BYTES = 64 << 10;
+
+  final SequenceDraws draws = new SequenceDraws();
+  private final Coordinator coordinator;
+  private final ReadWriteTransaction transaction;
+  private final Isolation isolation;
+  private final WriteSet writes;
+  private final MemoryAccount memory;
+  private final StatementControl control;
+  private final OpenCursors cursors;
+  private final LockOwner locks;
+
+  /** Null before the first statement and after the end. */
+  private @Nullable Snapshot snapshot;
+
+  /** The quorum round that shows that no later term had begun when the snapshot was taken. */
+  private @Nullable CompletableFuture<?> confirmation;
+
+  private int substatementStart;
+  private int operationCount;
+  private boolean rerunForbidden;
+
+  StatementRunner(
+      Coordinator coordinator,
+      ReadWriteTransaction transaction,
+      Isolation isolation,
+      WriteSet writes,
+      MemoryAccount memory) {
+    this.coordinator = coordinator;
+    this.transaction = transaction;
+    this.isolation = isolation;
+    this.writes = writes;
+    this.memory = memory;
+    control = transaction.control;
+    cursors = transaction.cursors;
+    locks = transaction.locks;
+  }
+
+  <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+    while (true) {
+      long firstCursor = cursors.getNextNumber();
+      int statementStart = writes.size();
+      substatementStart = statementStart;
+      rerunForbidden = false;
+      try {
+        startAttempt();
+        T result = attempt.get();
+        cursors.endAttempt();
+        checkNotStale();
+        logStatement();
+        endStatement();
+        return result;
+      } catch (RuntimeException | StackOverflowError e) {
+        cursors.closeFrom(firstCursor);
+        transaction.undoTo(statementStart);
+        // An error of a stale attempt may come from its inconsistent reads.
+        boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
+        if (e instanceof WouldBlockException) {
+          discardAttempt();
+          throw e;
+        } else if (rerun && !(e instanceof TransactionException)) {
+          locks.cancelRequest();
+          discardAttempt();
+        } else {
+          failStatement();
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void startAttempt() {
+    if (snapshot != null) {
+      snapshot.startAttempt(!cursors.isEmpty());
+    }
+    control.startAttempt();
+    coordinator.checkOpen();
+    locks.finishWait();
+    if (snapshot == null || memory.getUsedBytes() > BULK_BYTES) {
+      awaitLogCapacity();
+    }
+    if (snapshot == null) {
+      coordinator.admit(writes.commit.transactionId, transaction);
+      snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
+      snapshot.startAttempt(false);
+    }
+    awaitCleanup(snapshot);
+    if (isolation == Isolation.READ_COMMITTED) {
+      confirmation = null;
+    }
+    writes.expose();
+  }
+
+  /** Makes a long statement wait until earlier large commits have released their memory. */
+  private void awaitCleanup(Snapshot current) {
+    awaitStoreCapacity();
+    CompletableFuture<?> cleanup;
+    while (control.isBlocking()
+        && (cleanup = coordinator.history.getCleanupBackpressure()) != null) {
+      control.awaitShared(cleanup);
+      // The snapshot's own view may be what keeps those commits from being pruned.
+      current.requireView(0);
+      current.catchUpIfLagging();
+    }
+  }
+
+  private void awaitStoreCapacity() {
+    // The memory of a change exceeds its cost, so this covers a transaction that is staged alone.
+    if (memory.getUsedBytes() > Applier.DEFAULT_MAX_UNSTAGED_COST) {
+      coordinator.awaitStoreCapacity(control);
+    }
+  }
+
+  private void awaitLogCapacity() {
+    awaitStoreCapacity();
+    coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
+  }
+
+  private void logStatement() {
+    while (writes.hasUnloggedChanges()) {
+      writes.logEvent();
+      if (writes.hasUnloggedChanges()) {
+        awaitLogCapacity();
+      }
+    }
+  }
+
+  /** Keeps the reads so far for the validation of later statements and of the commit. */
+  void keepReads() {
+    if (snapshot != null) {
+      snapshot.endAttempt(true);
+    }
+  }
+
+  private void endStatement() {
+    keepReads();
+    draws.clear();
+    writes.expose();
+    control.endStatement();
+  }
+
+  private void failStatement() {
+    locks.cancelRequest();
+    if (snapshot != null) {
+      snapshot.dependOnAll();
+    }
+    endStatement();
+  }
+
+  private void discardAttempt() {
+    if (snapshot != null) {
+      snapshot.endAttempt(false);
+    }
+    draws.discardAttempt();
+  }
+
+  void checkNotStale() {
+    if (getSnapshot().isStale()) {
+      throw rerunForbidden ? Snapshot.createSerializationFailure() : new RerunException();
+    }
+  }
+
+  Snapshot getSnapshot() {
+    return Objects.requireNonNull(snapshot, "no statement is running");
+  }
+
+  /** Counts one read or write, and returns the snapshot, which it may first move forward. */
+  Snapshot startOperation() {
+    control.countWork(1);
+    Snapshot current = getSnapshot();
+    if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {
+      awaitCleanup(current);
+      current.catchUpIfLagging();
+    }
+    return current;
+  }
+
+  void forbidRerun() {
+    control.requireBlocking();
+    checkNotStale();
+    rerunForbidden = true;
+  }
+
+  @Nullable CompletableFuture<?> getReplyBarrier() {
+    if (snapshot == null) {
+      return null;
+    }
+    if (confirmation == null) {
+      confirmation = coordinator.log.confirmTerm();
+    }
+    Commit dependency = snapshot.getDependency();
+    return Coordinator.joinBarriers(
+        confirmation, dependency == null ? BaseTransaction.COMPLETED : dependency.durability);
+  }
+
+  int startSubstatement() {
+    control.countWork(1);
+    checkNotStale();
+    writes.expose();
+    substatementStart = writes.size();
+    return substatementStart;
+  }
+
+  /** Returns whether the running statement or substatement has written {@code key}. */
+  boolean hasWritten(byte[] key) {
+    if (writes.size() == substatementStart) {
+      return false;
+    }
+    RowEntry entry = coordinator.rows.find(new Key(key));
+    Version newest = entry == null ? null : entry.newest;
+    return newest != null && writes.isOwn(newest) && newest.index >= substatementStart;
+  }
+
+  void close() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+}

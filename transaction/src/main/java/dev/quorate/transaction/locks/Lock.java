@@ -1,0 +1,249 @@
+package dev.quorate.transaction.locks;
+
+import dev.quorate.transaction.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holders and the queue of one key's lock. A short queue is in arrival order, and a long one is
+ * ordered by {@link LockOwner#getWaitNumber}, so that a transaction which blocks others does not
+ * wait through it. A holder that asks for a stronger mode goes to the front. The caller holds this
+ * object's monitor for every method.
+ */
+// A queue can hold thousands of requests, and changes in its middle through an iterator.
+@SuppressWarnings("JdkObsolete")
+public abstract class Lock {
+  /** A queued request. Completing {@code wakeUp} only prompts the owner to look again. */
+  record Request(LockOwner owner, Lock entry, int mode, CompletableFuture<Void> wakeUp) {}
+
+  /** A queue up to this length is served in arrival order, as in PostgreSQL. */
+  private static final int MAX_FIFO_LENGTH = 4;
+
+  public final Key key;
+
+  /** Set when the lock leaves its table, after which it must be looked up again. */
+  boolean removed;
+
+  // Most locks have one holder and no waiter, and allocate nothing.
+  private @Nullable LockOwner firstHolder;
+  private int firstHolderModes;
+  private @Nullable Map<LockOwner, Integer> otherHolders;
+  private @Nullable LinkedList<Request> queue;
+
+  protected Lock(Key key) {
+    this.key = key;
+  }
+
+  final int getHeldModes(LockOwner owner) {
+    if (owner.equals(firstHolder)) {
+      return firstHolderModes;
+    }
+    return otherHolders == null ? 0 : otherHolders.getOrDefault(owner, 0);
+  }
+
+  /** Returns whether the lock must stay in its table. */
+  protected boolean isInUse() {
+    return firstHolder != null || otherHolders != null || queue != null;
+  }
+
+  /** Grants {@code mode} unless a holder, or a waiter that it would overtake, conflicts. */
+  final boolean tryGrant(LockOwner owner, int mode) {
+    int heldModes = getHeldModes(owner);
+    if (LockModes.cover(heldModes, mode)) {
+      return true;
+    }
+    if (conflictsWithHolder(owner, mode) || (heldModes == 0 && conflictsWithWaiter(mode))) {
+      return false;
+    }
+    grant(owner, mode);
+    return true;
+  }
+
+  final void grant(LockOwner owner, int mode) {
+    if (owner.equals(firstHolder)) {
+      firstHolderModes |= mode;
+    } else if (firstHolder == null && getHeldModes(owner) == 0) {
+      firstHolder = owner;
+      firstHolderModes = mode;
+    } else {
+      if (otherHolders == null) {
+        otherHolders = new HashMap<>();
+      }
+      otherHolders.merge(owner, mode, (held, added) -> held | added);
+    }
+  }
+
+  final void enqueue(Request request) {
+    if (queue == null) {
+      queue = new LinkedList<>();
+    }
+    if (getHeldModes(request.owner()) == 0) {
+      queue.addLast(request);
+      promote(request);
+    } else {
+      queue.addFirst(request);
+    }
+  }
+
+  /**
+   * Moves {@code request} ahead of those that have waited less, if the queue is long. It passes
+   * only requests of its own mode, so no request gets another blocker and no deadlock forms
+   * unnoticed.
+   */
+  final void promote(Request request) {
+    if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
+      return;
+    }
+    ListIterator<Request> requests = queue.listIterator(queue.size());
+    do {
+      if (!requests.hasPrevious()) {
+        return;
+      }
+    } while (!requests.previous().equals(request));
+    requests.remove();
+    long waitNumber = request.owner().getWaitNumber();
+    while (requests.hasPrevious()) {
+      Request ahead = requests.previous();
+      if (ahead.owner().getWaitNumber() <= waitNumber
+          || ahead.mode() != request.mode()
+          || isUpgrade(ahead)) {
+        requests.next();
+        break;
+      }
+    }
+    requests.add(request);
+  }
+
+  /** Returns false if {@code request} has been granted. */
+  final boolean dequeue(Request request) {
+    return queue != null && !isGranted(request) && queue.remove(request);
+  }
+
+  final void removeHolder(LockOwner owner) {
+    if (owner.equals(firstHolder)) {
+      firstHolder = null;
+    } else if (otherHolders != null
+        && otherHolders.remove(owner) != null
+        && otherHolders.isEmpty()) {
+      otherHolders = null;
+    }
+  }
+
+  /**
+   * Grants and returns the requests that no holder blocks. An upgrade never waits for another
+   * request, which may itself be waiting for the upgrading holder.
+   */
+  final List<Request> grantWaiters() {
+    if (queue == null) {
+      return List.of();
+    }
+    List<Request> granted = new ArrayList<>(1);
+    boolean hasBlockedRequest = false;
+    for (Iterator<Request> requests = queue.iterator(); requests.hasNext(); ) {
+      Request request = requests.next();
+      if (hasBlockedRequest && !isUpgrade(request)) {
+        break;
+      }
+      if (conflictsWithHolder(request.owner(), request.mode())) {
+        hasBlockedRequest = true;
+      } else {
+        requests.remove();
+        grant(request.owner(), request.mode());
+        granted.add(request);
+      }
+    }
+    if (queue.isEmpty()) {
+      queue = null;
+    }
+    return granted;
+  }
+
+  /**
+   * Adds the holders that must finish before {@code request} can be granted: those that block it,
+   * and, unless it is an upgrade, those that own or block a request ahead of it. The other waiters
+   * wait for nothing else, so they need not be listed.
+   */
+  final void collectBlockers(Request request, List<LockOwner> blockers) {
+    if (queue == null || isGranted(request)) {
+      return;
+    }
+    forEachHolder((holder, modes) -> {
+      if (blocksQueueUpTo(request, holder, modes)) {
+        blockers.add(holder);
+      }
+    });
+  }
+
+  final void forEachHolder(ObjIntConsumer<LockOwner> action) {
+    if (firstHolder != null) {
+      action.accept(firstHolder, firstHolderModes);
+    }
+    if (otherHolders != null) {
+      otherHolders.forEach(action::accept);
+    }
+  }
+
+  final List<Request> getWaiters() {
+    return queue == null ? List.of() : List.copyOf(queue);
+  }
+
+  private boolean isGranted(Request request) {
+    return LockModes.cover(getHeldModes(request.owner()), request.mode());
+  }
+
+  private boolean isUpgrade(Request request) {
+    return getHeldModes(request.owner()) != 0;
+  }
+
+  private boolean blocksQueueUpTo(Request last, LockOwner holder, int heldModes) {
+    if (isUpgrade(last)) {
+      return !holder.equals(last.owner()) && LockModes.conflict(heldModes, last.mode());
+    }
+    if (queue != null) {
+      for (Request request : queue) {
+        if (request.owner().equals(holder) || LockModes.conflict(heldModes, request.mode())) {
+          return true;
+        }
+        if (request.owner().equals(last.owner())) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithHolder(LockOwner owner, int mode) {
+    if (firstHolder != null
+        && !firstHolder.equals(owner)
+        && LockModes.conflict(firstHolderModes, mode)) {
+      return true;
+    }
+    if (otherHolders != null) {
+      for (Map.Entry<LockOwner, Integer> holder : otherHolders.entrySet()) {
+        if (!holder.getKey().equals(owner) && LockModes.conflict(holder.getValue(), mode)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithWaiter(int mode) {
+    if (queue != null) {
+      for (Request request : queue) {
+        if (LockModes.conflict(request.mode(), mode)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,277 @@
+package dev.quorate.transaction.locks;
+
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.control.StatementControl;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks of one transaction.
+ *
+ * <p>Every writer of a table holds the same intent lock, so that lock would be the hottest in the
+ * system. While no transaction requests a stronger table lock, intent locks are only recorded here.
+ * A transaction that requests one first raises a shared count, then moves the recorded locks of all
+ * others into the lock table, where they are waited for, and checked for deadlocks, like any other.
+ */
+public final class LockOwner {
+  private static final int ENTRY_OVERHEAD_BYTES = 160;
+
+  final long transactionId;
+
+  private final LockTable<?> table;
+  private final StatementControl control;
+  private final MemoryAccount memory;
+  private final List<Lock> entries = new ArrayList<>();
+  private long timeoutMillis;
+  private boolean hasRequestedStrongTableLock;
+
+  /** The request being waited for, which is also that of {@link #group}. */
+  private Lock.@Nullable Request request;
+
+  private final LockGroup group;
+  private volatile boolean isReleased;
+
+  /**
+   * The priority in lock queues: the number of the earliest wait of this transaction, or of one
+   * that it has blocked. A lost update affects only the order of grants.
+   */
+  private volatile long waitNumber = Long.MAX_VALUE;
+
+  // Written by the owner under this monitor, which other threads hold to read them.
+  private long[] writtenTableIds = new long[8];
+  private int writtenTableCount;
+
+  /** The intent locks that other transactions have moved. Guarded by this monitor. */
+  private @Nullable List<Lock> movedEntries;
+
+  public LockOwner(
+      long transactionId,
+      LockGroup group,
+      LockTable<?> table,
+      StatementControl control,
+      MemoryAccount memory) {
+    this.transactionId = transactionId;
+    this.group = group;
+    this.table = table;
+    this.control = control;
+    this.memory = memory;
+  }
+
+  public void setTimeout(long timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Returns the request that keeps this owner from releasing its locks, if there is one. */
+  public Lock.@Nullable Request getBlockingRequest() {
+    Lock.Request groupRequest = group.request;
+    // Read second: after the release, the request may belong to the group's next transaction.
+    return isReleased ? null : groupRequest;
+  }
+
+  public LockGroup getGroup() {
+    return group;
+  }
+
+  long getWaitNumber() {
+    return waitNumber;
+  }
+
+  /** Returns whether {@code number} is lower than this owner's, which it then replaces. */
+  boolean inheritWaitNumber(long number) {
+    boolean isLower = number < waitNumber;
+    if (isLower) {
+      waitNumber = number;
+    }
+    return isLower;
+  }
+
+  public Lock acquire(Key key, int mode) {
+    while (true) {
+      Lock entry = request(key, mode, true);
+      if (entry != null) {
+        return entry;
+      }
+      waitForGrant();
+    }
+  }
+
+  public boolean tryAcquire(Key key, int mode) {
+    return request(key, mode, false) != null;
+  }
+
+  /** Returns the entry if the lock is granted at once, and otherwise null. */
+  private @Nullable Lock request(Key key, int mode, boolean enqueue) {
+    memory.check();
+    while (true) {
+      Lock entry = table.findOrCreate(key);
+      synchronized (entry) {
+        if (entry.removed) {
+          continue;
+        }
+        boolean isNew = entry.getHeldModes(this) == 0;
+        boolean granted = entry.tryGrant(this, mode);
+        if (!granted && enqueue) {
+          if (waitNumber == Long.MAX_VALUE) {
+            inheritWaitNumber(table.allocateWaitNumber());
+          }
+          Lock.Request queued = new Lock.Request(this, entry, mode, new CompletableFuture<>());
+          entry.enqueue(queued);
+          request = queued;
+          group.request = queued;
+        }
+        if (isNew && (granted || enqueue)) {
+          entries.add(entry);
+          memory.add(getHeapSize(key));
+        }
+        return granted ? entry : null;
+      }
+    }
+  }
+
+  private void waitForGrant() {
+    Lock.Request queued = request;
+    if (queued == null) {
+      return;
+    }
+    if (table.cancelIfDeadlocked(queued)) {
+      throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
+    }
+    control.await(
+        timeoutMillis == 0
+            ? queued.wakeUp()
+            : queued.wakeUp().completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS));
+    finishWait();
+  }
+
+  /** Ends the last wait. A wake-up with neither a grant nor an interrupt is the lock timeout. */
+  public void finishWait() {
+    Lock.Request queued = request;
+    if (queued == null) {
+      return;
+    }
+    boolean woken = queued.wakeUp().isDone();
+    if (cancelRequest() && woken) {
+      throw new TransactionException(
+          Reason.LOCK_TIMEOUT, "canceling statement due to lock timeout");
+    }
+  }
+
+  /** Withdraws the request; returns false if there is none, or it has been granted. */
+  public boolean cancelRequest() {
+    Lock.Request queued = request;
+    if (queued == null) {
+      return false;
+    }
+    request = null;
+    group.request = null;
+    return table.cancel(queued);
+  }
+
+  /** Takes the intent lock of a table; returns false if it was already held. */
+  public boolean lockTableForWrite(long tableId) {
+    if (hasWrittenTable(tableId)) {
+      return false;
+    }
+    if (!recordWrittenTable(tableId, false)) {
+      acquire(getTableKey(tableId), LockModes.INTENT_WRITE);
+      recordWrittenTable(tableId, true);
+    }
+    return true;
+  }
+
+  public void lockTableStrongly(long tableId, int mode) {
+    if (!hasRequestedStrongTableLock) {
+      hasRequestedStrongTableLock = true;
+      table.strongTableLockerCount.incrementAndGet();
+    }
+    table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId));
+    acquire(getTableKey(tableId), mode);
+  }
+
+  public int getLockCount() {
+    return entries.size();
+  }
+
+  /** Releases the row locks first taken at or after {@code firstIndex}. Table locks are kept. */
+  public void releaseRowLocksFrom(int firstIndex, Consumer<Key> onReleased) {
+    List<Lock> later = entries.subList(firstIndex, entries.size());
+    List<Lock> kept = new ArrayList<>();
+    for (Lock entry : later) {
+      if (ReservedKeys.isReserved(entry.key.bytes)) {
+        kept.add(entry);
+      } else {
+        onReleased.accept(entry.key);
+        table.release(entry, this);
+        memory.add(-getHeapSize(entry.key));
+      }
+    }
+    later.clear();
+    entries.addAll(kept);
+  }
+
+  public void releaseAll() {
+    isReleased = true;
+    cancelRequest();
+    for (Lock entry : entries) {
+      table.release(entry, this);
+    }
+    entries.clear();
+    List<Lock> moved;
+    synchronized (this) {
+      writtenTableCount = 0;
+      moved = movedEntries;
+    }
+    if (moved != null) {
+      moved.forEach(entry -> table.release(entry, this));
+    }
+    if (hasRequestedStrongTableLock) {
+      table.strongTableLockerCount.decrementAndGet();
+    }
+  }
+
+  private synchronized boolean recordWrittenTable(long tableId, boolean isInLockTable) {
+    if (!isInLockTable && table.strongTableLockerCount.get() != 0) {
+      return false;
+    }
+    if (writtenTableCount == writtenTableIds.length) {
+      writtenTableIds = Arrays.copyOf(writtenTableIds, 2 * writtenTableCount);
+    }
+    writtenTableIds[writtenTableCount++] = tableId;
+    return true;
+  }
+
+  private synchronized void moveIntentLock(long tableId) {
+    if (hasWrittenTable(tableId)) {
+      if (movedEntries == null) {
+        movedEntries = new ArrayList<>();
+      }
+      movedEntries.add(table.forceGrant(getTableKey(tableId), this, LockModes.INTENT_WRITE));
+    }
+  }
+
+  private boolean hasWrittenTable(long tableId) {
+    for (int index = 0; index < writtenTableCount; index++) {
+      if (writtenTableIds[index] == tableId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int getHeapSize(Key key) {
+    return ENTRY_OVERHEAD_BYTES + key.bytes.length;
+  }
+
+  private static Key getTableKey(long tableId) {
+    return new Key(ReservedKeys.forTableLock(tableId));
+  }
+}

@@ -1,0 +1,169 @@
+package dev.quorate.transaction.locks;
+
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks of one term, and the detection of deadlocks among them.
+ *
+ * @param <E> a key's lock, with whatever else is kept for that key
+ */
+public abstract class LockTable<E extends Lock> {
+  /** The number of transactions that hold or request a table lock that conflicts with writing. */
+  final AtomicInteger strongTableLockerCount = new AtomicInteger();
+
+  /** Lists the owners of the open transactions. */
+  final Supplier<Stream<LockOwner>> openOwners;
+
+  private final ConcurrentHashMap<Key, E> entries = new ConcurrentHashMap<>(1 << 15);
+
+  /** Serializes detection, so that a cycle has one victim. Taken before any entry's monitor. */
+  private final Object detectionMutex = new Object();
+
+  private final AtomicLong lastWaitNumber = new AtomicLong();
+
+  protected LockTable(Supplier<Stream<LockOwner>> openOwners) {
+    this.openOwners = openOwners;
+  }
+
+  protected abstract E createEntry(Key key);
+
+  long allocateWaitNumber() {
+    return lastWaitNumber.incrementAndGet();
+  }
+
+  public @Nullable E find(Key key) {
+    return entries.get(key);
+  }
+
+  /** The caller must check {@link Lock#removed} under the entry's monitor. */
+  Lock findOrCreate(Key key) {
+    E entry = entries.get(key);
+    if (entry != null) {
+      return entry;
+    }
+    E created = createEntry(key);
+    entry = entries.putIfAbsent(key, created);
+    return entry == null ? created : entry;
+  }
+
+  /** Grants {@code mode} whatever else is held or queued, and returns the entry. */
+  Lock forceGrant(Key key, LockOwner owner, int mode) {
+    while (true) {
+      Lock entry = findOrCreate(key);
+      synchronized (entry) {
+        if (!entry.removed) {
+          entry.grant(owner, mode);
+          return entry;
+        }
+      }
+    }
+  }
+
+  void release(Lock entry, LockOwner owner) {
+    List<Lock.Request> granted;
+    synchronized (entry) {
+      entry.removeHolder(owner);
+      granted = entry.grantWaiters();
+      removeIfUnused(entry);
+    }
+    wake(granted);
+  }
+
+  /** Withdraws {@code request}; returns false if it has been granted. */
+  boolean cancel(Lock.Request request) {
+    Lock entry = request.entry();
+    List<Lock.Request> granted;
+    synchronized (entry) {
+      if (!entry.dequeue(request)) {
+        return false;
+      }
+      granted = entry.grantWaiters();
+      removeIfUnused(entry);
+    }
+    wake(granted);
+    return true;
+  }
+
+  /**
+   * Withdraws {@code request} if it closes a cycle of waits. Only a new wait can close one, so this
+   * check finds every deadlock when it forms.
+   */
+  boolean cancelIfDeadlocked(Lock.Request request) {
+    synchronized (detectionMutex) {
+      List<LockOwner> unvisited = new ArrayList<>();
+      Set<LockOwner> visited = new HashSet<>();
+      collectBlockers(request, unvisited);
+      while (!unvisited.isEmpty()) {
+        LockOwner blocker = unvisited.removeLast();
+        if (blocker.getGroup().equals(request.owner().getGroup())) {
+          return request.owner().cancelRequest();
+        }
+        boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
+        Lock.Request blockerRequest = blocker.getBlockingRequest();
+        if (blockerRequest != null && visited.add(blocker)) {
+          if (hasInherited) {
+            synchronized (blockerRequest.entry()) {
+              blockerRequest.entry().promote(blockerRequest);
+            }
+          }
+          collectBlockers(blockerRequest, unvisited);
+        }
+      }
+      return false;
+    }
+  }
+
+  public List<LockInfo> listLocks(int maxCount) {
+    List<LockInfo> locks = new ArrayList<>();
+    for (Lock entry : entries.values()) {
+      if (locks.size() >= maxCount) {
+        break;
+      }
+      synchronized (entry) {
+        entry.forEachHolder((owner, modes) -> locks.add(describe(entry, owner, modes, true)));
+        for (Lock.Request request : entry.getWaiters()) {
+          locks.add(describe(entry, request.owner(), request.mode(), false));
+        }
+      }
+    }
+    return locks;
+  }
+
+  public int getEntryCount() {
+    return entries.size();
+  }
+
+  private static LockInfo describe(Lock entry, LockOwner owner, int modes, boolean granted) {
+    return new LockInfo(entry.key.bytes, owner.transactionId, LockModes.describe(modes), granted);
+  }
+
+  private static void collectBlockers(Lock.Request request, List<LockOwner> blockers) {
+    synchronized (request.entry()) {
+      request.entry().collectBlockers(request, blockers);
+    }
+  }
+
+  private static void wake(List<Lock.Request> granted) {
+    for (Lock.Request request : granted) {
+      request.wakeUp().complete(null);
+    }
+  }
+
+  protected final void removeIfUnused(Lock entry) {
+    if (!entry.isInUse() && !entry.removed) {
+      entry.removed = true;
+      entries.remove(entry.key);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.quorate.transaction.sequences;
+
+import dev.quorate.transaction.SequenceRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a rerun the sequence values of the discarded attempt, so that reruns leave no gaps. */
+public final class SequenceDraws {
+  /** Bounds the memory of a statement that draws without writing. */
+  private static final int MAX_REMEMBERED_DRAWS = 65_536;
+
+  private final List<Sequences.Draw> attemptDraws = new ArrayList<>(1);
+  private @Nullable Map<Long, ArrayDeque<Sequences.Draw>> reusableDraws;
+
+  public Sequences.Draw draw(Sequences sequences, long sequenceId, SequenceRange range) {
+    ArrayDeque<Sequences.Draw> reusable =
+        reusableDraws == null ? null : reusableDraws.get(sequenceId);
+    Sequences.Draw draw =
+        reusable == null || reusable.isEmpty()
+            ? sequences.draw(sequenceId, range)
+            : reusable.removeFirst();
+    if (attemptDraws.size() < MAX_REMEMBERED_DRAWS) {
+      attemptDraws.add(draw);
+    }
+    return draw;
+  }
+
+  public void discardAttempt() {
+    if (reusableDraws == null) {
+      reusableDraws = new HashMap<>();
+    }
+    for (Sequences.Draw draw : attemptDraws.reversed()) {
+      reusableDraws.computeIfAbsent(draw.sequenceId(), id -> new ArrayDeque<>()).addFirst(draw);
+    }
+    attemptDraws.clear();
+  }
+
+  public void clear() {
+    attemptDraws.clear();
+    reusableDraws = null;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.quorate.transaction.sequences;
+
+import dev.quorate.storage.rows.RowSnapshot;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.SequenceRange;
+import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.versions.Commit;
+import dev.quorate.transaction.versions.History;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.View;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequences of one term. Values come from blocks whose end is logged first, and a new term
+ * starts after the logged end. Nobody waits for a block: its values are usable at once, and the
+ * replies that depend on them wait for its commit, like any read of an undurable commit.
+ */
+public final class Sequences {
+  public static final long OBJECT_ID_SEQUENCE = 0;
+  public static final SequenceRange OBJECT_IDS =
+      new SequenceRange(16_384, 1, 16_384, Integer.MAX_VALUE, false);
+
+  private static final int MIN_BLOCK_SIZE = 32;
+  private static final int MAX_BLOCK_SIZE = 4_096;
+
+  /** A value, and the commit that reserved it. */
+  public record Draw(long sequenceId, long value, Commit reservation) {}
+
+  /** Guarded by its own monitor. */
+  private static final class Sequence {
+    @Nullable SequenceState state;
+    @Nullable SequenceRange blockRange;
+    Commit reservation;
+    long remainingCount;
+    int blockSize = MIN_BLOCK_SIZE;
+
+    Sequence(@Nullable SequenceState state, Commit reservation) {
+      this.state = state;
+      this.reservation = reservation;
+    }
+  }
+
+  private final History history;
+  private final Function<Change, Commit> committer;
+  private final ConcurrentHashMap<Long, Sequence> sequences = new ConcurrentHashMap<>();
+
+  /** {@code committer} commits one change apart from any transaction. */
+  public Sequences(History history, Function<Change, Commit> committer) {
+    this.history = history;
+    this.committer = committer;
+  }
+
+  public static @Nullable SequenceState readState(RowSnapshot rows, long sequenceId) {
+    byte[] stored = rows.get(ReservedKeys.forSequence(sequenceId));
+    return stored == null
+        ? null
+        : new SequenceState(ByteBuffer.wrap(stored).getLong(), stored[Long.BYTES] != 0);
+  }
+
+  Draw draw(long sequenceId, SequenceRange range) {
+    Sequence sequence = load(sequenceId);
+    synchronized (sequence) {
+      long value = getNextValue(sequence.state, range);
+      if (sequence.remainingCount == 0 || !range.equals(sequence.blockRange)) {
+        long stepCount = countSteps(value, range, sequence.blockSize - 1);
+        store(sequenceId, sequence, new SequenceState(value + stepCount * range.increment(), true));
+        sequence.blockRange = range;
+        sequence.remainingCount = stepCount + 1;
+        sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
+      }
+      sequence.remainingCount--;
+      sequence.state = new SequenceState(value, true);
+      return new Draw(sequenceId, value, sequence.reservation);
+    }
+  }
+
+  /** Returns the commit that makes the new state durable. */
+  public Commit setState(long sequenceId, SequenceState state) {
+    Sequence sequence = load(sequenceId);
+    synchronized (sequence) {
+      store(sequenceId, sequence, state);
+      sequence.state = state;
+      sequence.remainingCount = 0;
+      return sequence.reservation;
+    }
+  }
+
+  public @Nullable SequenceState getState(long sequenceId, Snapshot reader) {
+    Sequence sequence = load(sequenceId);
+    synchronized (sequence) {
+      reader.dependOn(sequence.reservation);
+      return sequence.state;
+    }
+  }
+
+  /** Frees the memory of a sequence whose drop has committed. */
+  public void forget(long sequenceId) {
+    sequences.remove(sequenceId);
+  }
+
+  private Sequence load(long sequenceId) {
+    Sequence sequence = sequences.get(sequenceId);
+    if (sequence != null) {
+      return sequence;
+    }
+    try (View view = history.acquireView()) {
+      return sequences.computeIfAbsent(
+          sequenceId, id -> new Sequence(readState(view.rows, id), view.base));
+    }
+  }
+
+  private void store(long sequenceId, Sequence sequence, SequenceState state) {
+    byte[] value =
+        ByteBuffer.allocate(Long.BYTES + 1)
+            .putLong(state.value())
+            .put((byte) (state.called() ? 1 : 0))
+            .array();
+    sequence.reservation = committer.apply(Change.put(ReservedKeys.forSequence(sequenceId), value));
+  }
+
+  private static long getNextValue(@Nullable SequenceState state, SequenceRange range) {
+    if (state == null || !state.called()) {
+      return state == null ? range.start() : state.value();
+    }
+    if (countSteps(state.value(), range, 1) == 1) {
+      return state.value() + range.increment();
+    }
+    boolean ascending = range.increment() > 0;
+    if (!range.cycle()) {
+      throw new TransactionException(
+          Reason.SEQUENCE_EXHAUSTED,
+          ascending
+              ? "nextval: reached maximum value of sequence (" + range.maximum() + ")"
+              : "nextval: reached minimum value of sequence (" + range.minimum() + ")");
+    }
+    return ascending ? range.minimum() : range.maximum();
+  }
+
+  /** Returns how many increments, up to {@code maxCount}, keep {@code value} within the range. */
+  private static long countSteps(long value, SequenceRange range, long maxCount) {
+    boolean ascending = range.increment() > 0;
+    if (ascending ? value > range.maximum() : value < range.minimum()) {
+      return 0;
+    }
+    // The distance and the step's magnitude can exceed Long.MAX_VALUE, so they are unsigned.
+    long stepCount =
+        ascending
+            ? Long.divideUnsigned(range.maximum() - value, range.increment())
+            : Long.divideUnsigned(value - range.minimum(), -range.increment());
+    return Long.compareUnsigned(stepCount, maxCount) < 0 ? stepCount : maxCount;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.storage.rows.ByteStrings;
+import dev.quorate.transaction.apply.Change;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's changes and, once its commit record is appended, its position in the history. As
+ * a snapshot, it stands for the state after itself. The transaction's thread fills it in; it is
+ * immutable once {@link History#getLast} has reached it, except for {@link #releaseChanges}.
+ */
+public final class Commit {
+  private static final long UNASSIGNED = Long.MAX_VALUE;
+  private static final int MAX_INLINE_SORT_COUNT = 32_768;
+  private static final int LINEAR_SEARCH_LIMIT = 64;
+  private static final int KEY_WORD_COUNT = 2;
+  private static final Comparator<Version> KEY_ORDER =
+      (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
+
+  public final long transactionId;
+  public volatile List<Change> changes = new ArrayList<>();
+  public final CompletableFuture<Void> durability = new CompletableFuture<>();
+
+  /** The number of commit records in the term up to this one. */
+  public volatile long sequence = UNASSIGNED;
+
+  /** Null for the newest commit, and for one whose successor has been pruned. */
+  volatile @Nullable Commit next;
+
+  public long schemaVersion;
+
+  /** The sequence number of the last commit, up to this one, that changed the schema. */
+  public long schemaSequence;
+
+  /**
+   * A snapshot at this commit needs a view from this sequence number on, because the storage that a
+   * {@code StorageLoader} has filled up to there has no versions. That view has been published.
+   */
+  public long minViewSequence;
+
+  public List<Long> alteredTableIds = List.of();
+
+  /** The estimated heap size of the term's commits up to this one. */
+  long cumulativeBytes;
+
+  /** Whether a frozen view reads this commit after its pruning. Set before that starts. */
+  boolean isFrozen;
+
+  private volatile Version @Nullable [] sortedVersions;
+
+  /** The start of each change's key, in one array: reading each key would be a cache miss. */
+  private volatile long @Nullable [] keyWords;
+
+  public Commit(long transactionId) {
+    this.transactionId = transactionId;
+  }
+
+  boolean isDurable() {
+    return durability.state() == Future.State.SUCCESS;
+  }
+
+  /**
+   * Frees the changes of a large, pruned commit, which stays reachable as a snapshot's position. A
+   * caller of {@link #collectVersions} must check afterwards that the commit was not pruned.
+   */
+  void releaseChanges() {
+    if (changes.size() > MAX_INLINE_SORT_COUNT && !isFrozen) {
+      changes = List.of();
+      sortedVersions = null;
+    }
+  }
+
+  /** Returns whether {@link #collectVersions} would first sort for too long for an event loop. */
+  boolean needsLongSort() {
+    return changes.size() > MAX_INLINE_SORT_COUNT && sortedVersions == null;
+  }
+
+  /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */
+  void collectVersions(byte[] from, byte[] to, List<Version> result) {
+    if (changes.size() <= LINEAR_SEARCH_LIMIT) {
+      collectVersionsLinearly(from, to, result);
+      return;
+    }
+    Version[] sorted = getSortedVersions();
+    int end = findLowerBound(sorted, to);
+    for (int index = findLowerBound(sorted, from); index < end; index++) {
+      result.add(sorted[index]);
+    }
+  }
+
+  /** Reads only the keys whose first words are in the range. See journal/large-data.md. */
+  private void collectVersionsLinearly(byte[] from, byte[] to, List<Version> result) {
+    long[] words = getKeyWords();
+    for (int offset = 0; offset < words.length; offset += KEY_WORD_COUNT) {
+      if (compareWords(words, offset, from) >= 0
+          && compareWords(words, offset, to) <= 0
+          && changes.get(offset / KEY_WORD_COUNT) instanceof Version version
+          && Arrays.compareUnsigned(version.key(), from) >= 0
+          && Arrays.compareUnsigned(version.key(), to) < 0) {
+        result.add(version);
+      }
+    }
+  }
+
+  private long[] getKeyWords() {
+    long[] words = keyWords;
+    if (words == null) {
+      words = new long[changes.size() * KEY_WORD_COUNT];
+      for (int index = 0; index < words.length; index++) {
+        byte[] key = changes.get(index / KEY_WORD_COUNT).key();
+        words[index] = ByteStrings.readWord(key, index % KEY_WORD_COUNT * Long.BYTES);
+      }
+      keyWords = words;
+    }
+    return words;
+  }
+
+  private static int compareWords(long[] words, int offset, byte[] key) {
+    int order = Long.compareUnsigned(words[offset], ByteStrings.readWord(key, 0));
+    return order != 0
+        ? order
+        : Long.compareUnsigned(words[offset + 1], ByteStrings.readWord(key, Long.BYTES));
+  }
+
+  private Version[] getSortedVersions() {
+    Version[] sorted = sortedVersions;
+    if (sorted == null) {
+      synchronized (this) {
+        sorted = sortedVersions;
+        if (sorted == null) {
+          sorted = changes.stream().filter(Version.class::isInstance).toArray(Version[]::new);
+          Arrays.sort(sorted, KEY_ORDER);
+          sortedVersions = sorted;
+        }
+      }
+    }
+    return sorted;
+  }
+
+  private static int findLowerBound(Version[] sorted, byte[] key) {
+    int low = 0;
+    int high = sorted.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(sorted[middle].key(), key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,222 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.apply.AppliedSnapshot;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.control.Cleanup;
+import dev.quorate.transaction.control.MemoryLimits;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The term's recent commits, in log order. A snapshot is a {@link View} of the row store plus the
+ * commits after it. A commit is pruned, with its versions, once every view in use holds it.
+ */
+public final class History {
+  /** Pruning more than this costs the apply thread more than handing the work over does. */
+  private static final long MAX_INLINE_PRUNE_BYTES = 1 << 20;
+
+  private static final int MIN_OLD_VIEW_LIMIT = 1_024;
+
+  private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
+
+  private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
+  private final RowTable rows;
+  private final MemoryLimits limits;
+
+  /** The superseded views that may still be in use, oldest first. Used by the apply thread. */
+  private final ArrayDeque<View> oldViews = new ArrayDeque<>();
+
+  private int oldViewLimit = MIN_OLD_VIEW_LIMIT;
+
+  private volatile Commit last;
+  private volatile View currentView;
+
+  /** Raised before the commits up to it lose their versions. */
+  private volatile long prunedSequence;
+
+  /** The horizon of the last prune that was started. Written by the apply thread. */
+  private volatile Commit lastHorizon;
+
+  /** The last background prune. Prunes run one at a time, in order. Written by the apply thread. */
+  private volatile CompletableFuture<Void> pruning = CompletableFuture.completedFuture(null);
+
+  private volatile Commit lastPruned;
+
+  public History(AppliedSnapshot applied, RowTable rows, MemoryLimits limits) {
+    this.rows = rows;
+    this.limits = limits;
+    Commit origin = new Commit(0);
+    origin.sequence = 0;
+    origin.durability.complete(null);
+    origin.schemaVersion = applied.schemaVersion();
+    last = origin;
+    lastPruned = origin;
+    lastHorizon = origin;
+    currentView = new View(applied, origin);
+  }
+
+  public Commit getLast() {
+    return last;
+  }
+
+  /** Returns whether every version after {@code snapshot} has been in its chain until now. */
+  boolean isCompleteAfter(Commit snapshot) {
+    return prunedSequence <= snapshot.sequence;
+  }
+
+  /** Returns whether {@code view} holds back so much history that it risks being frozen. */
+  boolean isLagging(View view) {
+    return getRetainedBytes(view) > limits.historyBytes() / 4;
+  }
+
+  /** Returns whether old views keep more than the limit. Only {@link #advance} frees that. */
+  public boolean exceedsLimit() {
+    return currentView.base.cumulativeBytes - lastHorizon.cumulativeBytes > limits.historyBytes();
+  }
+
+  View peekView() {
+    return currentView;
+  }
+
+  /** Returns the newest view, which the caller must close. */
+  public View acquireView() {
+    while (true) {
+      View view = currentView;
+      if (view.tryRetain()) {
+        return view;
+      }
+      if (view.equals(currentView)) {
+        throw TransactionException.createTermEnded();
+      }
+    }
+  }
+
+  /** Completes when the current view includes the commit {@code sequence}. */
+  public CompletableFuture<?> awaitView(long sequence) {
+    ViewWaiter waiter = new ViewWaiter(sequence, new CompletableFuture<>());
+    viewWaiters.add(waiter);
+    wakeViewWaiters();
+    return waiter.published();
+  }
+
+  /**
+   * Returns what a large statement must wait for, or null. The memory of a commit is in no
+   * transaction's account, but stays in use until it is applied and pruned.
+   */
+  public @Nullable CompletableFuture<?> getCleanupBackpressure() {
+    Commit applied = currentView.base;
+    if (last.cumulativeBytes - applied.cumulativeBytes > limits.historyBytes()) {
+      return awaitView(applied.sequence + 1);
+    }
+    boolean hasPruneBacklog =
+        lastHorizon.cumulativeBytes - lastPruned.cumulativeBytes > limits.historyBytes();
+    return hasPruneBacklog && !pruning.isDone() ? pruning : null;
+  }
+
+  /** Links {@code commit} before its record is logged. The caller holds the commit mutex. */
+  public void link(Commit commit, boolean changesSchema, long sizeBytes) {
+    Commit previous = last;
+    commit.schemaVersion = changesSchema ? commit.transactionId : previous.schemaVersion;
+    commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
+    commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
+    commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
+    commit.sequence = previous.sequence + 1;
+    previous.next = commit;
+    last = commit;
+  }
+
+  public int getOldViewCount() {
+    return oldViews.size();
+  }
+
+  /** Makes {@code applied} the current view, and prunes. Called by the apply thread. */
+  public void advance(AppliedSnapshot applied) {
+    View previous = currentView;
+    Commit base = previous.base;
+    while (base.sequence < applied.commitCount()) {
+      base = Objects.requireNonNull(base.next, "an applied commit is missing from the history");
+    }
+    currentView = new View(applied, base);
+    previous.lastWhileCurrent = last;
+    previous.supersededNanos = System.nanoTime();
+    previous.close();
+    oldViews.addLast(previous);
+    // Without commits nothing freezes the oldest view, and the freed ones would pile up behind it.
+    if (oldViews.size() > oldViewLimit) {
+      oldViews.removeIf(View::isFreed);
+      oldViewLimit = 2 * oldViews.size() + MIN_OLD_VIEW_LIMIT;
+    }
+    while (!oldViews.isEmpty() && (oldViews.getFirst().isFreed() || freezeOldestIfTooOld())) {
+      oldViews.removeFirst();
+    }
+    startPruning(oldViews.isEmpty() ? base : oldViews.getFirst().base);
+    wakeViewWaiters();
+  }
+
+  /** Drops the history's reference to the row store. Called by the apply thread. */
+  public void close() {
+    currentView.close();
+  }
+
+  private boolean freezeOldestIfTooOld() {
+    View oldest = oldViews.getFirst();
+    if (getRetainedBytes(oldest) <= limits.historyBytes()
+        || System.nanoTime() - oldest.supersededNanos < limits.historyAge().toNanos()) {
+      return false;
+    }
+    List<Commit> commits = View.listCommits(oldest.base, oldest.lastWhileCurrent);
+    Objects.requireNonNull(commits).forEach(commit -> commit.isFrozen = true);
+    oldest.frozenCommits = commits;
+    return true;
+  }
+
+  private long getRetainedBytes(View view) {
+    return currentView.base.cumulativeBytes - view.base.cumulativeBytes;
+  }
+
+  private void wakeViewWaiters() {
+    if (!viewWaiters.isEmpty()) {
+      long sequence = currentView.base.sequence;
+      viewWaiters.removeIf(
+          waiter -> waiter.sequence() <= sequence && waiter.published().complete(null));
+    }
+  }
+
+  private void startPruning(Commit horizon) {
+    if (horizon.sequence <= lastHorizon.sequence) {
+      return;
+    }
+    prunedSequence = horizon.sequence;
+    if (pruning.isCompletedExceptionally()) {
+      throw new IllegalStateException("pruning failed", pruning.exceptionNow());
+    }
+    if (pruning.isDone()
+        && horizon.cumulativeBytes - lastHorizon.cumulativeBytes <= MAX_INLINE_PRUNE_BYTES) {
+      pruneUpTo(horizon);
+    } else {
+      pruning = pruning.thenRunAsync(() -> pruneUpTo(horizon), Cleanup.EXECUTOR);
+    }
+    lastHorizon = horizon;
+  }
+
+  private void pruneUpTo(Commit horizon) {
+    while (lastPruned.sequence < horizon.sequence) {
+      Commit commit = Objects.requireNonNull(lastPruned.next);
+      // A transaction that still refers to a pruned commit must not keep all later ones alive.
+      lastPruned.next = null;
+      for (Change change : commit.changes) {
+        if (change instanceof Version version) {
+          rows.prune(version);
+        }
+      }
+      commit.releaseChanges();
+      lastPruned = commit;
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.quorate.transaction.versions;
+
+import org.jspecify.annotations.Nullable;
+
+/** The versions in a scan's range that the row store's snapshot lacks, in scan order. */
+@FunctionalInterface
+public interface Overlay {
+  Overlay EMPTY = () -> null;
+
+  /** Returns the visible version of the next key, or null at the end. */
+  @Nullable Version next();
+}

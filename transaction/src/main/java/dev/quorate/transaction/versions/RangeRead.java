@@ -1,0 +1,60 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.storage.rows.Keys;
+import dev.quorate.transaction.RowPredicate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A scanned key range [{@link #from}, {@link #to}), with the columns and rows that mattered. */
+public final class RangeRead {
+  // One fork may validate the range while the cursor of another shrinks it.
+  volatile byte[] from;
+  volatile byte[] to;
+
+  public long columnMask;
+  private final @Nullable RowPredicate predicate;
+
+  public RangeRead(byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    this.from = from;
+    this.to = to;
+    this.columnMask = columnMask;
+    this.predicate = predicate;
+  }
+
+  /** Narrows the range to what a scan that stopped at {@code lastKey} has consumed. */
+  public void shrinkTo(byte @Nullable [] lastKey, boolean reverse) {
+    if (lastKey == null) {
+      to = from;
+    } else if (reverse) {
+      from = lastKey;
+    } else {
+      to = Keys.getSuccessor(lastKey);
+    }
+  }
+
+  /** Returns whether {@code commit} changed the scan's result; {@code scratch} is overwritten. */
+  boolean conflictsWith(Commit commit, List<Version> scratch) {
+    scratch.clear();
+    commit.collectVersions(from, to, scratch);
+    for (Version version : scratch) {
+      if (version.conflictsWith(columnMask)
+          && (matches(version.key(), version.oldValue)
+              || matches(version.key(), version.value()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean matches(byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      return false;
+    }
+    try {
+      return predicate == null || RowEntry.isUnknown(value) || predicate.matches(key, value);
+    } catch (RuntimeException e) {
+      // The scan would have failed on this row, which is a different result.
+      return true;
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.storage.rows.Keys;
+import dev.quorate.transaction.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The snapshot reads of a statement, or of a transaction's finished statements. Its size is
+ * bounded: past a limit, reads merge into one range for each table or index.
+ */
+final class ReadSet {
+  private static final int MAX_KEY_READS = 16_384;
+  private static final int MAX_RANGE_READS = 1_024;
+
+  private record KeyRead(Key key, long columnMask) {}
+
+  private final List<KeyRead> keyReads = new ArrayList<>();
+  private final List<RangeRead> rangeReads = new ArrayList<>();
+  private final List<Long> tableIds = new ArrayList<>();
+  private int maxRangeReads = MAX_RANGE_READS;
+
+  boolean isEmpty() {
+    return keyReads.isEmpty() && rangeReads.isEmpty() && tableIds.isEmpty();
+  }
+
+  void addKey(Key key, long columnMask) {
+    keyReads.add(new KeyRead(key, columnMask));
+    mergeIfTooLarge();
+  }
+
+  void addRange(RangeRead read) {
+    mergeIfTooLarge();
+    rangeReads.add(read);
+  }
+
+  /** Returns false if {@code tableId} was already recorded. */
+  boolean addTable(Long tableId) {
+    return !tableIds.contains(tableId) && tableIds.add(tableId);
+  }
+
+  void addAll(ReadSet other) {
+    keyReads.addAll(other.keyReads);
+    rangeReads.addAll(other.rangeReads);
+    other.tableIds.forEach(this::addTable);
+    mergeIfTooLarge();
+  }
+
+  void clear() {
+    keyReads.clear();
+    rangeReads.clear();
+    tableIds.clear();
+  }
+
+  /**
+   * Returns whether every read, known to hold at {@code from}, would give the same result at {@code
+   * to}. It returns false if the history between them is gone.
+   */
+  boolean holdsBetween(Commit from, Commit to, RowTable rows, History history) {
+    if (from.sequence == to.sequence || isEmpty()) {
+      return true;
+    }
+    if (keyReads.isEmpty() && rangeReads.isEmpty() && from.schemaVersion == to.schemaVersion) {
+      // The use of a table needs no history while the schema is unchanged.
+      return true;
+    }
+    for (KeyRead read : keyReads) {
+      RowEntry entry = rows.find(read.key());
+      if (entry != null && isChangedBetween(entry, read.columnMask(), from, to)) {
+        return false;
+      }
+    }
+    boolean needsCommits = !rangeReads.isEmpty() || from.schemaVersion != to.schemaVersion;
+    return !(needsCommits && conflictsWithCommits(from, to)) && history.isCompleteAfter(from);
+  }
+
+  private static boolean isChangedBetween(RowEntry entry, long columnMask, Commit from, Commit to) {
+    for (Version version = entry.newest; version != null; version = version.older) {
+      long sequence = version.commit.sequence;
+      if (sequence <= from.sequence) {
+        return false;
+      }
+      if (sequence <= to.sequence && version.conflictsWith(columnMask)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean conflictsWithCommits(Commit from, Commit to) {
+    List<Version> scratch = new ArrayList<>();
+    for (Commit commit = from; commit.sequence < to.sequence; ) {
+      commit = commit.next;
+      if (commit == null || !Collections.disjoint(commit.alteredTableIds, tableIds)) {
+        return true;
+      }
+      for (RangeRead read : rangeReads) {
+        if (read.conflictsWith(commit, scratch)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void mergeIfTooLarge() {
+    if (keyReads.size() <= MAX_KEY_READS && rangeReads.size() <= maxRangeReads) {
+      return;
+    }
+    Map<Key, RangeRead> merged = new HashMap<>();
+    for (KeyRead read : keyReads) {
+      byte[] key = read.key().bytes;
+      merge(merged, key, Keys.getSuccessor(key), read.columnMask());
+    }
+    for (RangeRead read : rangeReads) {
+      merge(merged, read.from, read.to, read.columnMask);
+    }
+    keyReads.clear();
+    rangeReads.clear();
+    rangeReads.addAll(merged.values());
+    maxRangeReads = rangeReads.size() + MAX_RANGE_READS;
+  }
+
+  private static void merge(Map<Key, RangeRead> merged, byte[] from, byte[] to, long columnMask) {
+    RangeRead range =
+        merged.computeIfAbsent(
+            new Key(Arrays.copyOf(from, Keys.TABLE_PREFIX_BYTES)),
+            prefix -> new RangeRead(from, to, columnMask, null));
+    range.from = Arrays.compareUnsigned(from, range.from) < 0 ? from : range.from;
+    range.to = Arrays.compareUnsigned(to, range.to) > 0 ? to : range.to;
+    range.columnMask |= columnMask;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lock and the recent versions of one key. An entry exists only while it has either. The chain
+ * runs from newest to oldest; uncommitted versions, all of one transaction, come first.
+ */
+public final class RowEntry extends Lock {
+  /** Stands for a value that nobody has read. */
+  public static final byte[] UNKNOWN = new byte[0];
+
+  /** Written under the monitor, and read without it. */
+  public volatile @Nullable Version newest;
+
+  /** The value before the oldest version of the chain. Guarded by the monitor. */
+  private byte @Nullable [] baseValue = UNKNOWN;
+
+  RowEntry(Key key) {
+    super(key);
+  }
+
+  @Override
+  protected boolean isInUse() {
+    return newest != null || super.isInUse();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // UNKNOWN differs from an empty value only by identity.
+  static boolean isUnknown(byte @Nullable [] value) {
+    return value == UNKNOWN;
+  }
+
+  synchronized byte @Nullable [] getBaseValue() {
+    return baseValue;
+  }
+
+  synchronized void offerBaseValue(byte @Nullable [] value) {
+    if (isUnknown(baseValue)) {
+      baseValue = value;
+    }
+  }
+
+  /** Adds an uncommitted version. The caller's transaction holds a write lock. */
+  synchronized Version push(Commit commit, long changedMask, byte @Nullable [] value) {
+    Version older = newest;
+    byte[] oldValue = older == null ? baseValue : older.value();
+    long mask = oldValue == null ? ColumnMasks.ALL : changedMask;
+    Version version = new Version(this, commit, commit.changes.size(), mask, oldValue, value);
+    if (older != null) {
+      version.older = older;
+      older.newer = version;
+    }
+    newest = version;
+    return version;
+  }
+
+  /** Removes the newest version, which is uncommitted. */
+  synchronized void pop(Version version) {
+    Version older = version.older;
+    if (older != null) {
+      older.newer = null;
+    }
+    newest = older;
+  }
+
+  /** Removes the oldest version, which has been applied. The caller holds the monitor. */
+  void prune(Version version) {
+    baseValue = version.value();
+    if (version.newer == null) {
+      newest = null;
+    } else {
+      version.newer.older = null;
+      version.newer = null;
+    }
+  }
+}

@@ -1,0 +1,357 @@
+package dev.quorate.transaction.versions;
+
+import dev.quorate.storage.rows.AscendingLookup;
+import dev.quorate.storage.rows.Keys;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.control.StatementControl;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a read-write transaction sees of other transactions, and the reads that pin it there.
+ *
+ * <p>The snapshot only moves forward, and only when every recorded read gives the same result at
+ * the new position. So the transaction always behaves as if it had run entirely at its current
+ * position, and a commit is the last such move.
+ */
+public final class Snapshot {
+  private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
+
+  /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
+  private static final int LOOKUP_THRESHOLD_READS = 64;
+
+  private final History history;
+  private final RowTable rows;
+  private final Isolation isolation;
+  private final StatementControl control;
+  private final ReadSet earlierReads = new ReadSet();
+  private final ReadSet attemptReads = new ReadSet();
+
+  private View view;
+  private Commit position;
+
+  /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
+  private boolean stale;
+
+  /** The schema for which the running attempt was planned. Catching up can move past it. */
+  private long attemptSchemaVersion;
+
+  /** No value that the running attempt has read is from before this commit. */
+  private long oldestReadSequence;
+
+  /** Cleared when the reads have failed validation; they would fail again. */
+  private boolean mayCatchUp = true;
+
+  /** The newest commit on which a reply depends. */
+  private @Nullable Commit dependency;
+
+  private int storedReadCount;
+  private @Nullable AscendingLookup lookup;
+
+  public Snapshot(History history, RowTable rows, Isolation isolation, StatementControl control) {
+    this.history = history;
+    this.rows = rows;
+    this.isolation = isolation;
+    this.control = control;
+    view = history.acquireView();
+    position = history.getLast();
+    // The view must still be current after the position was read, or freezing could lose commits.
+    while (!view.equals(history.peekView())) {
+      view.close();
+      view = history.acquireView();
+      position = history.getLast();
+    }
+  }
+
+  public Commit getPosition() {
+    return position;
+  }
+
+  public View getView() {
+    return view;
+  }
+
+  public boolean isStale() {
+    return stale;
+  }
+
+  public @Nullable Commit getDependency() {
+    return dependency;
+  }
+
+  public void dependOn(Commit commit) {
+    if (dependency == null || commit.sequence > dependency.sequence) {
+      dependency = commit;
+    }
+  }
+
+  /** Makes replies wait for every commit that the transaction can have seen. */
+  public void dependOnAll() {
+    dependOn(position);
+  }
+
+  public void startAttempt(boolean hasOpenCursor) {
+    if (isolation == Isolation.READ_COMMITTED) {
+      position = history.getLast();
+      mayCatchUp = true;
+    }
+    requireView(0);
+    stale = false;
+    attemptSchemaVersion = position.schemaVersion;
+    if (!hasOpenCursor) {
+      oldestReadSequence = position.sequence;
+    }
+  }
+
+  /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
+  public void endAttempt(boolean reported) {
+    if (reported && isolation == Isolation.SERIALIZABLE) {
+      earlierReads.addAll(attemptReads);
+    }
+    attemptReads.clear();
+    closeLookup();
+  }
+
+  public void forgetReadsIfReadCommitted() {
+    if (isolation == Isolation.READ_COMMITTED) {
+      attemptReads.clear();
+    }
+  }
+
+  public void recordKey(Key key, long columnMask) {
+    attemptReads.addKey(key, columnMask);
+  }
+
+  public void recordRange(RangeRead read) {
+    attemptReads.addRange(read);
+  }
+
+  public void recordTable(long tableId) {
+    if (attemptReads.addTable(tableId)) {
+      stale |= position.schemaVersion != attemptSchemaVersion;
+    }
+  }
+
+  /** Makes the running attempt stale, at the newest commit, unless it has the newest schema. */
+  public void advanceIfSchemaChanged() {
+    if (history.getLast().schemaVersion != attemptSchemaVersion) {
+      advance();
+      stale = true;
+    }
+  }
+
+  /** Reads {@code key}, whose {@code entry} the caller has looked up. */
+  public byte @Nullable [] get(byte[] key, @Nullable RowEntry entry, long columnMask) {
+    Version version = entry == null ? null : findCommitted(entry, position);
+    // Checked after the chain was read: a view is frozen before its versions are pruned.
+    if (view.frozenCommits != null) {
+      List<Version> versions = collectVersions(key, Keys.getSuccessor(key), columnMask);
+      return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
+    }
+    dependOnChanges(version, columnMask);
+    return version == null ? view.rows.get(key, control) : version.value();
+  }
+
+  /**
+   * Returns the newest committed value of a locked entry, and advances to include it.
+   *
+   * @param readValue what the attempt has read there, or {@link RowEntry#UNKNOWN}
+   */
+  public byte @Nullable [] getNewest(
+      RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
+    while (true) {
+      Version version = findCommitted(entry, history.getLast());
+      if (version != null && version.commit.sequence > position.sequence) {
+        advance();
+        // Under a KEY_SHARE lock, the row may have changed again before the new position.
+        version = findCommitted(entry, position);
+      }
+      byte[] value = version == null ? entry.getBaseValue() : version.value();
+      if (view.frozenCommits != null) {
+        advance();
+        switchView();
+        continue;
+      }
+      dependOnChanges(version, revealedMask);
+      if (RowEntry.isUnknown(value)) {
+        // With no version in the chain, the key is unchanged since the view.
+        boolean isCurrent =
+            !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
+        value = isCurrent ? readValue : readStored(entry.key.bytes);
+        entry.offerBaseValue(value);
+      }
+      return value;
+    }
+  }
+
+  /** Returns the commits' part of a scan. It may switch the view, so call it first. */
+  public Overlay createOverlay(byte[] from, byte[] to, boolean reverse, long columnMask) {
+    List<Version> versions = collectVersions(from, to, columnMask);
+    if (versions.isEmpty()) {
+      return Overlay.EMPTY;
+    }
+    TreeMap<byte[], Version> newest = new TreeMap<>(Arrays::compareUnsigned);
+    for (Version version : versions) {
+      newest.put(version.key(), version);
+    }
+    Iterator<Version> iterator = (reverse ? newest.descendingMap() : newest).values().iterator();
+    return () -> iterator.hasNext() ? iterator.next() : null;
+  }
+
+  /**
+   * Moves to the newest commit. If that invalidates only the running attempt's reads, the attempt
+   * becomes stale but goes on, so that one rerun holds all the locks that it needs.
+   */
+  public void advance() {
+    long oldSchemaVersion = position.schemaVersion;
+    advancePastSchemaChanges();
+    stale |= position.schemaVersion != oldSchemaVersion;
+  }
+
+  /** Is {@link #advance}, but a schema change matters only if it altered a table that was used. */
+  public void advancePastSchemaChanges() {
+    Commit target = history.getLast();
+    if (!earlierReads.holdsBetween(position, target, rows, history)) {
+      throw createSerializationFailure();
+    }
+    stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
+
+    position = target;
+  }
+
+  /** Releases old history where the reads allow, so that a long writer can still commit. */
+  public void catchUpIfLagging() {
+    if (!mayCatchUp || !history.isLagging(view)) {
+      return;
+    }
+    Commit target = history.getLast();
+    mayCatchUp =
+        earlierReads.holdsBetween(position, target, rows, history)
+            && attemptReads.holdsBetween(position, target, rows, history);
+    if (mayCatchUp) {
+      position = target;
+      requireView(0);
+    }
+  }
+
+  /**
+   * Takes the newest view that the position allows. If that is before {@code minSequence}, which
+   * must be applied, or before the position's {@link Commit#minViewSequence}, it advances.
+   */
+  public void requireView(long minSequence) {
+    switchView();
+    while (view.base.sequence < Math.max(minSequence, position.minViewSequence)) {
+      advance();
+      switchView();
+    }
+  }
+
+  /** Moves to {@code target} between statements, as a commit must; returns false on a conflict. */
+  public boolean tryAdvanceTo(Commit target) {
+    boolean holds = earlierReads.holdsBetween(position, target, rows, history);
+    if (holds) {
+      position = target;
+    }
+    return holds;
+  }
+
+  public void close() {
+    closeLookup();
+    view.close();
+  }
+
+  public static TransactionException createSerializationFailure() {
+    return new TransactionException(
+        Reason.SERIALIZATION_FAILURE,
+        "could not serialize access: a concurrent transaction changed data that this one has read");
+  }
+
+  private byte @Nullable [] readStored(byte[] key) {
+    if (lookup == null && control.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
+      lookup = new AscendingLookup(view.rows);
+    }
+    return lookup == null ? view.rows.get(key, control) : lookup.get(key);
+  }
+
+  private void closeLookup() {
+    storedReadCount = 0;
+    if (lookup != null) {
+      lookup.close();
+      lookup = null;
+    }
+  }
+
+  /** Takes the newest view, unless it is already past the position. */
+  private void switchView() {
+    View current = history.peekView();
+    if (current.equals(view) || current.base.sequence > position.sequence) {
+      return;
+    }
+    View newest = history.acquireView();
+    if (newest.base.sequence <= position.sequence) {
+      closeLookup();
+      view.close();
+      view = newest;
+    } else {
+      newest.close();
+    }
+  }
+
+  /** Returns the versions in a range that the view lacks, oldest first. */
+  private List<Version> collectVersions(byte[] from, byte[] to, long columnMask) {
+    List<Commit> commits = view.getCommitsUpTo(position);
+    while (commits == null) {
+      advance();
+      switchView();
+      commits = view.getCommitsUpTo(position);
+    }
+    List<Version> versions = new ArrayList<>();
+    for (Commit commit : commits) {
+      if (commit.needsLongSort()) {
+        control.requireBlocking();
+      }
+      commit.collectVersions(from, to, versions);
+    }
+    // A view is frozen before any commit after it is pruned, and so may have lost its changes.
+    if (view.frozenCommits != null && view.getCommitsUpTo(position) == null) {
+      return collectVersions(from, to, columnMask);
+    }
+    if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {
+      control.requireBlocking();
+    }
+    for (Version version : versions) {
+      if (version.conflictsWith(columnMask)) {
+        dependOn(version.commit);
+      }
+    }
+    return versions;
+  }
+
+  private static @Nullable Version findCommitted(RowEntry entry, Commit newestVisible) {
+    long sequence = newestVisible.sequence;
+    Version version = entry.newest;
+    while (version != null && version.commit.sequence > sequence) {
+      version = version.older;
+    }
+    return version;
+  }
+
+  private void dependOnChanges(@Nullable Version newest, long columnMask) {
+    for (Version version = newest; version != null; version = version.older) {
+      if (version.commit.isDurable()) {
+        return;
+      }
+      if (version.conflictsWith(columnMask)) {
+        dependOn(version.commit);
+        return;
+      }
+    }
+  }
+}

@@ -7,6 +7,7 @@ import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.versions.RangeRead;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What read-only and read-write transactions share: waiting, interruption and cursors. */
@@ -15,6 +16,32 @@ abstract class BaseTransaction implements Transaction {
 
   final StatementControl control = new StatementControl();
   final OpenCursors cursors = new OpenCursors(this, control);
+
+  /** The thread inside {@link #runStatement}, if any. Only assertions read it. */
+  private @Nullable Thread statementThread;
+
+  /** Implements {@link #runStatement}. */
+  abstract <T extends @Nullable Object> T runAttempts(Supplier<T> attempt);
+
+  @Override
+  public final <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+    assertNotShared();
+    Thread outerThread = statementThread;
+    statementThread = Thread.currentThread();
+    try {
+      return runAttempts(attempt);
+    } finally {
+      statementThread = outerThread;
+    }
+  }
+
+  /** Asserts that no other thread is running a statement, unless the caller is one of its forks. */
+  final void assertNotShared() {
+    assert statementThread == null
+            || statementThread.equals(Thread.currentThread())
+            || Thread.holdsLock(this)
+        : "the transaction is in use by " + statementThread;
+  }
 
   /** Opens a cursor that belongs to {@code owner}, and is validated by {@code read} if any. */
   abstract KeyCursor openCursor(

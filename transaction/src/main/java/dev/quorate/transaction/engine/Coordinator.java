@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.RowStore;
@@ -305,6 +306,7 @@ public final class Coordinator implements AutoCloseable {
     });
   }
 
+  @GuardedBy("commitMutex")
   private void append(Commit commit, boolean changesSchema, byte[] payload, long sizeBytes) {
     history.link(commit, changesSchema, COMMIT_OVERHEAD_BYTES + sizeBytes);
     CompletableFuture<Void> durability = commit.durability;

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
@@ -42,14 +43,19 @@ public final class Database implements AutoCloseable {
   private final ReadIndex readIndex;
   private final long maxUnstagedCost;
 
-  /** The reads that wait for an LSN to be applied. Guarded by itself. */
+  /** The reads that wait for an LSN to be applied. */
+  @GuardedBy("applyWaiters")
   private final TreeMap<Long, CompletableFuture<Void>> applyWaiters = new TreeMap<>();
 
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
   private volatile boolean closed;
+
+  @GuardedBy("this")
   private Applier applier;
+
+  @GuardedBy("this")
   private @Nullable Coordinator coordinator;
 
   private Database(
@@ -224,6 +230,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  @GuardedBy("this")
   private void writeBatch() {
     if (applier.write()) {
       publishSnapshot();
@@ -233,6 +240,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  @GuardedBy("this")
   private void publishSnapshot() {
     AppliedSnapshot previous = snapshot;
     snapshot = applier.getSnapshot();
@@ -246,6 +254,7 @@ public final class Database implements AutoCloseable {
     previous.rows().close();
   }
 
+  @GuardedBy("this")
   private void closeCoordinator() {
     if (coordinator != null) {
       coordinator.close();

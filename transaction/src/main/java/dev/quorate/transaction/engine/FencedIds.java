@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,8 @@ import java.util.function.LongPredicate;
 final class FencedIds {
   private final Set<Long> ids = ConcurrentHashMap.newKeySet();
   private volatile long maxExpiredId;
+
+  @GuardedBy("this")
   private long previousMarkId;
 
   void add(long transactionId) {

@@ -46,7 +46,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
-  public <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+  <T extends @Nullable Object> T runAttempts(Supplier<T> attempt) {
     long firstCursor = cursors.getNextNumber();
     try {
       control.startAttempt();
@@ -236,6 +236,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
 
   @Override
   public CompletableFuture<?> rollback() {
+    assertNotShared();
     cursors.closeFrom(0);
     releaseSnapshot();
     return COMPLETED;

@@ -76,7 +76,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
-  public <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+  <T extends @Nullable Object> T runAttempts(Supplier<T> attempt) {
     checkNotEnded();
     return statements.runStatement(attempt);
   }
@@ -412,6 +412,7 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public CompletableFuture<?> rollback() {
+    assertNotShared();
     if (ended) {
       return COMPLETED;
     }
@@ -435,6 +436,7 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   private void checkNotEnded() {
+    assertNotShared();
     if (ended) {
       throw new IllegalStateException("transaction " + id + " has ended");
     }

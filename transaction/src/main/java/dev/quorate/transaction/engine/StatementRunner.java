@@ -205,6 +205,7 @@ final class StatementRunner {
 
   /** Counts one read or write, and returns the snapshot, which it may first move forward. */
   Snapshot startOperation() {
+    transaction.assertNotShared();
     control.countWork(1);
     Snapshot current = getSnapshot();
     if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {

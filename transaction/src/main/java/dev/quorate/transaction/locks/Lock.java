@@ -1,5 +1,6 @@
 package dev.quorate.transaction.locks;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.transaction.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The holders and the queue of one key's lock. A short queue is in arrival order, and a long one is
  * ordered by {@link LockOwner#getWaitNumber}, so that a transaction which blocks others does not
- * wait through it. A holder that asks for a stronger mode goes to the front. The caller holds this
- * object's monitor for every method.
+ * wait through it. A holder that asks for a stronger mode goes to the front.
  */
 // A queue can hold thousands of requests, and changes in its middle through an iterator.
 @SuppressWarnings("JdkObsolete")
@@ -30,18 +30,27 @@ public abstract class Lock {
   public final Key key;
 
   /** Set when the lock leaves its table, after which it must be looked up again. */
+  @GuardedBy("this")
   boolean removed;
 
   // Most locks have one holder and no waiter, and allocate nothing.
+  @GuardedBy("this")
   private @Nullable LockOwner firstHolder;
+
+  @GuardedBy("this")
   private int firstHolderModes;
+
+  @GuardedBy("this")
   private @Nullable Map<LockOwner, Integer> otherHolders;
+
+  @GuardedBy("this")
   private @Nullable LinkedList<Request> queue;
 
   protected Lock(Key key) {
     this.key = key;
   }
 
+  @GuardedBy("this")
   final int getHeldModes(LockOwner owner) {
     if (owner.equals(firstHolder)) {
       return firstHolderModes;
@@ -49,12 +58,17 @@ public abstract class Lock {
     return otherHolders == null ? 0 : otherHolders.getOrDefault(owner, 0);
   }
 
-  /** Returns whether the lock must stay in its table. */
-  protected boolean isInUse() {
-    return firstHolder != null || otherHolders != null || queue != null;
+  /** Returns whether the entry must stay in its table even while it is unlocked. */
+  @GuardedBy("this")
+  protected abstract boolean hasData();
+
+  @GuardedBy("this")
+  final boolean isInUse() {
+    return hasData() || firstHolder != null || otherHolders != null || queue != null;
   }
 
   /** Grants {@code mode} unless a holder, or a waiter that it would overtake, conflicts. */
+  @GuardedBy("this")
   final boolean tryGrant(LockOwner owner, int mode) {
     int heldModes = getHeldModes(owner);
     if (LockModes.cover(heldModes, mode)) {
@@ -67,6 +81,7 @@ public abstract class Lock {
     return true;
   }
 
+  @GuardedBy("this")
   final void grant(LockOwner owner, int mode) {
     if (owner.equals(firstHolder)) {
       firstHolderModes |= mode;
@@ -81,6 +96,7 @@ public abstract class Lock {
     }
   }
 
+  @GuardedBy("this")
   final void enqueue(Request request) {
     if (queue == null) {
       queue = new LinkedList<>();
@@ -98,6 +114,7 @@ public abstract class Lock {
    * only requests of its own mode, so no request gets another blocker and no deadlock forms
    * unnoticed.
    */
+  @GuardedBy("this")
   final void promote(Request request) {
     if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
       return;
@@ -123,10 +140,12 @@ public abstract class Lock {
   }
 
   /** Returns false if {@code request} has been granted. */
+  @GuardedBy("this")
   final boolean dequeue(Request request) {
     return queue != null && !isGranted(request) && queue.remove(request);
   }
 
+  @GuardedBy("this")
   final void removeHolder(LockOwner owner) {
     if (owner.equals(firstHolder)) {
       firstHolder = null;
@@ -141,6 +160,7 @@ public abstract class Lock {
    * Grants and returns the requests that no holder blocks. An upgrade never waits for another
    * request, which may itself be waiting for the upgrading holder.
    */
+  @GuardedBy("this")
   final List<Request> grantWaiters() {
     if (queue == null) {
       return List.of();
@@ -171,6 +191,8 @@ public abstract class Lock {
    * and, unless it is an upgrade, those that own or block a request ahead of it. The other waiters
    * wait for nothing else, so they need not be listed.
    */
+  @GuardedBy("this")
+  @SuppressWarnings("GuardedBy") // The lambda runs before the call returns.
   final void collectBlockers(Request request, List<LockOwner> blockers) {
     if (queue == null || isGranted(request)) {
       return;
@@ -182,6 +204,7 @@ public abstract class Lock {
     });
   }
 
+  @GuardedBy("this")
   final void forEachHolder(ObjIntConsumer<LockOwner> action) {
     if (firstHolder != null) {
       action.accept(firstHolder, firstHolderModes);
@@ -191,18 +214,22 @@ public abstract class Lock {
     }
   }
 
+  @GuardedBy("this")
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);
   }
 
+  @GuardedBy("this")
   private boolean isGranted(Request request) {
     return LockModes.cover(getHeldModes(request.owner()), request.mode());
   }
 
+  @GuardedBy("this")
   private boolean isUpgrade(Request request) {
     return getHeldModes(request.owner()) != 0;
   }
 
+  @GuardedBy("this")
   private boolean blocksQueueUpTo(Request last, LockOwner holder, int heldModes) {
     if (isUpgrade(last)) {
       return !holder.equals(last.owner()) && LockModes.conflict(heldModes, last.mode());
@@ -220,6 +247,7 @@ public abstract class Lock {
     return false;
   }
 
+  @GuardedBy("this")
   private boolean conflictsWithHolder(LockOwner owner, int mode) {
     if (firstHolder != null
         && !firstHolder.equals(owner)
@@ -236,6 +264,7 @@ public abstract class Lock {
     return false;
   }
 
+  @GuardedBy("this")
   private boolean conflictsWithWaiter(int mode) {
     if (queue != null) {
       for (Request request : queue) {

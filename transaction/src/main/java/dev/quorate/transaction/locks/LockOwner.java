@@ -1,5 +1,6 @@
 package dev.quorate.transaction.locks;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.TransactionException;
@@ -50,7 +51,8 @@ public final class LockOwner {
   private long[] writtenTableIds = new long[8];
   private int writtenTableCount;
 
-  /** The intent locks that other transactions have moved. Guarded by this monitor. */
+  /** The intent locks that other transactions have moved. */
+  @GuardedBy("this")
   private @Nullable List<Lock> movedEntries;
 
   public LockOwner(

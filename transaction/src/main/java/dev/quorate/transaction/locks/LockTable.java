@@ -160,7 +160,9 @@ public abstract class LockTable<E extends Lock> {
     }
   }
 
+  @SuppressWarnings("GuardedBy") // The annotation cannot name a parameter's monitor.
   protected final void removeIfUnused(Lock entry) {
+    assert Thread.holdsLock(entry);
     if (!entry.isInUse() && !entry.removed) {
       entry.removed = true;
       entries.remove(entry.key);

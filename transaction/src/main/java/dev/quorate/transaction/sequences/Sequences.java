@@ -1,5 +1,6 @@
 package dev.quorate.transaction.sequences;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.SequenceRange;
@@ -32,12 +33,20 @@ public final class Sequences {
   /** A value, and the commit that reserved it. */
   public record Draw(long sequenceId, long value, Commit reservation) {}
 
-  /** Guarded by its own monitor. */
   private static final class Sequence {
+    @GuardedBy("this")
     @Nullable SequenceState state;
+
+    @GuardedBy("this")
     @Nullable SequenceRange blockRange;
+
+    @GuardedBy("this")
     Commit reservation;
+
+    @GuardedBy("this")
     long remainingCount;
+
+    @GuardedBy("this")
     int blockSize = MIN_BLOCK_SIZE;
 
     Sequence(@Nullable SequenceState state, Commit reservation) {
@@ -69,7 +78,8 @@ public final class Sequences {
       long value = getNextValue(sequence.state, range);
       if (sequence.remainingCount == 0 || !range.equals(sequence.blockRange)) {
         long stepCount = countSteps(value, range, sequence.blockSize - 1);
-        store(sequenceId, sequence, new SequenceState(value + stepCount * range.increment(), true));
+        sequence.reservation =
+            store(sequenceId, new SequenceState(value + stepCount * range.increment(), true));
         sequence.blockRange = range;
         sequence.remainingCount = stepCount + 1;
         sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
@@ -84,7 +94,7 @@ public final class Sequences {
   public Commit setState(long sequenceId, SequenceState state) {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
-      store(sequenceId, sequence, state);
+      sequence.reservation = store(sequenceId, state);
       sequence.state = state;
       sequence.remainingCount = 0;
       return sequence.reservation;
@@ -115,13 +125,13 @@ public final class Sequences {
     }
   }
 
-  private void store(long sequenceId, Sequence sequence, SequenceState state) {
+  private Commit store(long sequenceId, SequenceState state) {
     byte[] value =
         ByteBuffer.allocate(Long.BYTES + 1)
             .putLong(state.value())
             .put((byte) (state.called() ? 1 : 0))
             .array();
-    sequence.reservation = committer.apply(Change.put(ReservedKeys.forSequence(sequenceId), value));
+    return committer.apply(Change.put(ReservedKeys.forSequence(sequenceId), value));
   }
 
   private static long getNextValue(@Nullable SequenceState state, SequenceRange range) {

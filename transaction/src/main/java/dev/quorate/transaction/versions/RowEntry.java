@@ -1,5 +1,6 @@
 package dev.quorate.transaction.versions;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.locks.Lock;
@@ -16,7 +17,8 @@ public final class RowEntry extends Lock {
   /** Written under the monitor, and read without it. */
   public volatile @Nullable Version newest;
 
-  /** The value before the oldest version of the chain. Guarded by the monitor. */
+  /** The value before the oldest version of the chain. */
+  @GuardedBy("this")
   private byte @Nullable [] baseValue = UNKNOWN;
 
   RowEntry(Key key) {
@@ -24,8 +26,9 @@ public final class RowEntry extends Lock {
   }
 
   @Override
-  protected boolean isInUse() {
-    return newest != null || super.isInUse();
+  @GuardedBy("this")
+  protected boolean hasData() {
+    return newest != null;
   }
 
   @SuppressWarnings("ReferenceEquality") // UNKNOWN differs from an empty value only by identity.
@@ -66,7 +69,8 @@ public final class RowEntry extends Lock {
     newest = older;
   }
 
-  /** Removes the oldest version, which has been applied. The caller holds the monitor. */
+  /** Removes the oldest version, which has been applied. */
+  @GuardedBy("this")
   void prune(Version version) {
     baseValue = version.value();
     if (version.newer == null) {

@@ -12,7 +12,6 @@ import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementPlan;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.Types;
 import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.Transaction;
@@ -69,14 +68,14 @@ final class BlockExecutor {
 
   private void executeBlock(BlockStatement.Block block) {
     int start = transaction.startSubstatement();
-    SessionSettings settings = session.getSessionSettings();
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
     try {
       executeBody(block.body());
     } catch (SqlException e) {
       BlockStatement.Handler handler =
           findHandler(block, e.getState().getCode()).orElseThrow(() -> e);
       transaction.undoSubstatements(start);
-      session.setSessionSettings(settings);
+      session.rollBackTo(checkpoint);
       executeBody(handler.body());
     }
   }

@@ -10,6 +10,7 @@ import dev.quorate.sql.settings.Settings;
  * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param tableOids the tables that it uses
  * @param hasScans whether it can read many rows, so that a custom plan may be better
+ * @param hasWritingView whether a view that it reads locks rows or calls a function that writes
  */
 record CompiledStatement(
     Catalog catalog,
@@ -18,5 +19,6 @@ record CompiledStatement(
     long expiryTimestamp,
     int[] tableOids,
     boolean hasScans,
+    boolean hasWritingView,
     LengthPredictor lengthPredictor,
     StatementPlan plan) {}

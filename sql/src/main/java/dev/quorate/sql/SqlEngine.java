@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Index;
@@ -187,6 +188,10 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
+    if (compiled.hasWritingView() && !session.isReadOnly()) {
+      // The session moves the statement to the coordinator, which it can only before any output.
+      context.requireWritable("SELECT");
+    }
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
     }
@@ -232,6 +237,10 @@ public final class SqlEngine {
     if (hasCommitActions(session) && transaction.hasEffects()) {
       TemporaryDdl.runCommitActions(context, catalogStore);
     }
+  }
+
+  boolean isWriting(Query query) {
+    return classifier.classify(query) == StatementKind.WRITE;
   }
 
   private static boolean hasCommitActions(SessionState session) {

@@ -70,6 +70,7 @@ final class StatementCompiler {
             : Long.MAX_VALUE,
         resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
         binder.hasScans() && !(plan instanceof ExplainPlan),
+        binder.getViewQueries().stream().anyMatch(engine::isWriting),
         new LengthPredictor(),
         plan);
   }

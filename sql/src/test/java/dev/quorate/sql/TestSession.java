@@ -184,21 +184,27 @@ public final class TestSession implements AutoCloseable {
     transaction.setLockTimeout(state.getSettings().getLockTimeoutMillis());
     // As in the server, a statement gets its generic plan until it proves to be long.
     transaction.setBlocking(false);
+    SessionState.Checkpoint checkpoint = state.createCheckpoint();
     try {
-      return runAttempts(statement, parameters, copyInput);
+      return runAttempts(statement, parameters, copyInput, checkpoint);
     } catch (WouldBlockException wait) {
       if (wait.getReadiness() != null) {
         wait.getReadiness().exceptionally(_ -> null).join();
       }
       transaction.setBlocking(true);
-      return runAttempts(statement, parameters, copyInput);
+      return runAttempts(statement, parameters, copyInput, checkpoint);
     } finally {
       transaction.setBlocking(true);
     }
   }
 
-  private Result runAttempts(SqlStatement statement, Object[] parameters, byte[] copyInput) {
+  private Result runAttempts(
+      SqlStatement statement,
+      Object[] parameters,
+      byte[] copyInput,
+      SessionState.Checkpoint checkpoint) {
     return transaction.runStatement(() -> {
+      state.restore(checkpoint);
       Result result = new Result();
       result.copyInput = copyInput;
       CommandResult command =
@@ -222,12 +228,15 @@ public final class TestSession implements AutoCloseable {
       }
       case TransactionStatement.Commit _ -> commit();
       case TransactionStatement.Rollback _ -> rollBack();
-      case TransactionStatement.Savepoint savepoint ->
-          savepoints.put(
-              savepoint.name(),
-              new Savepoint(transaction.createSavepoint(), state.getSessionSettings()));
+      case TransactionStatement.Savepoint savepoint -> {
+        int position = transaction.createSavepoint();
+        state.recordSavepoint(position);
+        savepoints.put(savepoint.name(), new Savepoint(position, state.getSessionSettings()));
+      }
       case TransactionStatement.RollbackToSavepoint savepoint -> {
-        transaction.rollbackToSavepoint(savepoints.get(savepoint.name()).position());
+        int position = savepoints.get(savepoint.name()).position();
+        transaction.rollbackToSavepoint(position);
+        state.rollBackToSavepoint(position);
         state.setSessionSettings(savepoints.get(savepoint.name()).settings());
       }
       default -> throw new IllegalArgumentException("TestSession does not execute " + statement);

@@ -167,9 +167,14 @@ public final class LocalBackend implements Backend {
         case Request.Describe describe -> describe(open, describe.source());
         case Step.COMMIT -> commit(open);
         case Step.ROLLBACK -> endTransaction(open.rollback());
-        case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(open.createSavepoint()));
+        case Step.CREATE_SAVEPOINT -> {
+          int savepoint = open.createSavepoint();
+          session.recordSavepoint(savepoint);
+          yield completedFuture(Reply.createComplete(savepoint));
+        }
         case Request.RollbackToSavepoint rollback -> {
           open.rollbackToSavepoint(rollback.savepoint());
+          session.rollBackToSavepoint(rollback.savepoint());
           yield COMPLETED;
         }
         default ->
@@ -210,11 +215,14 @@ public final class LocalBackend implements Backend {
       Function<RunningStatement, Reply> attempt) {
     open.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     boolean isLong = source.text().length() > StatementSource.MAX_INLINE_LENGTH;
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
     Function<RunningStatement, Reply> boundedAttempt =
-        isLong
-            ? statement ->
-                services.statementMemory().runWithin(source.text(), () -> attempt.apply(statement))
-            : attempt;
+        statement -> {
+          session.restore(checkpoint);
+          return isLong
+              ? services.statementMemory().runWithin(source.text(), () -> attempt.apply(statement))
+              : attempt.apply(statement);
+        };
     running =
         new RunningStatement(open, eventLoop, services.workers(), commitFollows, boundedAttempt);
     return trackStatement(

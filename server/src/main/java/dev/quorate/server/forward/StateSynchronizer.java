@@ -3,6 +3,7 @@ package dev.quorate.server.forward;
 import static dev.quorate.server.forward.MessageCodec.readString;
 import static dev.quorate.server.forward.MessageCodec.writeString;
 
+import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.buffer.ByteBuf;
@@ -21,9 +22,12 @@ final class StateSynchronizer {
   private static final int SETTINGS_CHANGED = 1;
   private static final int SEQUENCES_CHANGED = 2;
 
+  /** This flag has no body, so a version that does not know it ignores it. */
+  private static final int IRREVERSIBLE_EFFECT = 4;
+
   private final SessionState state;
   private SessionSettings sharedSettings;
-  private int sharedSequenceVersion;
+  private SequenceValues sharedSequences = SequenceValues.EMPTY;
 
   /** Starts from the state that {@link #writeIdentity} describes. */
   StateSynchronizer(SessionState state) {
@@ -57,13 +61,15 @@ final class StateSynchronizer {
     boolean hasNewSettings = hasNewSettings();
     boolean hasNewSequences = hasNewSequences();
     output.writeByte(
-        (hasNewSettings ? SETTINGS_CHANGED : 0) | (hasNewSequences ? SEQUENCES_CHANGED : 0));
+        (hasNewSettings ? SETTINGS_CHANGED : 0)
+            | (hasNewSequences ? SEQUENCES_CHANGED : 0)
+            | (state.hasIrreversibleEffect() ? IRREVERSIBLE_EFFECT : 0));
     if (hasNewSettings) {
       writeSettings(output);
     }
     if (hasNewSequences) {
-      sharedSequenceVersion = state.getSequenceValues().getVersion();
-      long[] values = state.getSequenceValues().toArray();
+      sharedSequences = state.getSequenceValues();
+      long[] values = sharedSequences.toArray();
       output.writeInt(values.length);
       for (long value : values) {
         output.writeLong(value);
@@ -87,8 +93,11 @@ final class StateSynchronizer {
       for (int index = 0; index < values.length; index++) {
         values[index] = input.readLong();
       }
-      state.getSequenceValues().load(values);
-      sharedSequenceVersion = state.getSequenceValues().getVersion();
+      sharedSequences = SequenceValues.fromArray(values);
+      state.setSequenceValues(sharedSequences);
+    }
+    if ((changes & IRREVERSIBLE_EFFECT) != 0) {
+      state.markIrreversibleEffect();
     }
   }
 
@@ -116,7 +125,7 @@ final class StateSynchronizer {
   }
 
   private boolean hasNewSequences() {
-    return state.getSequenceValues().getVersion() != sharedSequenceVersion;
+    return !state.getSequenceValues().equals(sharedSequences);
   }
 
   private String getIsolationName() {

@@ -78,6 +78,7 @@ final class ActivityExtension implements Extension {
 
   private boolean signalSession(ExecutionContext context, int processId, Consumer<Session> signal) {
     requireSessionNode(context);
+    context.startIrreversibleEffect();
     Session target = registry.find(processId);
     if (target == null) {
       context.addNotice(

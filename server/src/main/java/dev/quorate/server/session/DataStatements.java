@@ -13,6 +13,7 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +143,7 @@ final class DataStatements {
   private CompletableFuture<?> executeAndCommit(
       Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
     boolean isAlone = !session.state.isInTransactionBlock();
+    SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
     return start(
             portal,
             options.describeFlags() | Request.Execute.COMMIT_FOLLOWS,
@@ -156,12 +158,14 @@ final class DataStatements {
               .thenCompose(reply -> {
                 SqlException error = reply.error();
                 if (canRetry
+                    && !session.state.hasIrreversibleEffect()
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE) {
                   return session
                       .block
                       .fail()
                       .thenCompose(_ -> {
+                        session.state.restore(checkpoint);
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })

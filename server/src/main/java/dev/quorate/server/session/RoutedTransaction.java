@@ -14,7 +14,6 @@ import dev.quorate.server.forward.Router;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.settings.SessionSettings;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -199,15 +198,15 @@ final class RoutedTransaction {
     if (hasLostSessionLocks()) {
       return completedFuture(Reply.createLost());
     }
-    SessionSettings settings = state.getSessionSettings();
+    SessionState.Checkpoint checkpoint = state.createCheckpoint();
     return start(getBackend(route), request)
         .thenCompose(reply -> {
           if (reply.status() != Status.LOST || retryCount == MAX_RETRY_COUNT) {
             return completedFuture(reply);
           }
-          // The lost attempt may have changed them, as by creating a temporary table.
+
           return rollback()
-              .thenRun(() -> state.setSessionSettings(settings))
+              .thenRun(() -> state.restore(checkpoint))
               .thenCompose(_ -> retryLater(() -> startOnCoordinator(request, retryCount + 1)));
         });
   }

@@ -13,6 +13,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
@@ -201,7 +202,7 @@ final class SessionCommands {
                 session.state.getSessionSettings().withTemporaryObjects("", ""));
           }
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
-            session.state.getSequenceValues().clear();
+            session.state.setSequenceValues(SequenceValues.EMPTY);
           }
           // An error later in the pipeline must not bring back the discarded settings.
           return Steps.runAfter(

@@ -260,6 +260,11 @@ public final class Binder {
     return statement.locksRows;
   }
 
+  /** Returns the definitions of the views that the statement reads, directly or not. */
+  public List<Query> getViewQueries() {
+    return statement.viewQueries;
+  }
+
   /** Returns the positions of the columns that the statement names, by relation OID. */
   public Map<Integer, BitSet> getUsedColumns() {
     return statement.usedColumns;

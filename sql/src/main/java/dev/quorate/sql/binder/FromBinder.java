@@ -113,7 +113,7 @@ final class FromBinder {
   private static List<Object[]> readSequence(Sequence sequence, ExecutionContext context) {
     SequenceState state =
         Objects.requireNonNullElse(
-            context.getTransaction().getSequenceState(sequence.storageId()),
+            context.readSequenceState(sequence.storageId()),
             new SequenceState(sequence.firstValue(), false));
     return Collections.singletonList(new Object[] {state.value(), 0L, state.called()});
   }
@@ -135,7 +135,9 @@ final class FromBinder {
 
   private Result bindView(View view, String name) {
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
-    BoundQuery query = QueryBinder.bindQuery(Parser.parseQuery(view.query()), viewScope);
+    Query definition = Parser.parseQuery(view.query());
+    statement.viewQueries.add(definition);
+    BoundQuery query = QueryBinder.bindQuery(definition, viewScope);
     List<BoundColumn> columns = new ArrayList<>();
     for (Column column : view.columns()) {
       Scalar value = query.columns().get(columns.size()).value();

@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -47,6 +48,7 @@ final class StatementState {
   @Nullable DataStatement modifyingStatement;
 
   boolean locksRows;
+  final List<Query> viewQueries = new ArrayList<>();
 
   /** Whether parameters are bound as constants with the values of the running execution. */
   boolean inlinesParameters;

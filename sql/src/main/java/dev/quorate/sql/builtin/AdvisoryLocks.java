@@ -80,7 +80,9 @@ public final class AdvisoryLocks implements SessionState.Resource {
       // The caller is about to read what the previous holder wrote.
       transaction.refreshSnapshot();
     }
-    transactionKeys.add(request.key());
+    if (transactionKeys.add(request.key())) {
+      context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));
+    }
     return true;
   }
 

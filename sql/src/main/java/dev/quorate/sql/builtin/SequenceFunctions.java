@@ -10,6 +10,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
@@ -78,7 +79,7 @@ public final class SequenceFunctions implements Extension {
                   sequence.name(),
                   isAscending ? range.maximum() : range.minimum()));
     }
-    context.getSession().getSequenceValues().record(sequence.oid(), value, true);
+    recordValue(context.getSession(), sequence, value, true);
     return value;
   }
 
@@ -118,13 +119,19 @@ public final class SequenceFunctions implements Extension {
           "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
               .formatted(value, sequence.name(), range.minimum(), range.maximum()));
     }
+    context.startIrreversibleEffect();
     context
         .getTransaction()
         .setSequenceState(sequence.storageId(), new SequenceState(value, isCalled));
     if (isCalled) {
-      context.getSession().getSequenceValues().record(sequence.oid(), value, false);
+      recordValue(context.getSession(), sequence, value, false);
     }
     return value;
+  }
+
+  private static void recordValue(
+      SessionState session, Sequence sequence, long value, boolean isNext) {
+    session.setSequenceValues(session.getSequenceValues().withValue(sequence.oid(), value, isNext));
   }
 
   /** Returns the sequence {@code oid}, on which the current role must hold either privilege. */

@@ -54,6 +54,11 @@ public record Index(
     }
   }
 
+  /** Returns whether the index has neither a predicate nor an expression. */
+  public boolean coversPlainColumns() {
+    return predicate == null && keys.stream().allMatch(key -> key.expression() == null);
+  }
+
   public boolean isPrimary() {
     return kind == Kind.PRIMARY;
   }

@@ -111,6 +111,20 @@ public final class RowCodec {
     return output.toByteArray();
   }
 
+  /**
+   * Returns whether two rows would store the same bytes at {@code positions}, which 2.5 and 2.50 do
+   * not.
+   */
+  public boolean hasIdenticalColumns(Object[] firstRow, Object[] secondRow, int[] positions) {
+    ByteWriter first = new ByteWriter(Long.BYTES * positions.length);
+    ByteWriter second = new ByteWriter(Long.BYTES * positions.length);
+    for (int position : positions) {
+      writeColumn(first, position, firstRow[position]);
+      writeColumn(second, position, secondRow[position]);
+    }
+    return Arrays.equals(first.toByteArray(), second.toByteArray());
+  }
+
   private void writeColumn(ByteWriter output, int position, @Nullable Object value) {
     FieldEncoding.write(output, types[position], types[position] == null ? null : value);
   }

@@ -37,6 +37,13 @@ final class ColumnTypeChange {
     Column column = oldColumn.withType(context.createResolver().resolveType(action.type()));
     ColumnDefinitions.checkType(column);
     ColumnDefinitions.checkCollation(action.collation());
+    if (action.using() != null && column.generation() == Column.Generation.STORED) {
+      throw new SqlException(
+              SqlState.INVALID_COLUMN_DEFINITION,
+              "cannot specify USING when altering type of generated column")
+          .with(
+              SqlException.Field.DETAIL, "Column \"" + column.name() + "\" is a generated column.");
+    }
     Dependencies dependencies = new Dependencies(context.getCatalog());
     for (Item dependent : dependencies.findDependents(Item.ofColumn(table, position))) {
       throw new SqlException(

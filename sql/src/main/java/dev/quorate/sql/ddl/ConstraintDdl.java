@@ -226,7 +226,7 @@ final class ConstraintDdl {
               + table.name()
               + "\" that is free of constraints");
     }
-    if (!index.isUnique() || !isOnPlainColumns(index)) {
+    if (!index.isUnique() || !index.coversPlainColumns()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "\"" + indexName + "\" is not a unique index on plain columns");
@@ -287,8 +287,27 @@ final class ConstraintDdl {
             Constraint.Action.valueOf(definition.onDelete().name()),
             toTiming(definition.deferral()),
             false);
+    checkGeneratedColumns(table, foreignKey);
     var _ = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
     addAndValidate(context, table, foreignKey, definition.notValid());
+  }
+
+  /** Throws 42601 if an action of {@code foreignKey} would assign to a generated column. */
+  private static void checkGeneratedColumns(Table table, Constraint.ForeignKey foreignKey) {
+    Set<Constraint.Action> resets =
+        Set.of(Constraint.Action.SET_NULL, Constraint.Action.SET_DEFAULT);
+    boolean assignsOnUpdate =
+        foreignKey.onUpdate() == Constraint.Action.CASCADE
+            || resets.contains(foreignKey.onUpdate());
+    if ((assignsOnUpdate || resets.contains(foreignKey.onDelete()))
+        && foreignKey.columns().stream()
+            .anyMatch(position ->
+                table.columns().get(position).generation() == Column.Generation.STORED)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "invalid ON %s action for foreign key constraint containing generated column"
+              .formatted(assignsOnUpdate ? "UPDATE" : "DELETE"));
+    }
   }
 
   /** Returns the unique index on {@code columns}, or the primary key's if there are none. */
@@ -307,7 +326,7 @@ final class ConstraintDdl {
             .filter(index ->
                 index.kind() != Index.Kind.NON_UNIQUE
                     && index.valid()
-                    && isOnPlainColumns(index)
+                    && index.coversPlainColumns()
                     && index.keys().size() == columns.size())
             .filter(index ->
                 Set.copyOf(index.keys().stream().map(Index.Key::position).toList())
@@ -327,11 +346,6 @@ final class ConstraintDdl {
               + "\"");
     }
     return found;
-  }
-
-  private static boolean isOnPlainColumns(Index index) {
-    return index.predicate() == null
-        && index.keys().stream().allMatch(key -> key.expression() == null);
   }
 
   private static int resolveKeyColumn(Table table, String name, String role) {

@@ -69,7 +69,9 @@ final class SequenceDdl {
         options);
   }
 
-  /** Applies {@code options}. RESTART takes new storage, so that a rollback undoes it. */
+  /**
+   * Applies {@code options}. A new position or range takes new storage, so a rollback undoes it.
+   */
   static void alter(DdlContext context, Sequence old, List<SequenceOption> options) {
     lock(context, old);
     DataType type = resolveType(context, options, old.type());
@@ -93,12 +95,11 @@ final class SequenceDdl {
     } else if (range.equals(old.range())) {
       context.editor.put(sequence);
     } else {
-      // Setting the position drops the values that were reserved under the old parameters.
       SequenceState state = context.transaction.getSequenceState(old.storageId());
-      checkInRange("RESTART", state == null ? old.firstValue() : state.value(), range);
-      context.editor.put(sequence);
+      restart(context, sequence, state == null ? old.firstValue() : state.value());
       if (state != null) {
-        context.transaction.setSequenceState(old.storageId(), state);
+        context.transaction.setSequenceState(
+            context.getCatalog().get(Sequence.class, old.oid()).storageId(), state);
       }
     }
   }

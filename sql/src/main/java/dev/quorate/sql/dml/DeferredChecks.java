@@ -20,8 +20,7 @@ import java.util.Map;
 /**
  * The constraint checks that wait for the commit of a session's transaction.
  *
- * <p>A check tests the data as it is then, so one that was left by a discarded attempt or by a
- * rolled-back savepoint passes. Checks are therefore never removed before the transaction ends.
+ * <p>A check tests the data as it is then. It is removed only if the write that left it is undone.
  */
 public final class DeferredChecks implements SessionState.Resource {
   /**
@@ -108,15 +107,25 @@ public final class DeferredChecks implements SessionState.Resource {
       return false;
     }
     getInstance(session)
-        .suspectsByConstraint
-        .computeIfAbsent(new ConstraintId(table.oid(), constraint.oid()), _ -> new ArrayList<>())
-        .addAll(suspects);
+        .addSuspects(session, new ConstraintId(table.oid(), constraint.oid()), suspects);
     return true;
   }
 
   @Override
   public void resetTransactionState() {
     suspectsByConstraint.clear();
+  }
+
+  private void addSuspects(SessionState session, ConstraintId id, List<Suspect> suspects) {
+    List<Suspect> pending = suspectsByConstraint.computeIfAbsent(id, _ -> new ArrayList<>());
+    int oldCount = pending.size();
+    pending.addAll(suspects);
+    session.addUndoAction(() -> {
+      pending.subList(oldCount, pending.size()).clear();
+      if (oldCount == 0) {
+        suspectsByConstraint.remove(id);
+      }
+    });
   }
 
   private static DeferredChecks getInstance(SessionState session) {

@@ -72,7 +72,11 @@ final class ForeignKeyEnforcer {
     Reference reference = mapping.fromParentRow(oldRow);
     if (reference == null
         || !context.enforcesForeignKeys()
-        || (newRow != null && isSameKey(reference, mapping.fromParentRow(newRow)))) {
+        || (newRow != null
+            && mapping
+                .parentLayout
+                .getRowCodec()
+                .hasIdenticalColumns(oldRow, newRow, mapping.parentPositions))) {
       return;
     }
     if (getAction(newRow) == Action.NO_ACTION) {
@@ -138,19 +142,19 @@ final class ForeignKeyEnforcer {
   private void applyAction(ExecutionContext context, Removal removal, byte[] childKey) {
     Object[] newParentRow = removal.newParentRow();
     Action action = getAction(newParentRow);
-    byte[] childValue =
-        lockChild(
-            context,
-            childKey,
-            action == Action.RESTRICT ? LockMode.KEY_SHARE : LockMode.UPDATE,
-            removal.reference());
+    boolean deletesChild = action == Action.CASCADE && newParentRow == null;
+    LockMode mode =
+        deletesChild
+            ? LockMode.EXCLUSIVE
+            : action == Action.RESTRICT ? LockMode.KEY_SHARE : LockMode.UPDATE;
+    byte[] childValue = lockChild(context, childKey, mode, removal.reference());
     if (childValue == null) {
       return;
     }
     if (action == Action.RESTRICT) {
       throw mapping.createStillReferencedError(context, removal.reference());
     }
-    if (action == Action.CASCADE && newParentRow == null) {
+    if (deletesChild) {
       getChildDeleter(context).delete(context, childKey, childValue);
       return;
     }
@@ -158,11 +162,12 @@ final class ForeignKeyEnforcer {
         action == Action.CASCADE && newParentRow != null
             ? castToChild(context, newParentRow)
             : new Object[0];
-    childUpdaters
-        .computeIfAbsent(action, _ -> createChildUpdater(context, action))
-        .update(context, childKey, childValue, frame);
-    if (action == Action.SET_DEFAULT) {
-      // The default may be the very key that was removed.
+    Object[] childRow =
+        childUpdaters
+            .computeIfAbsent(action, _ -> createChildUpdater(context, action))
+            .update(context, childKey, childValue, frame);
+    if (isSameKey(removal.reference(), mapping.fromChildRow(context, childRow))) {
+      // A default, a rounded value or a generated one can equal the key that was removed.
       context.addEndAction(suspectAction, new Suspect(removal.reference().values(), false));
     }
   }
@@ -175,7 +180,23 @@ final class ForeignKeyEnforcer {
   private boolean lockParent(ExecutionContext context, Reference reference) {
     Transaction transaction = context.getTransaction();
     transaction.lockTable(mapping.parent.oid(), TableLockMode.WRITE);
-    return transaction.getForUpdate(reference.key(), LockMode.KEY_SHARE, ColumnMasks.NONE) != null;
+    if (mapping.referencesRowKey) {
+      return lockKey(transaction, reference.key()) != null;
+    }
+    // The row is locked before its index entry, in the order of the parent's writers.
+    byte[] expectedLocator = transaction.getWithoutValidation(reference.key());
+    if (expectedLocator != null) {
+      lockKey(transaction, mapping.parentLayout.toRowKey(expectedLocator));
+    }
+    byte[] locator = lockKey(transaction, reference.key());
+    if (locator != null && !Arrays.equals(locator, expectedLocator)) {
+      lockKey(transaction, mapping.parentLayout.toRowKey(locator));
+    }
+    return locator != null;
+  }
+
+  private static byte @Nullable [] lockKey(Transaction transaction, byte[] key) {
+    return transaction.getForUpdate(key, LockMode.KEY_SHARE, ColumnMasks.NONE);
   }
 
   /** Returns the newest value of a child row, or null if that no longer has {@code reference}. */

@@ -45,6 +45,11 @@ public final class ForeignKeyMapping {
 
   final int[] parentPositions;
 
+  final TableLayout parentLayout;
+
+  /** Whether a {@link Reference} is the key of the parent's row, and not of an index entry. */
+  final boolean referencesRowKey;
+
   private final TableLayout childLayout;
   private final int[] ascendingChildPositions;
   private final KeyCodec parentCodec;
@@ -62,6 +67,8 @@ public final class ForeignKeyMapping {
     parent = catalog.get(Table.class, constraint.referencedTableOid());
     childLayout = new TableLayout(child);
     Index parentIndex = parent.getIndex(constraint.referencedIndexOid());
+    parentLayout = new TableLayout(parent);
+    referencesRowKey = parentIndex.isPrimary();
     parentCodec = TableLayout.createKeyCodec(parentIndex);
     parentPositions = parentIndex.keys().stream().mapToInt(Index.Key::position).toArray();
     childPositions =

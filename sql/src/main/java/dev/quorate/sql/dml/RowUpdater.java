@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,9 @@ final class RowUpdater {
   private final int[] changedPositions;
   private final long changedMask;
   private final int[] readPositions;
+
+  /** The changed columns that a foreign key could reference, as they are in a unique index. */
+  private final int[] keyPositions;
 
   /** Null unless a column of the primary key is assigned. */
   private final @Nullable RowKeys keys;
@@ -54,6 +58,14 @@ final class RowUpdater {
     changedMask =
         changed.stream().mapToLong(ColumnMasks::of).reduce(0, (left, right) -> left | right);
 
+    keyPositions =
+        table.indexes().stream()
+            .filter(index -> index.kind() != Index.Kind.NON_UNIQUE && index.coversPlainColumns())
+            .flatMap(index -> index.keys().stream())
+            .mapToInt(Index.Key::position)
+            .filter(changed::get)
+            .distinct()
+            .toArray();
     Index primaryKey = table.findPrimaryKey();
     boolean mayMove =
         primaryKey != null
@@ -120,6 +132,9 @@ final class RowUpdater {
     byte[] newValue = codec.replaceColumns(value, changedPositions, newRow);
     if (!isValid) {
       throw rules.createViolation(context, codec.decode(newValue));
+    }
+    if (keyPositions.length > 0 && !codec.hasIdenticalColumns(oldRow, newRow, keyPositions)) {
+      context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
     }
     byte[] newKey = writeRow(context, key, newRow, newValue);
     if (indexes.length > 0) {

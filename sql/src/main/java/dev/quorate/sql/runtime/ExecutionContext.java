@@ -12,6 +12,7 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.KeyReader;
+import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -91,6 +92,24 @@ public final class ExecutionContext implements QueryContext {
   /** Moves the statement off the event loop. Unlike {@code forbidRerun}, it still allows reruns. */
   public void requireBlocking() {
     transaction.countWork(BLOCKING_WORK_UNITS);
+  }
+
+  /**
+   * Prepares for an effect outside the transaction and the session. Neither the statement nor its
+   * transaction runs again afterwards, so a conflict is reported to the client.
+   */
+  public void startIrreversibleEffect() {
+    transaction.forbidRerun();
+    session.markIrreversibleEffect();
+  }
+
+  /** Returns the position of the sequence with {@code storageId}, or null if it was never used. */
+  public @Nullable SequenceState readSequenceState(int storageId) {
+    if (!transaction.isReadOnly()) {
+      // A rerun would read the position after the values that this attempt goes on to draw.
+      transaction.forbidRerun();
+    }
+    return transaction.getSequenceState(storageId);
   }
 
   public EngineEnvironment getEnvironment() {

@@ -3,25 +3,32 @@ package dev.quorate.sql.runtime;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
-/** The values that {@code currval} and {@code lastval} return in one session. */
+/** The immutable values that {@code currval} and {@code lastval} return in one session. */
 public final class SequenceValues {
+  public static final SequenceValues EMPTY = new SequenceValues(new long[] {0});
+
   /** The OID of the sequence of {@code lastval}, or 0, followed by pairs of OID and value. */
-  private long[] entries = {0};
+  private final long[] entries;
 
-  private int version;
+  private SequenceValues(long[] entries) {
+    this.entries = entries;
+  }
 
-  /** Records a value of {@code nextval}, or of {@code setval} if {@code isNext} is false. */
-  public void record(int sequenceOid, long value, boolean isNext) {
+  /** Is the inverse of {@link #toArray}. */
+  public static SequenceValues fromArray(long[] entries) {
+    return new SequenceValues(entries.clone());
+  }
+
+  /** Adds a value of {@code nextval}, or of {@code setval} if {@code isNext} is false. */
+  public SequenceValues withValue(int sequenceOid, long value, boolean isNext) {
     int index = findEntry(sequenceOid);
-    if (index == entries.length) {
-      entries = Arrays.copyOf(entries, index + 2);
-      entries[index] = sequenceOid;
-    }
-    entries[index + 1] = value;
+    long[] changed = Arrays.copyOf(entries, Math.max(entries.length, index + 2));
+    changed[index] = sequenceOid;
+    changed[index + 1] = value;
     if (isNext) {
-      entries[0] = sequenceOid;
+      changed[0] = sequenceOid;
     }
-    version++;
+    return new SequenceValues(changed);
   }
 
   public OptionalLong findCurrentValue(int sequenceOid) {
@@ -33,23 +40,8 @@ public final class SequenceValues {
     return findCurrentValue((int) entries[0]);
   }
 
-  /** Returns a number that changes whenever the values do. */
-  public int getVersion() {
-    return version;
-  }
-
   public long[] toArray() {
     return entries.clone();
-  }
-
-  /** Replaces the values with {@code exported}, a result of {@link #toArray}. */
-  public void load(long[] exported) {
-    entries = exported.clone();
-    version++;
-  }
-
-  public void clear() {
-    load(new long[] {0});
   }
 
   private int findEntry(int sequenceOid) {

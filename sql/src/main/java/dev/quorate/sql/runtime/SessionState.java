@@ -21,10 +21,23 @@ public final class SessionState implements TypeContext {
     default void close() {}
   }
 
+  /** A value of all the state that statements change, for {@link #restore}. */
+  public record Checkpoint(
+      SessionSettings settings, SequenceValues sequenceValues, int undoCount) {}
+
   private final String databaseName;
   private final int processId;
-  private final SequenceValues sequenceValues = new SequenceValues();
+
   private final List<Resource> resources = new ArrayList<>();
+
+  /** Reverts the changes of the running transaction to {@link #resources}, oldest first. */
+  private final List<Runnable> undoActions = new ArrayList<>();
+
+  /** The size of {@link #undoActions} at savepoint 1, 2 and so on. */
+  private final List<Integer> savepointUndoCounts = new ArrayList<>();
+
+  private SequenceValues sequenceValues = SequenceValues.EMPTY;
+  private boolean hasIrreversibleEffect;
   private SessionSettings settings;
   private String isolationName;
   private boolean readOnly;
@@ -65,10 +78,64 @@ public final class SessionState implements TypeContext {
     return sequenceValues;
   }
 
+  public void setSequenceValues(SequenceValues newValues) {
+    sequenceValues = newValues;
+  }
+
+  public Checkpoint createCheckpoint() {
+    return new Checkpoint(settings, sequenceValues, undoActions.size());
+  }
+
+  /**
+   * Discards every change since {@code checkpoint}. Whoever runs a statement or a transaction more
+   * than once calls this before each run, so that only the last one has an effect on the session.
+   */
+  public void restore(Checkpoint checkpoint) {
+    rollBackTo(checkpoint);
+    sequenceValues = checkpoint.sequenceValues();
+  }
+
+  /** Is {@link #restore} for a failed subtransaction, whose sequence values are kept. */
+  public void rollBackTo(Checkpoint checkpoint) {
+    settings = checkpoint.settings();
+    undoTo(checkpoint.undoCount());
+  }
+
+  /** Registers how to revert a change that the running statement has made to a resource. */
+  public void addUndoAction(Runnable action) {
+    undoActions.add(action);
+  }
+
+  /** Records {@code savepoint}, a result of {@code Transaction.createSavepoint}. */
+  public void recordSavepoint(int savepoint) {
+    if (savepoint > savepointUndoCounts.size()) {
+      savepointUndoCounts.add(undoActions.size());
+    }
+  }
+
+  /** Reverts the changes to resources since {@code savepoint}. The caller restores the settings. */
+  public void rollBackToSavepoint(int savepoint) {
+    undoTo(savepoint == 0 ? 0 : savepointUndoCounts.get(savepoint - 1));
+    savepointUndoCounts.subList(savepoint, savepointUndoCounts.size()).clear();
+  }
+
+  /** Declares that the transaction had an effect that no rollback undoes, such as setval's. */
+  public void markIrreversibleEffect() {
+    hasIrreversibleEffect = true;
+  }
+
+  /** Returns whether running the transaction again would repeat an effect. */
+  public boolean hasIrreversibleEffect() {
+    return hasIrreversibleEffect;
+  }
+
   /** Starts a transaction, explicit or not, in which {@code now()} is {@code timestamp}. */
   public void beginTransaction(long timestamp) {
     transactionTimestamp = timestamp;
     statementTimestamp = timestamp;
+    hasIrreversibleEffect = false;
+    undoActions.clear();
+    savepointUndoCounts.clear();
     for (int index = 0; index < resources.size(); index++) {
       resources.get(index).resetTransactionState();
     }
@@ -162,5 +229,11 @@ public final class SessionState implements TypeContext {
   @Override
   public int getExtraFloatDigits() {
     return settings.current().getExtraFloatDigits();
+  }
+
+  private void undoTo(int undoCount) {
+    while (undoActions.size() > undoCount) {
+      undoActions.removeLast().run();
+    }
   }
 }

@@ -124,7 +124,7 @@ final class InformationFunctions {
         .hasPrivilege(call.context().getCurrentRole(), sequence.acl(), Privilege.USAGE)) {
       call.context().createResolver().requirePrivilege(sequence, Privilege.SELECT);
     }
-    SequenceState state = call.context().getTransaction().getSequenceState(sequence.storageId());
+    SequenceState state = call.context().readSequenceState(sequence.storageId());
     return state != null && state.called() ? state.value() : null;
   }
 

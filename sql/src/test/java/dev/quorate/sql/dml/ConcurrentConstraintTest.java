@@ -46,6 +46,11 @@ class ConcurrentConstraintTest extends DatabaseTest {
           DELETE FROM parent                    | COMMIT   | INSERT INTO child VALUES (1, 1)        | 23503
           UPDATE parent SET code = 11           | COMMIT   | INSERT INTO child VALUES (1, NULL, 10) | 23503
           DELETE FROM parent                    | ROLLBACK | INSERT INTO child VALUES (1, 1)        | 00000
+          SELECT FROM parent FOR UPDATE         | COMMIT   | INSERT INTO child VALUES (1, NULL, 10) | 00000
+          SELECT FROM parent FOR KEY SHARE      | COMMIT   | UPDATE parent SET code = 11            | 00000
+          INSERT INTO child VALUES (1, 1)       | COMMIT   | UPDATE parent SET code = 11            | 00000
+          INSERT INTO child VALUES (1, NULL, 10)| COMMIT   | SELECT FROM parent FOR UPDATE          | 00000
+          UPDATE parent SET code = 11           | COMMIT   | INSERT INTO child VALUES (1, 1)        | 00000
           ALTER TABLE parent ADD CHECK (id < 5) | COMMIT   | INSERT INTO parent VALUES (6)          | 23514
           INSERT INTO parent VALUES (6)         | COMMIT   | ALTER TABLE parent ADD CHECK (id < 5)  | 23514
           """)
@@ -69,7 +74,8 @@ class ConcurrentConstraintTest extends DatabaseTest {
   @Test
   void referencingARowDoesNotBlockUpdatesOfItsOtherColumns() {
     session.execute("BEGIN; INSERT INTO child VALUES (1, 1, 10)");
-    assertThat(other.execute("UPDATE parent SET hits = hits + 1").tag).isEqualTo("UPDATE 1");
+    assertThat(other.execute("UPDATE parent SET hits = hits + 1, id = id, code = code").tag)
+        .isEqualTo("UPDATE 1");
     assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
   }
 

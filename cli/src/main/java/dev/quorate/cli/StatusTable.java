@@ -62,6 +62,10 @@ final class StatusTable {
             ? "No coordinator answers."
             : "Replica margin: %d of %d voters are current, and a commit needs %d."
                 .formatted(reference.replicaMargin(), voterCount, voterCount / 2 + 1));
+    Integer clusterVersion = reference.clusterVersion();
+    if (clusterVersion != null) {
+      lines.add(describeClusterVersion(clusterVersion, reference.members()));
+    }
     if (reference.lastTakeover() != null) {
       lines.add("Last takeover: " + reference.lastTakeover());
     }
@@ -74,6 +78,19 @@ final class StatusTable {
       }
     }
     return String.join("\n", lines);
+  }
+
+  private static String describeClusterVersion(int version, List<NodeStatus.Member> members) {
+    int nextVersion = version + 1;
+    List<Integer> awaitedIds =
+        members.stream()
+            .filter(member -> !member.connected() || !member.supportsClusterVersion(nextVersion))
+            .map(NodeStatus.Member::nodeId)
+            .toList();
+    return members.stream().anyMatch(member -> member.supportsClusterVersion(nextVersion))
+        ? "Cluster version: %d. Version %d waits for nodes %s to be upgraded and connected."
+            .formatted(version, nextVersion, awaitedIds)
+        : "Cluster version: " + version + ".";
   }
 
   private static String formatRow(

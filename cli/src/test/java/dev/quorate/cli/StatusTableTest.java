@@ -45,6 +45,20 @@ class StatusTableTest {
         .doesNotContain("silence");
   }
 
+  @Test
+  void namesTheMembersThatDelayTheNextClusterVersion() throws IOException {
+    NodeStatus coordinator =
+        parse(
+            """
+            {'node_id':1, 'role':'coordinator', 'replica_margin':2, 'cluster_version':1,
+             'members':[{'node_id':1, 'connected':true, 'supported_cluster_version':2},
+                        {'node_id':2, 'connected':true, 'supported_cluster_version':1},
+                        {'node_id':3, 'connected':false, 'supported_cluster_version':2}]}
+            """);
+    assertThat(StatusTable.format(List.of(coordinator)))
+        .contains("Cluster version: 1. Version 2 waits for nodes [2, 3]");
+  }
+
   private static NodeStatus parse(String json) throws IOException {
     return Json.parse(json.replace('\'', '"'), NodeStatus.class);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -20,6 +21,12 @@ public interface NodeContext {
   EventLoopGroup getEventLoopGroup();
 
   CoordinatorView getCoordinatorView();
+
+  /** Returns the formats that this node may write and send. It reads one volatile field. */
+  ClusterVersion getClusterVersion();
+
+  /** Returns what a login waits for, so that a new cluster serves only at the newest version. */
+  CompletableFuture<?> getVersionBarrier();
 
   /** Calls {@code listener} after each change of the view, in order. It must not block. */
   void addCoordinatorListener(Consumer<CoordinatorView> listener);

@@ -7,6 +7,8 @@ import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.server.session.SqlServer;
+import dev.quorate.server.upgrade.ClusterUpgrader;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -72,8 +74,12 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       LocalReplica replica =
           new LocalReplica(config, directory, registry, failureHandler, resources);
       NodeRuntime runtime = new NodeRuntime(config, directory, registry, replica, resources);
-      resources.add(SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
+      SqlServer server =
+          resources.add(
+              SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
+      ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
       replica.start();
+      upgrader.start();
       return runtime;
     } catch (IOException | RuntimeException e) {
       resources.close();
@@ -112,6 +118,16 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public CoordinatorView getCoordinatorView() {
     return replica.getTracker().getView();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return replica.getClusterVersion();
+  }
+
+  @Override
+  public CompletableFuture<?> getVersionBarrier() {
+    return replica.getVersionBarrier();
   }
 
   @Override

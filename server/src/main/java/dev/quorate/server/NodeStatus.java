@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlightTransactions the undecided transactions in this node's transaction table
  * @param lastTakeover what the coordinator of the latest term redid and undid
  * @param version the node's release; a node of 0.1.0 reports none
+ * @param clusterVersion the cluster version that the node has applied, if its release has one
  */
 public record NodeStatus(
     int nodeId,
@@ -33,7 +34,8 @@ public record NodeStatus(
     int inFlightTransactions,
     List<Member> members,
     @Nullable String lastTakeover,
-    @Nullable String version) {
+    @Nullable String version,
+    @Nullable Integer clusterVersion) {
 
   /** Describes a node whose replica is not running. */
   static NodeStatus createUnavailable(NodeConfig config, String reason) {
@@ -56,7 +58,8 @@ public record NodeStatus(
         0,
         List.of(),
         null,
-        Version.CURRENT);
+        Version.CURRENT,
+        null);
   }
 
   /**
@@ -64,6 +67,7 @@ public record NodeStatus(
    *
    * @param httpAddress HOST:PORT, known once the member has connected to this node
    * @param lagEvents on the coordinator, how far the member's durable log is behind the commit LSN
+   * @param supportedClusterVersion known once the member has connected to this node
    */
   public record Member(
       int nodeId,
@@ -71,5 +75,10 @@ public record NodeStatus(
       @Nullable String httpAddress,
       boolean voter,
       boolean connected,
-      @Nullable Long lagEvents) {}
+      @Nullable Long lagEvents,
+      @Nullable Integer supportedClusterVersion) {
+    public boolean supportsClusterVersion(int number) {
+      return supportedClusterVersion != null && supportedClusterVersion >= number;
+    }
+  }
 }

@@ -73,6 +73,7 @@ final class InProcessCluster implements AutoCloseable {
         new LocalReplica(
             config, dataDirectory, new SimpleMeterRegistry(), failures::add, resources);
     nodes.put(nodeId, new RunningNode(replica, resources));
+    replica.getVersionBarrier().complete(null);
     replica.start();
   }
 

@@ -4,17 +4,21 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.CommandResult;
@@ -33,6 +37,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +117,23 @@ public final class SqlEngine {
   /** Returns the catalog as {@code transaction} sees it, for roles and types. */
   public Catalog getCatalog(Transaction transaction) {
     return catalogStore.getCatalog(transaction);
+  }
+
+  /** Stores {@link ClusterVersion#NEWEST}, in a statement of its own. The caller commits. */
+  public void raiseClusterVersion(Transaction transaction) {
+    SessionState session =
+        new SessionState(
+            Identifiers.DATABASE_NAME,
+            0,
+            SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+    transaction.runStatement(() -> {
+      CatalogEditor editor = catalogStore.startEditing(transaction, session);
+      if (editor.getCatalog().getClusterVersion() != ClusterVersion.NEWEST) {
+        editor.put(new UpgradeState(ClusterVersion.NEWEST.getNumber()));
+        editor.publish();
+      }
+      return null;
+    });
   }
 
   /** Returns a context in which to resolve names, and to parse and format values. */

@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
@@ -20,9 +21,22 @@ public final class TestDatabase implements AutoCloseable {
   private Duration clockOffset = Duration.ZERO;
 
   public TestDatabase(Path directory) {
+    this(directory, ClusterVersion.NEWEST);
+  }
+
+  public TestDatabase(Path directory, ClusterVersion version) {
     this.directory = directory;
     storage = EmbeddedDatabase.open(directory.resolve("data"));
     engine = createEngine();
+    if (version == ClusterVersion.NEWEST) {
+      raiseClusterVersion();
+    }
+  }
+
+  public void raiseClusterVersion() {
+    Transaction transaction = storage.begin(Isolation.READ_COMMITTED);
+    engine.raiseClusterVersion(transaction);
+    transaction.commit().join();
   }
 
   public TestSession connect() {

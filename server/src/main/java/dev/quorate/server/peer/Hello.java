@@ -6,14 +6,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first message in each direction of a peer channel.
  *
  * @param clusterId 0 while the sender's data directory belongs to no cluster
- * @param processId a random number that changes when the sender restarts
+ * @param processId a number that changes when the sender restarts; see {@link #createProcessId}
  * @param peerAddress where the sender expects to be reached, for receivers that know no address
+ * @param clusterVersion the cluster version that the sender has applied
+ * @param supportedVersion the newest cluster version of the sender's release
  */
 public record Hello(
     ChannelKind kind,
@@ -22,22 +25,39 @@ public record Hello(
     long clusterId,
     long processId,
     InetSocketAddress peerAddress,
-    int httpPort) {
+    int httpPort,
+    int clusterVersion,
+    int supportedVersion) {
 
-  /** Covers the hello and everything that any kind of channel carries after it. */
-  static final int FORMAT_VERSION = 1;
+  /** Written at cluster version 1. It has neither version, and its body cannot be extended. */
+  private static final int UNVERSIONED_FORMAT_VERSION = 1;
+
+  /** Adds the two versions. Releases without a cluster version refuse it, and report why. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** The high half of a process ID that announces cluster version 2 in the unversioned format. */
+  private static final int PROCESS_ID_TAG = 0x51435632; // "QCV2"
 
   private static final int MAGIC = 0x51504552; // "QPER"
   private static final int PREFIX_BYTES = 8;
   private static final int MAX_BODY_BYTES = 1024;
 
+  /** Returns a tagged ID. Older releases use 64 random bits, and only compare IDs for equality. */
+  static long createProcessId() {
+    return (long) PROCESS_ID_TAG << 32 | Integer.toUnsignedLong(new SecureRandom().nextInt());
+  }
+
   ByteBuf encode() {
+    int formatVersion = clusterVersion == 1 ? UNVERSIONED_FORMAT_VERSION : FORMAT_VERSION;
     ByteBuf body = Unpooled.buffer();
     body.writeByte(kind.ordinal()).writeInt(senderId).writeInt(receiverId);
     body.writeLong(clusterId).writeLong(processId);
     body.writeShort(httpPort).writeShort(peerAddress.getPort());
+    if (formatVersion == FORMAT_VERSION) {
+      body.writeShort(clusterVersion).writeShort(supportedVersion);
+    }
     body.writeCharSequence(peerAddress.getHostString(), UTF_8);
-    ByteBuf prefix = Unpooled.buffer().writeInt(MAGIC).writeShort(FORMAT_VERSION);
+    ByteBuf prefix = Unpooled.buffer().writeInt(MAGIC).writeShort(formatVersion);
     return prefix.writeShort(body.readableBytes()).writeBytes(body);
   }
 
@@ -53,7 +73,7 @@ public record Hello(
           "not a Quorate peer, or QUORATE_CLUSTER_SECRET is set on only one of the two nodes");
     }
     int version = input.getUnsignedShort(start + 4);
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != UNVERSIONED_FORMAT_VERSION) {
       throw new DecoderException(
           "the peer uses format version " + version + "; this release uses " + FORMAT_VERSION);
     }
@@ -73,7 +93,22 @@ public record Hello(
     long processId = body.readLong();
     int httpPort = body.readUnsignedShort();
     int peerPort = body.readUnsignedShort();
+    int clusterVersion = 1;
+    int supportedVersion = processId >>> 32 == PROCESS_ID_TAG ? 2 : 1;
+    if (version == FORMAT_VERSION) {
+      clusterVersion = body.readUnsignedShort();
+      supportedVersion = body.readUnsignedShort();
+    }
     InetSocketAddress address = InetSocketAddress.createUnresolved(body.toString(UTF_8), peerPort);
-    return new Hello(kind, senderId, receiverId, clusterId, processId, address, httpPort);
+    return new Hello(
+        kind,
+        senderId,
+        receiverId,
+        clusterId,
+        processId,
+        address,
+        httpPort,
+        clusterVersion,
+        supportedVersion);
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.server.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.NodeConfig;
+import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,7 +23,6 @@ import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +53,8 @@ public final class PeerEndpoint {
   private final PeerDirectory directory;
   private final LongSupplier clusterIdSupplier;
   private final @Nullable PeerTls tls;
-  private final long processId = new SecureRandom().nextLong();
+  private final long processId = Hello.createProcessId();
+  private final PeerVersions versions = new PeerVersions();
   private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
   private final Map<Integer, Throwable> connectionFailures = new ConcurrentHashMap<>();
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
@@ -69,6 +70,10 @@ public final class PeerEndpoint {
 
   public PeerDirectory getDirectory() {
     return directory;
+  }
+
+  public PeerVersions getVersions() {
+    return versions;
   }
 
   /** Returns why the latest attempt to open a channel to {@code peerId} failed, if it did. */
@@ -131,6 +136,7 @@ public final class PeerEndpoint {
           () -> {
             acceptor.initializer().accept(hello, channel);
             channel.writeAndFlush(reply.encode());
+            versions.addChannel(channel, hello);
           };
       channel
           .deregister()
@@ -213,6 +219,7 @@ public final class PeerEndpoint {
             throw new IllegalStateException(mismatch);
           }
           initializer.accept(reply, channel);
+          versions.addChannel(channel, reply);
           result.complete(channel);
         })
         .exceptionally(cause -> {
@@ -256,7 +263,9 @@ public final class PeerEndpoint {
         clusterIdSupplier.getAsLong(),
         processId,
         Objects.requireNonNull(config.cluster().get(config.nodeId())),
-        config.httpPort());
+        config.httpPort(),
+        versions.getClusterVersion().getNumber(),
+        ClusterVersion.NEWEST.getNumber());
   }
 
   private @Nullable String findMismatch(Hello hello) {
@@ -267,7 +276,7 @@ public final class PeerEndpoint {
     return isForeignCluster(hello)
         ? "node %d belongs to cluster %016x, and this node to cluster %016x"
             .formatted(hello.senderId(), hello.clusterId(), clusterIdSupplier.getAsLong())
-        : null;
+        : versions.findMismatch(hello);
   }
 
   boolean isForeignCluster(Hello hello) {

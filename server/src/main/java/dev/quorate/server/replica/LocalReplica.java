@@ -19,6 +19,7 @@ import dev.quorate.server.Version;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerStreams;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -46,6 +47,7 @@ public final class LocalReplica {
   private final PeerStreams streams;
   private final SnapshotTransfers snapshots;
   private final ReplicaDriver driver;
+  private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
 
   /**
    * Opens the storage. Closing {@code resources} stops the replica.
@@ -137,6 +139,15 @@ public final class LocalReplica {
     return endpoint;
   }
 
+  public ClusterVersion getClusterVersion() {
+    return endpoint.getVersions().getClusterVersion();
+  }
+
+  /** Returns what keeps a starting node from serving while the cluster version is being raised. */
+  public CompletableFuture<Void> getVersionBarrier() {
+    return versionBarrier;
+  }
+
   public PeerStreams getStreams() {
     return streams;
   }
@@ -202,7 +213,8 @@ public final class LocalReplica {
             .map(member -> describeMember(member, status))
             .toList(),
         takeover == null ? null : takeover.describe(),
-        Version.CURRENT);
+        Version.CURRENT,
+        getClusterVersion().getNumber());
   }
 
   private @Nullable String findWaitingReason(ReplicaStatus status) {
@@ -226,9 +238,10 @@ public final class LocalReplica {
     if (view.coordinatorId() == CoordinatorView.NO_COORDINATOR) {
       return "no coordinator is known";
     }
-    return view.coordinatorId() == config.nodeId() && view.localCoordinator() == null
-        ? "taking over"
-        : null;
+    if (view.coordinatorId() == config.nodeId() && view.localCoordinator() == null) {
+      return "taking over";
+    }
+    return versionBarrier.isDone() ? null : "waiting for the cluster version to be raised";
   }
 
   private @Nullable String describeMissingCoordinator(ReplicaStatus status) {
@@ -279,6 +292,9 @@ public final class LocalReplica {
             : peers.findHttpAddress(memberId),
         member.voter(),
         connected,
-        lagEvents);
+        lagEvents,
+        self
+            ? Integer.valueOf(ClusterVersion.NEWEST.getNumber())
+            : endpoint.getVersions().findSupportedVersion(memberId));
   }
 }

@@ -34,7 +34,8 @@ final class Login implements HandshakeListener {
   record Policy(
       @Nullable ScramVerifier superuserVerifier,
       ScramDecoys decoys,
-      ConnectionLimit connectionLimit) {}
+      ConnectionLimit connectionLimit,
+      CompletableFuture<?> versionBarrier) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 
@@ -69,6 +70,8 @@ final class Login implements HandshakeListener {
         .readCurrentData(
             channel.eventLoop(),
             reader -> Optional.ofNullable(execution.engine().getCatalog(reader).findRole(user)))
+        .thenCompose(
+            found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()))
         .handle((found, failure) -> {
           if (failure != null) {
             throw toRefusal(Errors.toSqlException(failure));

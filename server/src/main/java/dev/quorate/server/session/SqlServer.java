@@ -91,6 +91,10 @@ public final class SqlServer implements AutoCloseable {
     return new SqlServer(node, extensions);
   }
 
+  public SqlEngine getEngine() {
+    return services.execution().engine();
+  }
+
   /** Ends every session, and waits for their statements to stop. */
   @Override
   public void close() {
@@ -168,7 +172,8 @@ public final class SqlServer implements AutoCloseable {
                 ? null
                 : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
             new ScramDecoys(secrets.clusterSecret()),
-            new ConnectionLimit(config.maxConnections()));
+            new ConnectionLimit(config.maxConnections()),
+            node.getVersionBarrier());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.getEventLoopGroup())

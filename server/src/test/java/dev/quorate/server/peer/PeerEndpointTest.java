@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +14,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -92,24 +96,79 @@ class PeerEndpointTest {
   @Test
   void refusesAnUnknownFormatVersion() {
     ByteBuf hello =
-        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80).encode().setShort(4, 99);
+        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80, 2, 2)
+            .encode()
+            .setShort(4, 99);
     assertThatThrownBy(() -> Hello.decode(hello)).hasMessageContaining("format version 99");
   }
 
   @Test
   void refusesAnUnknownChannelKind() {
     ByteBuf hello =
-        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80).encode().setByte(8, 99);
+        new Hello(ChannelKind.LOG, 1, 2, 7, 9, endpoints.address(), 80, 2, 2)
+            .encode()
+            .setByte(8, 99);
     assertThatThrownBy(() -> Hello.decode(hello)).hasMessageContaining("channel of kind 99");
   }
 
-  private void startAcceptor(long clusterId, String secret) throws IOException {
+  @Test
+  void announcesItsVersionInTheFormatOfOlderReleases() {
+    ByteBuf encoded = createUnversionedHello(Hello.createProcessId()).encode();
+    assertThat(encoded.getShort(4)).isEqualTo((short) 1);
+    assertThat(Hello.decode(encoded).supportedVersion()).isEqualTo(2);
+    assertThat(Hello.decode(createUnversionedHello(9).encode()).supportedVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void disconnectsAndRefusesAnOlderReleaseOnceTheVersionIsRaised() throws Exception {
+    PeerVersions versions = startAcceptor(7, null).getVersions();
+    try (Socket socket = sendHello(createUnversionedHello(9))) {
+      accepted.get(10, SECONDS);
+      while (socket.getInputStream().available() == 0) {
+        Thread.sleep(1);
+      }
+      versions.setClusterVersion(ClusterVersion.V2);
+      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(1);
+    }
+    try (Socket socket = sendHello(createUnversionedHello(9))) {
+      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(2);
+    }
+    // A node of this release that has applied nothing yet is accepted.
+    PeerEndpoint emptyNode = endpoints.createEndpoint(3, 0, null);
+    openStreams(emptyNode, 1);
+    assertThat(emptyNode.getVersions().findSupportedVersion(1)).isEqualTo(2);
+  }
+
+  @Test
+  void refusesALaterClusterVersion() {
+    Hello hello = new Hello(ChannelKind.LOG, 2, 1, 7, 9, endpoints.address(), 80, 99, 99);
+    assertThat(new PeerVersions().findMismatch(Hello.decode(hello.encode())))
+        .contains("the cluster has version 99", "upgrade this node");
+  }
+
+  private Hello createUnversionedHello(long processId) {
+    return new Hello(ChannelKind.SNAPSHOT, 2, 1, 7, processId, endpoints.address(), 80, 1, 1);
+  }
+
+  private Socket sendHello(Hello hello) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), endpoints.address().getPort());
+    socket.setSoTimeout(20_000);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(hello.encode()));
+    return socket;
+  }
+
+  private static Hello readReplyUntilClosed(Socket socket) throws IOException {
+    return Hello.decode(Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes()));
+  }
+
+  private PeerEndpoint startAcceptor(long clusterId, String secret) throws IOException {
     PeerEndpoint endpoint = endpoints.createEndpoint(1, clusterId, secret);
     endpoint.setAcceptor(
         ChannelKind.SNAPSHOT,
         eventLoops,
         (_, channel) -> accepted.complete(new ChannelStreams(channel)));
     endpoint.startListening(eventLoops.next());
+    return endpoint;
   }
 
   private ChannelStreams openStreams(PeerEndpoint endpoint, int peerId) throws Exception {

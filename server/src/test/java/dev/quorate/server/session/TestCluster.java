@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.io.IOException;
@@ -45,6 +47,9 @@ final class TestCluster implements AutoCloseable {
               maxConnections,
               this::getNode));
     }
+    Transaction upgrade = database.begin(Isolation.READ_COMMITTED);
+    getNode(COORDINATOR).getEngine().raiseClusterVersion(upgrade);
+    upgrade.commit().join();
     announceCoordinator(COORDINATOR);
   }
 

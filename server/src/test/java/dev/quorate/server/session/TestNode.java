@@ -5,6 +5,8 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.TestPorts;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -79,6 +81,10 @@ final class TestNode implements NodeContext, AutoCloseable {
     server = SqlServer.start(this, List.of());
   }
 
+  SqlEngine getEngine() {
+    return server.getEngine();
+  }
+
   void setView(CoordinatorView newView) {
     view = newView;
     listener.accept(newView);
@@ -117,6 +123,16 @@ final class TestNode implements NodeContext, AutoCloseable {
   @Override
   public CoordinatorView getCoordinatorView() {
     return view;
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return ClusterVersion.NEWEST;
+  }
+
+  @Override
+  public CompletableFuture<?> getVersionBarrier() {
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -113,6 +115,21 @@ public final class Catalog {
 
   public Database getDatabase() {
     return get(Database.class, DATABASE_OID);
+  }
+
+  public ClusterVersion getClusterVersion() {
+    UpgradeState state = find(UpgradeState.class, UpgradeState.OID);
+    return state == null ? ClusterVersion.V1 : ClusterVersion.fromNumber(state.clusterVersion());
+  }
+
+  /** Refuses {@code feature} while a member may be unable to read what it would write. */
+  public void requireClusterVersion(ClusterVersion required, String feature) {
+    if (!getClusterVersion().isAtLeast(required)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s needs cluster version %d, and the cluster has version %d; upgrade every member first"
+              .formatted(feature, required.getNumber(), getClusterVersion().getNumber()));
+    }
   }
 
   public @Nullable Schema findSchema(String name) {

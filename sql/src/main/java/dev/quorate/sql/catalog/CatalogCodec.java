@@ -13,12 +13,14 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes catalog records as a format version, a kind and JSON. The JSON has the names of the
@@ -28,10 +30,13 @@ final class CatalogCodec {
   private static final int FORMAT_VERSION = 1;
 
   /**
-   * Adds {@link Index#deferral} and {@link DefaultPrivileges}. Only a record that needs it has this
-   * version, so that during a rolling upgrade older nodes read all others.
+   * Adds network types, {@link Index#deferral} and {@link DefaultPrivileges}. Only a record that
+   * needs it has this version, so that during a rolling upgrade older nodes read all others.
    */
   private static final int EXTENDED_FORMAT_VERSION = 2;
+
+  /** That of {@link UpgradeState}, so that releases without a cluster version read no catalog. */
+  private static final int VERSIONED_FORMAT_VERSION = 3;
 
   private static final int HEADER_LENGTH = 2;
 
@@ -46,7 +51,8 @@ final class CatalogCodec {
           Sequence.class,
           Comment[].class,
           Database.class,
-          DefaultPrivileges.class);
+          DefaultPrivileges.class,
+          UpgradeState.class);
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -61,11 +67,10 @@ final class CatalogCodec {
 
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    boolean isExtended =
-        record instanceof DefaultPrivileges
-            || (record instanceof Table table
-                && table.indexes().stream().anyMatch(index -> index.deferral() != null));
-    output.write(isExtended ? EXTENDED_FORMAT_VERSION : FORMAT_VERSION);
+    output.write(
+        record instanceof UpgradeState
+            ? VERSIONED_FORMAT_VERSION
+            : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
     output.write(KINDS.indexOf(record.getClass()));
     try {
       MAPPER.writeValue(output, record);
@@ -75,13 +80,36 @@ final class CatalogCodec {
     return output.toByteArray();
   }
 
+  /** Returns the feature of {@code record} that release 0.1.0 cannot decode, if it has one. */
+  static @Nullable String findExtendedFeature(Object record) {
+    return switch (record) {
+      case DefaultPrivileges _ -> "a default privilege";
+      case Relation relation
+          when relation.columns().stream().anyMatch(CatalogCodec::hasNetworkType) ->
+          "a network address type";
+      case Index index when index.deferral() != null -> "a deferrable unique constraint";
+      case Table table ->
+          table.indexes().stream()
+              .map(CatalogCodec::findExtendedFeature)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      default -> null;
+    };
+  }
+
+  private static boolean hasNetworkType(Column column) {
+    DataType type = column.type();
+    return (type.isArray() ? type.getElementType() : type).getCategory() == TypeCategory.NETWORK;
+  }
+
   static Class<?> getKind(byte[] encoded) {
-    if (encoded[0] < FORMAT_VERSION || encoded[0] > EXTENDED_FORMAT_VERSION) {
+    if (encoded[0] < FORMAT_VERSION || encoded[0] > VERSIONED_FORMAT_VERSION) {
       throw new IllegalStateException(
           "catalog format version is "
               + encoded[0]
               + "; expected at most "
-              + EXTENDED_FORMAT_VERSION);
+              + VERSIONED_FORMAT_VERSION);
     }
     return KINDS.get(encoded[1]);
   }

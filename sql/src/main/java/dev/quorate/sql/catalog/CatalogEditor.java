@@ -84,6 +84,7 @@ public final class CatalogEditor {
   public void put(CatalogObject object) {
     boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
+    requireReadableByAllMembers(object);
     store(object.oid(), object, isTemporary);
     if (changesType) {
       edit(false, Catalog::withRefreshedColumnTypes);
@@ -129,6 +130,20 @@ public final class CatalogEditor {
     if (hasTemporaryChanges) {
       publishTemporaryObjects();
       hasTemporaryChanges = false;
+    }
+  }
+
+  /**
+   * At {@link ClusterVersion#V1} a member may run 0.1.0, unless the catalog already has an object
+   * that it could not read.
+   */
+  private void requireReadableByAllMembers(CatalogObject object) {
+    String feature = CatalogCodec.findExtendedFeature(object);
+    if (feature != null
+        && permanent.getClusterVersion() == ClusterVersion.V1
+        && permanent.list(CatalogObject.class).stream()
+            .allMatch(stored -> CatalogCodec.findExtendedFeature(stored) == null)) {
+      permanent.requireClusterVersion(ClusterVersion.V2, feature);
     }
   }
 

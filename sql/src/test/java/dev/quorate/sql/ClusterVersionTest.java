@@ -1,0 +1,34 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.catalog.ClusterVersion;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterVersionTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE device (id int PRIMARY KEY, address inet)",
+        "ALTER TABLE host ADD networks cidr[]",
+        "CREATE VIEW address AS SELECT name::inet FROM host",
+        "CREATE INDEX ON host ((name::inet))",
+        "ALTER TABLE host ADD UNIQUE (name) DEFERRABLE",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC"
+      })
+  void refusesWhatAnOlderMemberCannotReadUntilTheVersionIsRaised(String statement) {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V1);
+        TestSession session = database.connect()) {
+      session.execute("CREATE TABLE host (id int PRIMARY KEY, name text)");
+      assertThat(session.getSqlState(statement)).isEqualTo("0A000");
+      database.raiseClusterVersion();
+      database.switchEngine();
+      assertThat(session.getSqlState(statement)).isEqualTo("00000");
+    }
+  }
+}

@@ -27,8 +27,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.core.BaseConnection;
 
@@ -155,6 +157,137 @@ class JdbcWrapperIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "setSchema",
+        "setTransactionIsolation",
+        "setSavepoint",
+        "setClientInfo",
+        "getSchema",
+        "close"
+      })
+  void poolLendsNoConnectionWithTheStateOfAFailedBorrower(String firstCall) throws Exception {
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(getUrl(cluster.getSqlAddresses().getFirst()));
+    config.setMaximumPoolSize(1);
+    config.setSchema("public");
+    try (HikariDataSource pool = new HikariDataSource(config)) {
+      try (Connection connection = pool.getConnection()) {
+        connection.setSchema("pg_catalog");
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        connection.setAutoCommit(false);
+        terminateSession(connection);
+        switch (firstCall) {
+          case "setSchema" -> connection.setSchema("information_schema");
+          case "setTransactionIsolation" ->
+              connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          case "setSavepoint" -> connection.setSavepoint();
+          case "setClientInfo" -> connection.setClientInfo("ApplicationName", "first");
+          case "getSchema" -> connection.getSchema();
+          default -> {}
+        }
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).isEqualTo("40001");
+      }
+
+      try (Connection connection = pool.getConnection()) {
+        assertThat(connection.getAutoCommit()).isTrue();
+        assertThat(connection.getSchema()).isEqualTo("public");
+        assertThat(connection.getTransactionIsolation())
+            .isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+        connection.createStatement().execute(INSERT);
+      }
+    }
+    try (Connection observer = cluster.connect(2)) {
+      assertThat(countItems(observer)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void setterDoesNotHideTheLossOfATransaction() throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().getFirst()))) {
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(INSERT);
+      terminateSession(connection);
+
+      connection.setSchema("public");
+
+      assertSqlState("40001", connection::commit);
+      // pgjdbc refuses this inside a transaction.
+      connection.setReadOnly(true);
+      assertThat(countItems(connection)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commit, pg_catalog", "rollback, public", "failed commit, public", "none, public"})
+  void schemaSurvivesAReconnectionOnlyIfItsTransactionCommitted(
+      String ending, String expectedSchema) throws Exception {
+    try (Connection connection = connect()) {
+      connection.setAutoCommit(false);
+      connection.setSchema("pg_catalog");
+      switch (ending) {
+        case "commit" -> connection.commit();
+        case "rollback" -> connection.rollback();
+        case "failed commit" -> {
+          assertSqlState("22012", () -> connection.createStatement().execute("SELECT 1 / 0"));
+          connection.commit();
+        }
+        default -> {}
+      }
+      breakSocket(connection);
+      connection.rollback();
+
+      assertThat(connection.getSchema()).isEqualTo(expectedSchema);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void writeToAPausedNodeTimesOut() throws Exception {
+    int victimId = cluster.waitForCoordinator() % 5 + 1;
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().get(victimId - 1)))) {
+      connection.setAutoCommit(false);
+      PreparedStatement batch = prepareLargeBatch(connection);
+      cluster.pause(victimId);
+      try {
+        assertSqlState("40001", batch::executeBatch);
+      } finally {
+        cluster.resume(victimId);
+      }
+    }
+  }
+
+  /**
+   * Returns a batch that exceeds the socket buffers, and each of whose statements locks all rows.
+   */
+  private static PreparedStatement prepareLargeBatch(Connection connection) throws SQLException {
+    PreparedStatement update =
+        connection.prepareStatement("UPDATE item SET value = length(?::bytea)");
+    update.setBytes(1, new byte[1 << 20]);
+    for (int index = 0; index < 32; index++) {
+      update.addBatch();
+    }
+    return update;
+  }
+
+  /** Sends the 57P01 of a node's restart to a session on node 1. */
+  private static void terminateSession(Connection connection) throws Exception {
+    int processId = connection.unwrap(BaseConnection.class).getBackendPID();
+    try (Connection administrator = cluster.connect(1);
+        PreparedStatement terminate =
+            administrator.prepareStatement(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ?")) {
+      terminate.setInt(1, processId);
+      while (terminate.executeQuery().next()) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
   @Test
   void batchIsNotSilentlyShortened() throws Exception {
     try (Connection connection = connect()) {
@@ -167,7 +300,13 @@ class JdbcWrapperIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SET statement_timeout = 5000", "BEGIN"})
+  @ValueSource(
+      strings = {
+        "SET statement_timeout = 5000",
+        "BEGIN",
+        "SELECT 1 INTO TEMP item",
+        "CREATE TABLE pg_temp.item (value integer)"
+      })
   void connectionWithStateFromSqlTextClosesInsteadOfReconnecting(String sql) throws Exception {
     try (Connection connection = connect()) {
       connection.createStatement().execute(sql);
@@ -182,16 +321,20 @@ class JdbcWrapperIT {
     executeDirectly(INSERT);
     try (Connection holder = cluster.connect(1);
         Connection waiter = connect();
-        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        Connection writer = connect();
+        ExecutorService executor = Executors.newCachedThreadPool()) {
       holder.setAutoCommit(false);
       holder.createStatement().execute("UPDATE item SET value = 2");
       Future<Integer> update =
           executor.submit(
               () -> waiter.createStatement().executeUpdate("UPDATE item SET value = 3"));
+      writer.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      Future<int[]> blockedWrite = executor.submit(prepareLargeBatch(writer)::executeBatch);
       Thread.sleep(2_500);
       holder.commit();
 
       assertThat(update.get()).isEqualTo(1);
+      assertThat(blockedWrite.get()).containsOnly(1);
     }
   }
 

@@ -2,12 +2,9 @@ package dev.quorate.jdbc;
 
 import dev.quorate.jdbc.NodeConnector.NodeConnection;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLClientInfoException;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,12 +17,12 @@ import org.postgresql.core.TransactionState;
  * time, though any may close or abort it.
  */
 final class ConnectionHandler implements Invocation.Handler {
+  private static final int MAX_SETTER_ATTEMPTS = 3;
+
   private final NodeConnector connector;
   private final Connection proxy = Invocation.createProxy(Connection.class, this);
 
-  /** The latest call of each setter, to repeat on the next physical connection. */
-  private final Map<String, Invocation> settings = new LinkedHashMap<>();
-
+  private final ConnectionSettings settings = new ConnectionSettings();
   private final AtomicInteger openStatementCount = new AtomicInteger();
   private volatile @Nullable NodeConnection node;
   private volatile boolean closed;
@@ -67,7 +64,7 @@ final class ConnectionHandler implements Invocation.Handler {
       }
       case "commit" -> commit();
       case "rollback" -> rollback(call);
-      case "setAutoCommit" -> setAutoCommit(Boolean.TRUE.equals(call.getFirstArgument()));
+      case "setAutoCommit" -> setAutoCommit(call);
       case "setNetworkTimeout" -> setNetworkTimeout(call);
       case "setClientInfo" -> setClientInfo(call);
       case "createStatement", "prepareStatement", "prepareCall" -> {
@@ -81,7 +78,10 @@ final class ConnectionHandler implements Invocation.Handler {
         return forward(call);
       }
       default -> {
-        return call.getName().startsWith("set") ? applySetting(call) : forward(call);
+        if (!call.getName().startsWith("set")) {
+          return forward(call);
+        }
+        applySetting(call);
       }
     }
     return null;
@@ -97,9 +97,7 @@ final class ConnectionHandler implements Invocation.Handler {
       }
       current = connector.connect();
       try {
-        for (Invocation setting : settings.values()) {
-          setting.invokeOn(current.connection());
-        }
+        settings.applyTo(current.connection());
         current.connection().setAutoCommit(autoCommit);
       } catch (SQLException e) {
         current.connection().close();
@@ -110,7 +108,7 @@ final class ConnectionHandler implements Invocation.Handler {
         current.connection().close();
       }
     }
-    throw new SQLException("the connection is closed", "08003");
+    throw SqlErrors.createClosed();
   }
 
   private void close(Invocation call) throws SQLException {
@@ -143,8 +141,7 @@ final class ConnectionHandler implements Invocation.Handler {
         && openStatementCount.get() == 0
         && !isInTransaction(current.connection())
         && current.hasNodeFailed()) {
-      node = null;
-      current.connection().abort(Runnable::run);
+      discardPhysical();
     }
   }
 
@@ -152,12 +149,41 @@ final class ConnectionHandler implements Invocation.Handler {
     openStatementCount.decrementAndGet();
   }
 
-  private @Nullable Object applySetting(Invocation call) throws SQLException {
-    forward(call);
-    String key = call.getName() + (call.arguments().length == 2 ? call.getFirstArgument() : "");
-    settings.remove(key);
-    settings.put(key, call);
-    return null;
+  private void applySetting(Invocation call) throws SQLException {
+    BaseConnection physical = invokeSetter(call);
+    settings.record(call, isInTransaction(physical) && !transactionLost);
+  }
+
+  /**
+   * Returns the physical connection on which {@code call} succeeded. A pool resets a connection by
+   * setters, and reuses it as it is after any error outside class 08, so a node's failure must not
+   * make a setter throw 40001.
+   */
+  private BaseConnection invokeSetter(Invocation call) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      BaseConnection physical = getPhysical();
+      boolean inTransaction = isInTransaction(physical);
+      try {
+        call.invokeOn(physical);
+        return physical;
+      } catch (SQLException e) {
+        if (closed || !(SqlErrors.isNodeFailure(e) || physical.isClosed())) {
+          throw e;
+        }
+        abandonTransaction(inTransaction);
+        if (attempt == MAX_SETTER_ATTEMPTS) {
+          throw closeAfterFailure(e);
+        }
+      }
+    }
+  }
+
+  /** Returns {@code failure}, with a next exception of class 08 for a pool to evict on. */
+  private SQLException closeAfterFailure(SQLException failure) throws SQLException {
+    closed = true;
+    discardPhysical();
+    failure.setNextException(SqlErrors.createClosed());
+    return failure;
   }
 
   /** The JDBC method declares only this subclass, so a proxy would wrap any other exception. */
@@ -181,11 +207,17 @@ final class ConnectionHandler implements Invocation.Handler {
     applySetting(new Invocation(call.method(), new Object[] {null, millis}));
   }
 
-  private void setAutoCommit(boolean enabled) throws SQLException {
+  /** A pool whose reset stops at a failed commit would lend the connection with autocommit off. */
+  private void setAutoCommit(Invocation call) throws SQLException {
+    boolean enabled = Boolean.TRUE.equals(call.getFirstArgument());
     if (enabled && !autoCommit) {
-      commit();
+      try {
+        commit();
+      } catch (SQLException e) {
+        throw closeAfterFailure(e);
+      }
     }
-    getPhysical().setAutoCommit(enabled);
+    invokeSetter(call);
     autoCommit = enabled;
   }
 
@@ -199,7 +231,8 @@ final class ConnectionHandler implements Invocation.Handler {
       BaseConnection physical, Invocation call, Statement statement, SqlKind kind)
       throws SQLException {
     checkTransactionNotLost();
-    hasSessionState |= kind == SqlKind.SESSION;
+    hasSessionState |=
+        kind == SqlKind.SESSION || (kind == SqlKind.CONTROL && settings.hasUncommitted());
     if (autoCommit && kind == SqlKind.WRITE && !isInTransaction(physical)) {
       return executeInOwnTransaction(physical, call, statement);
     }
@@ -218,15 +251,23 @@ final class ConnectionHandler implements Invocation.Handler {
       commit();
       return result;
     } finally {
+      restoreAutoCommit(physical);
       if (!statement.isClosed()) {
         statement.setFetchSize(fetchSize);
       }
+    }
+  }
+
+  /** A physical connection that stayed in manual commit mode would never commit later writes. */
+  private void restoreAutoCommit(BaseConnection physical) throws SQLException {
+    try {
       if (!physical.isClosed()) {
-        rollbackPhysical(physical);
-      }
-      if (!physical.isClosed()) {
+        physical.rollback();
         physical.setAutoCommit(true);
       }
+    } catch (SQLException e) {
+      // The statement's outcome is decided, and this error must not replace it.
+      disconnect();
     }
   }
 
@@ -249,14 +290,26 @@ final class ConnectionHandler implements Invocation.Handler {
   private void commit() throws SQLException {
     detectClosedPhysical();
     if (transactionLost) {
-      transactionLost = false;
+      endLostTransaction();
       throw SqlErrors.createRolledBack(null);
     }
     BaseConnection physical = getPhysical();
+    // COMMIT rolls back a transaction in which a statement has failed, and reports no error.
+    boolean canCommit = physical.getTransactionState() == TransactionState.OPEN;
+    boolean committed = false;
+    try {
+      commitPhysical(physical, canCommit);
+      committed = canCommit;
+    } finally {
+      settings.endTransaction(committed);
+    }
+  }
+
+  private void commitPhysical(BaseConnection physical, boolean canCommit) throws SQLException {
     String transactionId = null;
     try {
-      if (physical.getTransactionState() == TransactionState.OPEN) {
-        transactionId = readTransactionId(physical);
+      if (canCommit) {
+        transactionId = NodeConnector.readTransactionId(physical);
       }
       physical.commit();
     } catch (SQLException e) {
@@ -278,22 +331,14 @@ final class ConnectionHandler implements Invocation.Handler {
     }
   }
 
-  private static @Nullable String readTransactionId(BaseConnection physical) throws SQLException {
-    try (PreparedStatement query =
-            physical.prepareStatement("SELECT pg_current_xact_id_if_assigned()");
-        ResultSet rows = query.executeQuery()) {
-      rows.next();
-      return rows.getString(1);
-    }
-  }
-
   private void rollback(Invocation call) throws SQLException {
     detectClosedPhysical();
     if (call.arguments().length > 0) {
       checkTransactionNotLost();
+      hasSessionState |= settings.hasUncommitted();
       forward(call);
     } else if (transactionLost) {
-      transactionLost = false;
+      endLostTransaction();
     } else if (node != null || closed || autoCommit) {
       rollbackPhysical(getPhysical());
     }
@@ -308,6 +353,16 @@ final class ConnectionHandler implements Invocation.Handler {
         throw e;
       }
       disconnect();
+    }
+    settings.endTransaction(false);
+  }
+
+  /** Setters and metadata queries since the loss may have begun another physical transaction. */
+  private void endLostTransaction() throws SQLException {
+    transactionLost = false;
+    NodeConnection current = node;
+    if (current != null && isInTransaction(current.connection())) {
+      discardPhysical();
     }
   }
 
@@ -337,6 +392,7 @@ final class ConnectionHandler implements Invocation.Handler {
 
   private void abandonTransaction(boolean inTransaction) throws SQLException {
     disconnect();
+    settings.endTransaction(false);
     if (inTransaction && autoCommit) {
       // A block that the SQL text BEGIN opened must not continue as separate transactions.
       closed = true;
@@ -347,12 +403,19 @@ final class ConnectionHandler implements Invocation.Handler {
 
   private void disconnect() throws SQLException {
     NodeConnection current = node;
+    if (current != null) {
+      NodeConnector.recordFailure(current.address());
+    }
+    discardPhysical();
+  }
+
+  private void discardPhysical() throws SQLException {
+    NodeConnection current = node;
     node = null;
     if (hasSessionState) {
       closed = true;
     }
     if (current != null) {
-      NodeConnector.recordFailure(current.address());
       current.connection().abort(Runnable::run);
     }
   }

@@ -19,6 +19,10 @@ final class SqlErrors {
         || state.equals("57P03");
   }
 
+  static SQLException createClosed() {
+    return new SQLException("the connection is closed", "08003");
+  }
+
   static SQLException createRolledBack(@Nullable SQLException cause) {
     return new SQLTransactionRollbackException(
         "the connection's node failed; the transaction did not and will not commit, so retry it",

@@ -25,9 +25,14 @@ enum SqlKind {
       Pattern.compile("(?:[\\s(]|--[^\\r\\n]*+|/\\*[^*]*+(?<!/)\\*/)*+(\\w*+)\\s*+(\\w*+)");
   private static final Pattern SESSION_STATE =
       Pattern.compile(
-          "\\b(?:set_config|pg_(?:try_)?advisory_lock\\w*+|temp(?:orary)?\\s++(?:table|view|sequence))\\b",
+          "\\b(?:set_config|pg_(?:try_)?advisory_lock\\w*+|pg_temp|"
+              + "temp(?:orary)?\\s++(?:table|view|sequence))\\b",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern INTO = Pattern.compile("\\binto\\b", Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern INTO_TEMPORARY =
+      Pattern.compile(
+          "\\binto\\s++(?:(?:local|global)\\s++)?temp(?:orary)?\\b", Pattern.CASE_INSENSITIVE);
 
   static SqlKind classify(String sql) throws SQLException {
     if (SESSION_STATE.matcher(sql).find()) {
@@ -53,9 +58,10 @@ enum SqlKind {
       return READ;
     }
     return switch (words.group(1).toLowerCase(Locale.ROOT)) {
-      case "select" -> INTO.matcher(sql).find() ? WRITE : READ;
+      case "select" -> INTO.matcher(sql).find() ? classifyQueryWithTarget(sql) : READ;
+      case "with" -> classifyQueryWithTarget(sql);
       case "show", "values", "table" -> READ;
-      case "insert", "update", "delete", "merge", "with", "truncate" -> WRITE;
+      case "insert", "update", "delete", "merge", "truncate" -> WRITE;
       // Some DDL cannot run in a transaction block, so it is never wrapped in one.
       case "create",
           "alter",
@@ -79,5 +85,9 @@ enum SqlKind {
       case "set" -> words.group(2).matches("(?i)local|transaction|constraints") ? READ : SESSION;
       default -> SESSION;
     };
+  }
+
+  private static SqlKind classifyQueryWithTarget(String sql) {
+    return INTO_TEMPORARY.matcher(sql).find() ? SESSION : WRITE;
   }
 }

@@ -106,6 +106,11 @@
         <version>1.18.0</version>
       </dependency>
       <dependency>
+        <groupId>com.ongres.stringprep</groupId>
+        <artifactId>stringprep</artifactId>
+        <version>2.4</version>
+      </dependency>
+      <dependency>
         <groupId>com.ongres.scram</groupId>
         <artifactId>scram-common</artifactId>
         <version>3.4</version>

@@ -2,17 +2,20 @@ package dev.quorate.sql.ddl;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
 import dev.quorate.sql.error.SqlException;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** Derives what the catalog stores of a password. The password itself never reaches the log. */
 public final class PasswordVerifiers {
   private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
+  private static final int KEY_BITS = 256;
   private static final String KEY = "[A-Za-z0-9+/]{43}=";
   private static final Pattern VERIFIER =
       Pattern.compile(
@@ -33,13 +36,7 @@ public final class PasswordVerifiers {
       throw SqlException.unsupported("an MD5 password");
     }
     byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            ITERATION_COUNT);
+    byte[] salted = deriveSaltedPassword(SaslPrep.preparePassword(password), salt);
     Base64.Encoder base64 = Base64.getEncoder();
     return "%s$%d:%s$%s:%s"
         .formatted(
@@ -49,5 +46,16 @@ public final class PasswordVerifiers {
             base64.encodeToString(
                 ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted))),
             base64.encodeToString(ScramFunctions.serverKey(MECHANISM, salted)));
+  }
+
+  /** The SCRAM library derives this only after a preparation of its own. */
+  private static byte[] deriveSaltedPassword(String prepared, byte[] salt) {
+    try {
+      return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+          .generateSecret(new PBEKeySpec(prepared.toCharArray(), salt, ITERATION_COUNT, KEY_BITS))
+          .getEncoded();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK lacks PBKDF2WithHmacSHA256", e);
+    }
   }
 }

@@ -1,15 +1,20 @@
 package dev.quorate.cli.local;
 
 import dev.quorate.server.NodeConfig;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options of every command that opens SQL sessions. The defaults are the local cluster's. */
 public abstract class ConnectionOptions {
@@ -31,6 +36,25 @@ public abstract class ConnectionOptions {
   @Option(names = "--database", description = "Database name.")
   String database = "quorate";
 
+  @Option(
+      names = "--sslmode",
+      paramLabel = "MODE",
+      defaultValue = "${env:QUORATE_SSLMODE}",
+      showDefaultValue = Visibility.NEVER,
+      converter = SslModeConverter.class,
+      description =
+          "disable, require, verify-ca or verify-full. Default: QUORATE_SSLMODE, or verify-full with"
+              + " --sslrootcert, or require with a password.")
+  @Nullable String sslMode;
+
+  @Option(
+      names = "--sslrootcert",
+      paramLabel = "FILE",
+      defaultValue = "${env:QUORATE_SSLROOTCERT}",
+      showDefaultValue = Visibility.NEVER,
+      description = "PEM certificates of the authorities to trust. Default: QUORATE_SSLROOTCERT.")
+  @Nullable Path rootCertificateFile;
+
   private final String applicationName;
 
   protected ConnectionOptions(String applicationName) {
@@ -39,28 +63,70 @@ public abstract class ConnectionOptions {
 
   protected Connection connect(
       String scheme, String addresses, Map<String, String> driverProperties) throws SQLException {
+    return connect(
+        scheme, addresses, driverProperties, NodeConfig.Secrets.readPassword(System.getenv()));
+  }
+
+  Connection connect(
+      String scheme,
+      String addresses,
+      Map<String, String> driverProperties,
+      @Nullable String password)
+      throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty("PGDBNAME", database);
     properties.setProperty("ApplicationName", applicationName);
-    String password = NodeConfig.Secrets.readPassword(System.getenv());
-    if (password != null) {
-      properties.setProperty("password", password);
-    }
     properties.putAll(driverProperties);
+    addSecurityProperties(properties, password);
     try {
       return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
     } catch (SQLException e) {
-      boolean lacksPassword =
-          password == null && PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState());
+      String hint =
+          password == null
+              ? " Set QUORATE_PASSWORD or QUORATE_PASSWORD_FILE."
+              : " With QUORATE_PASSWORD, the node must offer TLS and ask for that password.";
+      boolean isRejected = PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState());
       throw new SQLException(
-          "no SQL session on "
-              + addresses
-              + ": "
-              + e.getMessage()
-              + (lacksPassword ? " Set QUORATE_PASSWORD or QUORATE_PASSWORD_FILE." : ""),
+          "no SQL session on " + addresses + ": " + e.getMessage() + (isRejected ? hint : ""),
           e.getSQLState(),
           e);
+    }
+  }
+
+  /**
+   * The password is used for SCRAM only, so no server receives it. Channel binding proves that the
+   * TLS connection ends at a server that has the password's verifier, whatever its certificate.
+   */
+  private void addSecurityProperties(Properties properties, @Nullable String password) {
+    String defaultMode = password == null ? "prefer" : "require";
+    if (rootCertificateFile != null) {
+      properties.putIfAbsent("sslrootcert", rootCertificateFile.toString());
+      defaultMode = "verify-full";
+    }
+    properties.putIfAbsent("sslmode", Objects.requireNonNullElse(sslMode, defaultMode));
+    if (password != null) {
+      properties.putIfAbsent("password", password);
+    }
+    // Without "none", pgjdbc would answer any request with a password from ~/.pgpass.
+    boolean hasPassword = properties.containsKey("password");
+    properties.putIfAbsent("requireAuth", hasPassword ? "scram-sha-256" : "none");
+    if (hasPassword && !properties.getProperty("sslmode").equals("disable")) {
+      properties.putIfAbsent("channelBinding", "require");
+    }
+  }
+
+  /** Refuses the modes that fall back to an unencrypted connection. */
+  static final class SslModeConverter implements ITypeConverter<String> {
+    private static final List<String> MODES =
+        List.of("disable", "require", "verify-ca", "verify-full");
+
+    @Override
+    public String convert(String text) {
+      if (!MODES.contains(text)) {
+        throw new TypeConversionException("'" + text + "' is not one of " + MODES);
+      }
+      return text;
     }
   }
 }

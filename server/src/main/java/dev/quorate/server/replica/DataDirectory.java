@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -38,15 +41,22 @@ public final class DataDirectory implements Closeable {
   }
 
   /**
-   * Locks {@code root}, which is created, for its owner only, if it does not exist. A directory of
-   * unrelated files is refused unchanged, since a node deletes files in its data directory.
+   * Locks {@code root}, which is created if it does not exist, and restricts it to its owner. A
+   * directory of unrelated files is refused unchanged, since a node deletes files in its data
+   * directory.
    */
   public static DataDirectory open(Path root) throws IOException {
     if (!Files.exists(root)) {
       DurableFiles.createDirectory(root);
-      Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     }
     checkContents(root);
+    // The entries are restricted too, because the root of a mounted volume may have another owner.
+    restrictToOwner(root);
+    for (String name : listEntryNames(root)) {
+      if (ENTRY_NAMES.contains(name)) {
+        restrictToOwner(root.resolve(name));
+      }
+    }
     FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
     try {
       if (channel.tryLock() != null) {
@@ -58,6 +68,17 @@ public final class DataDirectory implements Closeable {
     }
     channel.close();
     throw new IOException(root + " is in use by another process");
+  }
+
+  private static void restrictToOwner(Path path) throws IOException {
+    try {
+      Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(path));
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(path, permissions);
+      }
+    } catch (FileSystemException e) {
+      LOGGER.warn("cannot restrict {} to its owner: {}", path, e.toString());
+    }
   }
 
   /** Omits {@code lost+found}, so that the root of a new file system counts as empty. */

@@ -7,6 +7,7 @@ import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,22 @@ class DataDirectoryTest {
     for (String path : paths.split(" ", -1)) {
       Files.createDirectories(root.resolve(path).getParent());
       Files.createFile(root.resolve(path));
+    }
+  }
+
+  @Test
+  void restrictsAnExistingDirectoryToItsOwner(@TempDir Path existing) throws IOException {
+    DataDirectory.open(existing).close();
+    List<Path> paths = List.of(existing, Files.createDirectory(existing.resolve("rows")));
+    for (Path path : paths) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    DataDirectory.open(existing).close();
+
+    for (Path path : paths) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .isEqualTo("rwx------");
     }
   }
 }

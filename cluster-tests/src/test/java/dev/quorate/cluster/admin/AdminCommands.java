@@ -3,6 +3,8 @@ package dev.quorate.cluster.admin;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -47,5 +49,13 @@ final class AdminCommands {
       throws IOException, InterruptedException {
     int coordinatorId = cluster.waitForCoordinator();
     return cluster.getRunningNodeIds().stream().filter(nodeId -> nodeId != coordinatorId).toList();
+  }
+
+  static String readLog(LocalCluster cluster, int nodeId) {
+    try {
+      return Files.readString(cluster.getLogFile(nodeId));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,15 +1,20 @@
 package dev.quorate.cluster.admin;
 
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
 import dev.quorate.server.Node;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.storage.log.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,19 +24,7 @@ class DiskErrorIT {
 
   @Test
   void haltsAtAFailedSyncAndWaitsOutFullDisks() throws Exception {
-    String library = directory.resolve("disk_errors.so").toString();
-    CommandResult.run(
-            new ProcessBuilder(
-                "cc",
-                "-shared",
-                "-fPIC",
-                "-o",
-                library,
-                "src/test/resources/admin/disk_errors.c",
-                "-ldl"))
-        .assertSuccess();
-    try (LocalCluster cluster =
-            AdminCommands.createBuilder(directory).environment("LD_PRELOAD", library).start();
+    try (LocalCluster cluster = startCluster();
         PairWriters writers = new PairWriters(cluster, List.of(1, 2, 3))) {
       int failedId = cluster.waitForCoordinator();
       Process process = cluster.getProcess(failedId);
@@ -56,6 +49,63 @@ class DiskErrorIT {
       runCommand(cluster, "verify").assertSuccess();
       PairWriters.assertStored(cluster, failedId, writers.getAcknowledgedIds());
     }
+  }
+
+  @Test
+  void repairsUnreadableSectorsFromPeers() throws Exception {
+    try (LocalCluster cluster = startCluster()) {
+      runSql(
+          cluster,
+          1,
+          "CREATE TABLE item (id int PRIMARY KEY, label text);"
+              + " INSERT INTO item SELECT n, md5(n::text) FROM generate_series(1, 20000) AS n");
+      cluster.waitUntilCaughtUp();
+
+      restartWithUnreadableSector(cluster, "log", ".log");
+      waitForRepair(cluster, "the log is damaged");
+
+      restartWithUnreadableSector(cluster, "rows/1", ".sst");
+      assertThatThrownBy(() -> runSql(cluster, 3, "SELECT max(label) FROM item"))
+          .isInstanceOf(SQLException.class);
+      waitForRepair(cluster, "rebuilding the rows from peers");
+    }
+  }
+
+  /** Damages the first file in {@code subdirectory} of node 3 whose name ends in {@code suffix}. */
+  private void restartWithUnreadableSector(LocalCluster cluster, String subdirectory, String suffix)
+      throws Exception {
+    cluster.stop(3);
+    Path file =
+        DurableFiles.listDirectory(cluster.getDataDirectory(3).resolve(subdirectory)).stream()
+            .filter(entry -> entry.toString().endsWith(suffix))
+            .findFirst()
+            .orElseThrow();
+    Path marker = directory.resolve("node3.unreadable");
+    Files.deleteIfExists(marker);
+    Files.createLink(marker, file);
+    cluster.start(3);
+    cluster.waitUntilCaughtUp();
+  }
+
+  private static void waitForRepair(LocalCluster cluster, String message) throws Exception {
+    waitUntil(() -> AdminCommands.readLog(cluster, 3).contains(message));
+    cluster.waitUntilCaughtUp();
+    runCommand(cluster, "verify").assertSuccess();
+  }
+
+  private LocalCluster startCluster() throws IOException, InterruptedException {
+    String library = directory.resolve("disk_errors.so").toString();
+    CommandResult.run(
+            new ProcessBuilder(
+                "cc",
+                "-shared",
+                "-fPIC",
+                "-o",
+                library,
+                "src/test/resources/admin/disk_errors.c",
+                "-ldl"))
+        .assertSuccess();
+    return AdminCommands.createBuilder(directory).environment("LD_PRELOAD", library).start();
   }
 
   private static long countNodesWithoutSpace(LocalCluster cluster) {

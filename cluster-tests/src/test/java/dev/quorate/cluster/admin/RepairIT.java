@@ -11,8 +11,6 @@ import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -97,16 +95,8 @@ class RepairIT {
   }
 
   private static void waitForRebuild(LocalCluster cluster, String reason) throws Exception {
-    waitUntil(() -> readLog(cluster).contains(reason));
+    waitUntil(() -> AdminCommands.readLog(cluster, 3).contains(reason));
     cluster.waitUntilCaughtUp();
     runCommand(cluster, "verify").assertSuccess();
-  }
-
-  private static String readLog(LocalCluster cluster) {
-    try {
-      return Files.readString(cluster.getLogFile(3));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -77,6 +77,13 @@ final class EventCache {
     clear(oldFirstLsn, firstLsn);
   }
 
+  /** Empties the cache, which continues at {@code lsn}. */
+  void skipTo(long lsn) {
+    clear(firstLsn, nextLsn);
+    firstLsn = lsn;
+    nextLsn = lsn;
+  }
+
   void truncateAfter(long lsn) {
     endOffset -= getBytesFrom(lsn + 1);
     clear(Math.max(lsn + 1, firstLsn), nextLsn);

@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.LogRange;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.ReplicaStatus.Takeover;
 import dev.quorate.replication.SnapshotDescriptor;
@@ -54,11 +55,7 @@ final class LogIndex {
     long lsn = event.getLsn();
     terms.append(event.getTerm(), lsn);
     cache.add(event);
-    if (endOffset >= nextSampleOffset) {
-      lsnsByOffset.put(endOffset, lsn);
-      nextSampleOffset = endOffset + sampleIntervalBytes;
-    }
-    endOffset += event.getEncodedSize();
+    addBytes(lsn, event.getEncodedSize());
     transactions.releaseThrough(lsn - maxUndoEventCount);
     boolean inTable = lsn >= transactions.getStartLsn();
     switch (event.getStatus()) {
@@ -80,6 +77,21 @@ final class LogIndex {
         }
       }
     }
+  }
+
+  /** Appends events that precede the store's replay LSN, and so matter only to laggards. */
+  void append(LogRange range) {
+    terms.append(range);
+    cache.skipTo(range.lastLsn() + 1);
+    addBytes(range.firstLsn(), range.sizeBytes());
+  }
+
+  private void addBytes(long lsn, long bytes) {
+    if (endOffset >= nextSampleOffset) {
+      lsnsByOffset.put(endOffset, lsn);
+      nextSampleOffset = endOffset + sampleIntervalBytes;
+    }
+    endOffset += bytes;
   }
 
   void truncateAfter(long lsn) {

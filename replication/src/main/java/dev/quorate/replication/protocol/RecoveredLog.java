@@ -2,6 +2,7 @@ package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.LogRange;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.SnapshotDescriptor;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,17 @@ public final class RecoveredLog {
     }
     index.append(event);
     index.cache.evict(Long.MAX_VALUE, settings.retainedCacheBytes());
+  }
+
+  /** Adds the next events without reading them. They must precede the store's replay LSN. */
+  public void add(LogRange range) {
+    if (range.lastLsn() >= store.replayLsn()) {
+      throw new IllegalArgumentException(range + " reaches replayLsn " + store.replayLsn());
+    }
+    if (index == null) {
+      index = new LogIndex(new LogPosition(range.term(), range.firstLsn() - 1), store, settings);
+    }
+    index.append(range);
   }
 
   /** Where the term before the first event is unknown, that event itself becomes the base. */

@@ -1,6 +1,7 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.LogRange;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -73,6 +74,12 @@ final class TermIndex {
       lastTerm = term;
     }
     lastLsn = lsn;
+  }
+
+  /** Extends the last term through {@code range}. */
+  void append(LogRange range) {
+    append(range.term(), range.firstLsn());
+    lastLsn = range.lastLsn();
   }
 
   void truncateAfter(long lsn) {

@@ -8,6 +8,7 @@ import dev.quorate.storage.log.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
@@ -111,13 +112,21 @@ public final class DataDirectory implements Closeable {
   /** Refuses another node's directory, whose votes and log this node would take for its own. */
   public void claimForNode(int nodeId) throws IOException {
     Path file = root.resolve(NODE_FILE);
-    String owner = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+    String owner = Files.exists(file) ? readText(file).strip() : "";
     if (!owner.matches("[0-9]+")) {
       Path temporaryFile = Files.writeString(root.resolve(NODE_FILE + ".tmp"), nodeId + "\n");
       DurableFiles.syncPath(temporaryFile);
       DurableFiles.renameDurably(temporaryFile, file);
     } else if (!owner.equals(Integer.toString(nodeId))) {
       throw new IOException(root + " belongs to node " + owner + ", but --node-id is " + nodeId);
+    }
+  }
+
+  private static String readText(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(channel.size()));
+      DurableFiles.readOrZeroFill(channel, contents, 0);
+      return new String(contents.array(), ISO_8859_1);
     }
   }
 

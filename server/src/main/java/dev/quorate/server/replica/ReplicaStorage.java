@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogRange;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.protocol.RecoveredLog;
@@ -61,9 +62,15 @@ record ReplicaStorage(
     RecoveredLog recovered =
         new RecoveredLog(database.getAppliedState().toDescriptor(), config.replicaSettings());
     for (long lsn = log.getFirstLsn(); lsn <= log.getLastLsn(); ) {
-      List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
-      events.forEach(recovered::add);
-      lsn = events.getLast().getLsn() + 1;
+      LogRange range = log.findUnverifiedRange(lsn);
+      if (range != null) {
+        recovered.add(range);
+        lsn = range.lastLsn() + 1;
+      } else {
+        List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
+        events.forEach(recovered::add);
+        lsn = events.getLast().getLsn() + 1;
+      }
     }
     return recovered;
   }

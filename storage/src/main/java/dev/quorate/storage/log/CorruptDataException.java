@@ -2,7 +2,7 @@ package dev.quorate.storage.log;
 
 import java.io.IOException;
 
-/** Stored bytes fail their checksum, although they were synced. */
+/** Stored bytes fail their checksum or cannot be read, although they were synced. */
 public final class CorruptDataException extends IOException {
   private static final long serialVersionUID = 1;
 

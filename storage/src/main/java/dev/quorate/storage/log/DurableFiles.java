@@ -3,6 +3,7 @@ package dev.quorate.storage.log;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 
 /** File operations that are complete, or durable, when they return. */
 public final class DurableFiles {
+  static final int PAGE_BYTES = 4096;
+
   private DurableFiles() {}
 
   public static void writeFully(FileChannel channel, ByteBuffer source, long offset)
@@ -34,6 +37,36 @@ public final class DurableFiles {
       offset += byteCount;
     }
     return target.flip();
+  }
+
+  /**
+   * Fills {@code target}, whose position is 0, with zeros for each page that the disk fails to
+   * read. An unreadable sector then fails the caller's checksum, and is repaired as corruption is.
+   *
+   * @return false if a page was unreadable
+   */
+  public static boolean readOrZeroFill(FileChannel channel, ByteBuffer target, long offset)
+      throws IOException {
+    boolean readable = tryRead(channel, target.duplicate(), offset);
+    for (int start = 0, size; !readable && start < target.limit(); start += size) {
+      size = (int) Math.min(target.limit() - start, PAGE_BYTES - (offset + start) % PAGE_BYTES);
+      if (!tryRead(channel, target.slice(start, size), offset + start)) {
+        target.put(start, new byte[size]);
+      }
+    }
+    return readable;
+  }
+
+  private static boolean tryRead(FileChannel channel, ByteBuffer target, long offset)
+      throws IOException {
+    try {
+      readFully(channel, target, offset);
+      return true;
+    } catch (EOFException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Syncs a file or a directory. */

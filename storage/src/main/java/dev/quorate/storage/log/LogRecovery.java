@@ -19,11 +19,17 @@ import org.jspecify.annotations.Nullable;
  * file until {@link #repairFiles}.
  */
 final class LogRecovery {
+  /**
+   * Of the segments that only laggards need, this many are read, and those in which a term begins.
+   * Of the others only the header is read, so a long log does not delay a start.
+   */
+  private static final int VERIFIED_UNNEEDED_SEGMENT_COUNT = 8;
+
   private final Path directory;
   private final Deque<Segment> segments = new ArrayDeque<>();
   private final List<Path> spareFiles = new ArrayList<>();
   private final List<Path> discardedFiles = new ArrayList<>();
-  private ByteBuffer contents = ByteBuffer.allocate(0);
+  private int unneededSegmentCount;
   private long nextSequence;
   private @Nullable String damage;
 
@@ -66,11 +72,20 @@ final class LogRecovery {
 
   /** Returns false if {@code segment} and all older ones are neither usable nor needed. */
   private boolean prependSegment(Segment segment, long baseLsn) throws IOException {
-    readContents(segment.getFile());
-    segment.indexFrames(contents);
     Segment next = segments.peekFirst();
+    if (next != null
+        && next.getFirstLsn() <= baseLsn
+        && ++unneededSegmentCount > VERIFIED_UNNEEDED_SEGMENT_COUNT
+        && segment.getHeader().previousTerm() == next.getHeader().previousTerm()) {
+      segment.deferIndexing(next.getFirstLsn() - 1);
+      segments.addFirst(segment);
+      return true;
+    }
+    ByteBuffer contents = segment.indexFrames();
     if (next == null) {
-      if (Frame.hasSuccessor(contents, segment.getHeader().nonce())) {
+      if (segment.hasUnreadablePage()) {
+        damage = "unreadable page in " + segment.getFile();
+      } else if (Frame.hasSuccessor(contents, segment.getHeader().nonce())) {
         damage = "invalid frame after LSN " + segment.getLastLsn() + " in " + segment.getFile();
       }
     } else if (segment.getTerm(next.getFirstLsn() - 1) != next.getHeader().previousTerm()) {
@@ -97,16 +112,6 @@ final class LogRecovery {
   private void discardSegments() {
     segments.forEach(segment -> discardedFiles.add(segment.getFile()));
     segments.clear();
-  }
-
-  private void readContents(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      int size = Math.toIntExact(channel.size());
-      if (contents.capacity() < size) {
-        contents = ByteBuffer.allocate(size);
-      }
-      DurableFiles.readFully(channel, contents.clear().limit(size), 0);
-    }
   }
 
   /** Returns a description of the synced events that were lost, or null if none were. */

@@ -58,8 +58,8 @@ public final class RecordFile implements Closeable {
    */
   public byte[] readRecord() throws IOException {
     for (long copy = 0; copy < COPY_COUNT && channel.size() >= (copy + 1) * COPY_BYTES; copy++) {
-      ByteBuffer bytes =
-          DurableFiles.readFully(channel, ByteBuffer.allocate(COPY_BYTES), copy * COPY_BYTES);
+      ByteBuffer bytes = ByteBuffer.allocate(COPY_BYTES);
+      DurableFiles.readOrZeroFill(channel, bytes, copy * COPY_BYTES);
       int checksum = bytes.getInt();
       int version = bytes.getInt();
       int size = bytes.getInt();

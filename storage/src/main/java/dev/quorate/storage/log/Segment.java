@@ -6,11 +6,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One segment file and a sparse index of its synced frames. One thread adds; any thread reads. */
 final class Segment {
@@ -18,20 +19,29 @@ final class Segment {
 
   private final Path file;
   private final SegmentHeader header;
-  private final NavigableMap<Long, Integer> offsetsByLsn = new TreeMap<>();
   private final NavigableMap<Long, Long> termsByFirstLsn = new TreeMap<>();
-  private int lastIndexedOffset = SegmentHeader.BYTES;
+
+  /** The first LSN and the offset of each indexed frame. Arrays, since a log has many segments. */
+  private long[] indexedLsns;
+
+  private int[] indexedOffsets = {SegmentHeader.BYTES};
   private int lastFrameOffset = SegmentHeader.BYTES;
   private int endOffset = SegmentHeader.BYTES;
   private long lastLsn;
   private long lastTerm;
+
+  /** Whether the first read builds the index, as {@code indexedCopy}. */
+  private boolean deferred;
+
+  private volatile @Nullable Segment indexedCopy;
+  private volatile boolean unreadable;
 
   Segment(Path file, SegmentHeader header) {
     this.file = file;
     this.header = header;
     lastLsn = header.firstLsn() - 1;
     lastTerm = header.previousTerm();
-    offsetsByLsn.put(header.firstLsn(), SegmentHeader.BYTES);
+    indexedLsns = new long[] {header.firstLsn()};
     termsByFirstLsn.put(lastLsn, lastTerm);
   }
 
@@ -66,10 +76,20 @@ final class Segment {
     return entry == null || lsn > lastLsn ? -1 : entry.getValue();
   }
 
+  /** Returns whether the disk has failed a read of this file, which is then not recycled. */
+  boolean hasUnreadablePage() {
+    Segment copy = indexedCopy;
+    return unreadable || (copy != null && copy.unreadable);
+  }
+
   synchronized void addFrame(int size, long term, int eventCount) {
-    if (endOffset - lastIndexedOffset >= INDEX_INTERVAL_BYTES) {
-      offsetsByLsn.put(lastLsn + 1, endOffset);
-      lastIndexedOffset = endOffset;
+    int entryCount = indexedLsns.length;
+    if (endOffset - indexedOffsets[entryCount - 1] >= INDEX_INTERVAL_BYTES
+        && lastLsn >= indexedLsns[entryCount - 1]) {
+      indexedLsns = Arrays.copyOf(indexedLsns, entryCount + 1);
+      indexedOffsets = Arrays.copyOf(indexedOffsets, entryCount + 1);
+      indexedLsns[entryCount] = lastLsn + 1;
+      indexedOffsets[entryCount] = endOffset;
     }
     if (eventCount > 0 && term != lastTerm) {
       termsByFirstLsn.put(lastLsn + 1, term);
@@ -80,40 +100,64 @@ final class Segment {
     lastLsn += eventCount;
   }
 
-  /** Indexes the valid frames of {@code contents}, and leaves its position after the last. */
-  void indexFrames(ByteBuffer contents) {
-    contents.position(SegmentHeader.BYTES);
+  /** Indexes the valid frames, and returns the file's contents, positioned after the last one. */
+  ByteBuffer indexFrames() throws IOException {
+    ByteBuffer contents;
+    try (FileChannel channel = FileChannel.open(file)) {
+      contents = readRange(channel, 0, Math.toIntExact(channel.size()));
+    }
+    contents.position(Math.min(SegmentHeader.BYTES, contents.limit()));
     for (Frame frame; (frame = Frame.decode(contents, header.nonce())) != null; ) {
       addFrame(contents.position() - getEndOffset(), frame.term(), frame.eventCount());
     }
+    return contents;
+  }
+
+  /**
+   * Records, without reading the file, that it holds the events up to {@code lsn}, all of the
+   * header's previous term. Damage is then found by the read that meets it.
+   */
+  synchronized void deferIndexing(long lsn) {
+    deferred = true;
+    lastLsn = lsn;
+  }
+
+  synchronized boolean isDeferred() {
+    return deferred;
   }
 
   /**
    * Reads at least one event from {@code fromLsn}, up to {@code toLsn} and about {@code maxBytes}.
    */
   List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes) throws IOException {
-    Map.Entry<Long, Integer> start;
+    if (isDeferred()) {
+      return readDeferredEvents(fromLsn, toLsn, maxBytes);
+    }
+    long lsn;
+    int start;
     int end;
     synchronized (this) {
-      start = Objects.requireNonNull(offsetsByLsn.floorEntry(fromLsn));
+      int position = Arrays.binarySearch(indexedLsns, fromLsn);
+      int entry = position >= 0 ? position : -position - 2;
+      lsn = indexedLsns[entry];
+      start = indexedOffsets[entry];
       end = endOffset;
-      for (Map.Entry<Long, Integer> entry : offsetsByLsn.tailMap(fromLsn, false).entrySet()) {
-        if (entry.getKey() > toLsn || entry.getValue() - start.getValue() >= maxBytes) {
-          end = entry.getValue();
+      while (++entry < indexedLsns.length) {
+        if (indexedLsns[entry] > toLsn || indexedOffsets[entry] - start >= maxBytes) {
+          end = indexedOffsets[entry];
           break;
         }
       }
     }
-    ByteBuffer contents = ByteBuffer.allocate(end - start.getValue());
+    ByteBuffer contents;
     try (FileChannel channel = FileChannel.open(file)) {
-      DurableFiles.readFully(channel, contents, start.getValue());
+      contents = readRange(channel, start, end);
     }
     List<LogEvent> events = new ArrayList<>();
-    long lsn = start.getKey();
     while (contents.hasRemaining() && lsn <= toLsn) {
       Frame frame = Frame.decode(contents, header.nonce());
       if (frame == null) {
-        throw new CorruptDataException("invalid frame at LSN " + lsn + " in " + file);
+        throw createDamageException(lsn);
       }
       for (int index = 0; index < frame.eventCount() && lsn <= toLsn; index++, lsn++) {
         LogEvent event = LogEvent.readFrom(frame.eventBytes());
@@ -123,5 +167,32 @@ final class Segment {
       }
     }
     return events;
+  }
+
+  private List<LogEvent> readDeferredEvents(long fromLsn, long toLsn, int maxBytes)
+      throws IOException {
+    Segment copy = indexedCopy;
+    if (copy == null) {
+      copy = new Segment(file, header);
+      copy.indexFrames();
+      indexedCopy = copy;
+    }
+    if (fromLsn > copy.getLastLsn()) {
+      throw createDamageException(fromLsn);
+    }
+    return copy.readEvents(fromLsn, toLsn, maxBytes);
+  }
+
+  private ByteBuffer readRange(FileChannel channel, int start, int end) throws IOException {
+    ByteBuffer contents = ByteBuffer.allocate(end - start);
+    if (!DurableFiles.readOrZeroFill(channel, contents, start)) {
+      unreadable = true;
+    }
+    return contents;
+  }
+
+  private CorruptDataException createDamageException(long lsn) {
+    return new CorruptDataException(
+        (hasUnreadablePage() ? "unreadable" : "invalid") + " frame at LSN " + lsn + " in " + file);
   }
 }

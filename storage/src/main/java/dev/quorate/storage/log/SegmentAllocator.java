@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,20 +32,22 @@ final class SegmentAllocator implements AutoCloseable {
   /** A file of full size whose name sorts after every segment in use. */
   record Spare(Path file, long nonce) {}
 
+  private record ObsoleteFile(Path path, boolean reusable) {}
+
   private final Path directory;
   private final int segmentBytes;
   private final Thread thread;
   private final Deque<Spare> spares = new ArrayDeque<>();
-  private final Deque<Path> obsoleteFiles;
+  private final Deque<ObsoleteFile> obsoleteFiles = new ArrayDeque<>();
   private long nextSequence;
   private boolean closed;
   private volatile boolean failing;
 
-  SegmentAllocator(Path directory, int segmentBytes, long nextSequence, List<Path> obsoleteFiles) {
+  SegmentAllocator(Path directory, int segmentBytes, long nextSequence, List<Path> spareFiles) {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     this.nextSequence = nextSequence;
-    this.obsoleteFiles = new ArrayDeque<>(obsoleteFiles);
+    spareFiles.forEach(file -> obsoleteFiles.add(new ObsoleteFile(file, true)));
     thread = Thread.ofPlatform().name("log-allocator").daemon().unstarted(this::prepareSpares);
   }
 
@@ -69,16 +70,16 @@ final class SegmentAllocator implements AutoCloseable {
     return failing && spares.isEmpty();
   }
 
-  /** Takes over a file that holds no needed event. Files are passed oldest first. */
-  synchronized void recycleFile(Path file) {
-    obsoleteFiles.addLast(file);
+  /** Takes over a segment that holds no needed event. Segments are passed oldest first. */
+  synchronized void recycleSegment(Segment segment) {
+    obsoleteFiles.addLast(new ObsoleteFile(segment.getFile(), !segment.hasUnreadablePage()));
     notifyAll();
   }
 
   private void prepareSpares() {
     while (true) {
       try {
-        Path obsoleteFile;
+        ObsoleteFile obsoleteFile;
         int spareCount;
         synchronized (this) {
           if (failing && !closed) {
@@ -93,10 +94,12 @@ final class SegmentAllocator implements AutoCloseable {
           obsoleteFile = obsoleteFiles.pollFirst();
           spareCount = spares.size();
         }
-        if (obsoleteFile != null && spareCount >= MAX_SPARE_COUNT) {
-          Files.delete(obsoleteFile);
+        if (obsoleteFile == null) {
+          prepareSpare(directory.resolve("spare.tmp"));
+        } else if (obsoleteFile.reusable() && spareCount < MAX_SPARE_COUNT) {
+          prepareSpare(obsoleteFile.path());
         } else {
-          prepareSpare(obsoleteFile);
+          Files.delete(obsoleteFile.path());
         }
         failing = false;
       } catch (IOException e) {
@@ -109,8 +112,7 @@ final class SegmentAllocator implements AutoCloseable {
     }
   }
 
-  private void prepareSpare(@Nullable Path obsoleteFile) throws IOException {
-    Path source = obsoleteFile != null ? obsoleteFile : directory.resolve("spare.tmp");
+  private void prepareSpare(Path source) throws IOException {
     SegmentHeader header = SegmentHeader.createSpare();
     try (FileChannel channel = FileChannel.open(source, CREATE, WRITE)) {
       header.writeTo(channel);

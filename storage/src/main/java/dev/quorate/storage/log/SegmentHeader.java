@@ -43,7 +43,8 @@ record SegmentHeader(long nonce, long firstLsn, long previousTerm) {
       if (channel.size() < BYTES) {
         return null;
       }
-      ByteBuffer bytes = DurableFiles.readFully(channel, ByteBuffer.allocate(BYTES), 0);
+      ByteBuffer bytes = ByteBuffer.allocate(BYTES);
+      DurableFiles.readOrZeroFill(channel, bytes, 0);
       if (bytes.getInt() != MAGIC || bytes.getLong(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
         return null;
       }

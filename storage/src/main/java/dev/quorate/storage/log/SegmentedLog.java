@@ -1,17 +1,20 @@
 package dev.quorate.storage.log;
 
+import static dev.quorate.storage.log.DurableFiles.PAGE_BYTES;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.LogRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * when it returns. Any thread reads and trims.
  */
 public final class SegmentedLog implements Closeable {
-  private static final int PAGE_BYTES = 4096;
   private static final int MAX_FRAME_EVENT_BYTES = 2 << 20;
   private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
@@ -29,8 +31,8 @@ public final class SegmentedLog implements Closeable {
   private final ByteBuffer frameBuffer =
       ByteBuffer.allocateDirect(MAX_FRAME_EVENT_BYTES + 2 * PAGE_BYTES);
 
-  /** Oldest first, with ascending first LSNs. Guarded by this. */
-  private final Deque<Segment> segments;
+  /** By first LSN. Guarded by this. */
+  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
 
   /** Null until the first write: a recovered segment may hold a torn frame, so it is not reused. */
   private @Nullable FileChannel channel;
@@ -38,7 +40,7 @@ public final class SegmentedLog implements Closeable {
   private SegmentedLog(int segmentBytes, SegmentAllocator allocator, List<Segment> segments) {
     this.segmentBytes = segmentBytes;
     this.allocator = allocator;
-    this.segments = new ArrayDeque<>(segments);
+    segments.forEach(segment -> this.segments.put(segment.getFirstLsn(), segment));
   }
 
   /**
@@ -75,7 +77,7 @@ public final class SegmentedLog implements Closeable {
   }
 
   public synchronized long getFirstLsn() {
-    return segments.getFirst().getFirstLsn();
+    return segments.firstKey();
   }
 
   /** Returns the last durable LSN, which is {@code getFirstLsn() - 1} in an empty log. */
@@ -91,6 +93,17 @@ public final class SegmentedLog implements Closeable {
 
   public synchronized long getSizeBytes() {
     return (long) segments.size() * segmentBytes;
+  }
+
+  /**
+   * Describes the segment that holds {@code lsn}, from there to its end, if {@link #open} did not
+   * read it. A caller that indexes the log can skip it too.
+   */
+  public synchronized @Nullable LogRange findUnverifiedRange(long lsn) {
+    Segment segment = findSegment(lsn);
+    return segment == null || !segment.isDeferred()
+        ? null
+        : new LogRange(segment.getTerm(lsn), lsn, segment.getLastLsn(), segmentBytes);
   }
 
   /** Appends and syncs {@code events}, which continue the log. */
@@ -176,10 +189,10 @@ public final class SegmentedLog implements Closeable {
     // The segments that this one supersedes may be recycled only once its header is durable.
     opened.force(false);
     synchronized (this) {
-      while (!segments.isEmpty() && (reset || segments.getLast().getFirstLsn() > previousLsn)) {
-        allocator.recycleFile(segments.removeLast().getFile());
+      while (!segments.isEmpty() && (reset || segments.lastKey() > previousLsn)) {
+        allocator.recycleSegment(segments.pollLastEntry().getValue());
       }
-      segments.addLast(new Segment(spare.file(), header));
+      segments.put(header.firstLsn(), new Segment(spare.file(), header));
     }
     return opened;
   }
@@ -187,8 +200,8 @@ public final class SegmentedLog implements Closeable {
   /** Recycles the segments that hold only events before {@code lsn}. It does no I/O itself. */
   public synchronized void trimBefore(long lsn) {
     Segment firstKept = findSegment(lsn);
-    while (firstKept != null && segments.getFirst().getFirstLsn() < firstKept.getFirstLsn()) {
-      allocator.recycleFile(segments.removeFirst().getFile());
+    while (firstKept != null && segments.firstKey() < firstKept.getFirstLsn()) {
+      allocator.recycleSegment(segments.pollFirstEntry().getValue());
     }
   }
 
@@ -200,16 +213,12 @@ public final class SegmentedLog implements Closeable {
    * @throws CorruptDataException if the events are damaged
    */
   public List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes) throws IOException {
-    Segment segment = null;
-    long lastLsn = toLsn;
+    Segment segment;
+    long lastLsn;
     synchronized (this) {
-      for (Segment candidate : segments.reversed()) {
-        if (candidate.getFirstLsn() <= fromLsn) {
-          segment = candidate;
-          break;
-        }
-        lastLsn = Math.min(toLsn, candidate.getFirstLsn() - 1);
-      }
+      segment = findSegment(fromLsn);
+      Long nextFirstLsn = segments.higherKey(fromLsn);
+      lastLsn = nextFirstLsn == null ? toLsn : Math.min(toLsn, nextFirstLsn - 1);
     }
     if (segment == null || fromLsn > Math.min(lastLsn, segment.getLastLsn())) {
       return List.of();
@@ -218,7 +227,7 @@ public final class SegmentedLog implements Closeable {
       return segment.readEvents(fromLsn, lastLsn, maxBytes);
     } catch (IOException e) {
       synchronized (this) {
-        if (segments.contains(segment)) {
+        if (segment.equals(findSegment(fromLsn))) {
           throw e;
         }
       }
@@ -227,16 +236,12 @@ public final class SegmentedLog implements Closeable {
   }
 
   private synchronized Segment getLastSegment() {
-    return segments.getLast();
+    return segments.lastEntry().getValue();
   }
 
   private synchronized @Nullable Segment findSegment(long lsn) {
-    for (Segment segment : segments.reversed()) {
-      if (segment.getFirstLsn() <= lsn) {
-        return segment;
-      }
-    }
-    return null;
+    Map.Entry<Long, Segment> entry = segments.floorEntry(lsn);
+    return entry == null ? null : entry.getValue();
   }
 
   /** Returns whether the next segment cannot be allocated, so that appends wait or soon will. */

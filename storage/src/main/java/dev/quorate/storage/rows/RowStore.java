@@ -146,7 +146,7 @@ public final class RowStore extends ReferenceCounted {
     try (Checkpoint checkpoint = Checkpoint.create(rocksDb)) {
       checkpoint.createCheckpoint(directory.toString());
     } catch (RocksDBException e) {
-      throw new RowStoreException(e);
+      throw recordReadFailure(e);
     }
   }
 

@@ -1,11 +1,15 @@
 package dev.quorate.storage.rows;
 
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** A failure of the row store's disk or data. */
 public final class RowStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
+
+  /** A status has no errno, and only its text tells a failed read from a failed write or sync. */
+  private static final Pattern READ_FAILURE = Pattern.compile("While (pread|reading file)");
 
   private final boolean outOfSpace;
   private final boolean corruption;
@@ -14,14 +18,23 @@ public final class RowStoreException extends RuntimeException {
     super("row store: " + cause.getMessage(), cause);
     Status status = cause.getStatus();
     outOfSpace = status != null && status.getSubCode() == Status.SubCode.NoSpace;
-    corruption = status != null && status.getCode() == Status.Code.Corruption;
+    corruption = isDamage(cause);
+  }
+
+  /** Returns whether {@code failure} is a checksum mismatch, or a read that the disk failed. */
+  public static boolean isDamage(RocksDBException failure) {
+    Status status = failure.getStatus();
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || (status.getCode() == Status.Code.IOError
+                && READ_FAILURE.matcher(String.valueOf(status.getState())).find()));
   }
 
   public boolean isOutOfSpace() {
     return outOfSpace;
   }
 
-  /** Returns whether a checksum failed, so that the store must be rebuilt from a peer. */
+  /** Returns whether a checksum or a read failed, so that the store must be rebuilt from a peer. */
   public boolean isCorruption() {
     return corruption;
   }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.rows.RowStoreException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.Status;
 
 /**
  * The files of a row store checkpoint as one byte stream.
@@ -75,7 +75,7 @@ public final class SnapshotArchive {
       output.writeLong(Files.size(file));
       CRC32C checksum = new CRC32C();
       try (InputStream contents = Files.newInputStream(file)) {
-        for (int size; (size = contents.read(chunk)) > 0; ) {
+        for (int size; (size = readChunk(file, contents, chunk)) > 0; ) {
           checksum.update(chunk, 0, size);
           output.write(chunk, 0, size);
           copiedBytes += size;
@@ -85,6 +85,15 @@ public final class SnapshotArchive {
       output.writeInt((int) checksum.getValue());
     }
     output.flush();
+  }
+
+  private static int readChunk(Path file, InputStream contents, byte[] chunk)
+      throws CorruptDataException {
+    try {
+      return contents.read(chunk);
+    } catch (IOException e) {
+      throw new CorruptDataException("cannot read " + file + ": " + e.getMessage());
+    }
   }
 
   /** Extracts into the new {@code directory}, and returns the CRC32C of each file by name. */
@@ -157,9 +166,9 @@ public final class SnapshotArchive {
         reader.verifyChecksum();
       } catch (RocksDBException e) {
         String message = "cannot verify " + file + ": " + e.getMessage();
-        boolean damaged =
-            e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
-        throw damaged ? new CorruptDataException(message) : new IOException(message, e);
+        throw RowStoreException.isDamage(e)
+            ? new CorruptDataException(message)
+            : new IOException(message, e);
       }
     }
   }

@@ -121,6 +121,35 @@ class SegmentedLogTest {
   }
 
   @Test
+  void readsOldSegmentsOnlyOnDemandUnlessATermBeginsInThem() throws IOException {
+    appendFrames(100);
+    for (int index = 0; index < 300; index++) {
+      appendEvents(2, 1, 1000);
+    }
+    closeLog();
+    openLog(400, 2);
+    assertThat(log.findUnverifiedRange(50).term()).isEqualTo(1);
+    assertThat(log.findUnverifiedRange(101)).isNull();
+    assertThat(log.findUnverifiedRange(150).term()).isEqualTo(2);
+    assertThat(log.findUnverifiedRange(390)).isNull();
+    assertThat(readAllEvents()).isEqualTo(expectedEvents);
+  }
+
+  @Test
+  void reportsDamageAndGapsInOldSegmentsWhenTheyAreRead() throws IOException {
+    appendFrames(400);
+    closeLog();
+    corruptEvent(100);
+    Files.delete(DurableFiles.listDirectory(directory).get(2));
+    openLog(400, 1);
+    for (long lsn : List.of(40L, 100L)) {
+      assertThatThrownBy(() -> log.readEvents(lsn, 400, 1))
+          .isInstanceOf(CorruptDataException.class);
+    }
+    assertThat(log.readEvents(150, 150, 1)).containsExactly(expectedEvents.get(149));
+  }
+
+  @Test
   void reportsAMissingSegment() throws IOException {
     appendFrames(100);
     closeLog();

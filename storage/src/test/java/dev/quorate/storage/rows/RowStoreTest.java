@@ -2,7 +2,10 @@ package dev.quorate.storage.rows;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +16,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RowStoreTest {
   private record Expectation(RowSnapshot snapshot, Map<Integer, byte[]> rows) {}
@@ -131,5 +136,31 @@ class RowStoreTest {
         assertThat(iterator.next()).isFalse();
       }
     }
+  }
+
+  @Test
+  void compactsManyTablesIntoOneFile() throws RocksDBException {
+    RocksDB.loadLibrary();
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
+        RocksDB rocksDb = RocksDB.open(options.get(), directory.toString())) {
+      for (byte version = 0; version < 2; version++) {
+        for (int tableId = 0; tableId < 100; tableId++) {
+          rocksDb.put(Keys.encodeTablePrefix(tableId), new byte[] {version});
+        }
+        rocksDb.compactRange();
+      }
+      assertThat(rocksDb.getLiveFilesMetaData()).hasSize(1);
+    }
+  }
+
+  @Test
+  void reportsAnUnreadableManifestAsCorruption() throws IOException {
+    RowStore.open(directory, 0).close();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    Files.delete(manifest);
+    Files.createDirectory(manifest); // It can be opened, and every read fails.
+    assertThatThrownBy(() -> RowStore.open(directory, 0))
+        .isInstanceOfSatisfying(
+            RowStoreException.class, e -> assertThat(e.isCorruption()).as(e.getMessage()).isTrue());
   }
 }

@@ -12,8 +12,6 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
-import org.rocksdb.SstPartitionerFactory;
-import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
@@ -40,8 +38,6 @@ final class RowStoreOptions implements AutoCloseable {
           CompressionType.LZ4_COMPRESSION,
           CompressionType.ZSTD_COMPRESSION);
 
-  private final SstPartitionerFactory partitioner =
-      new SstPartitionerFixedPrefixFactory(Keys.TABLE_PREFIX_BYTES);
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
 
@@ -92,8 +88,6 @@ final class RowStoreOptions implements AutoCloseable {
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
             // A filter that cannot stay cached costs a disk read, and so saves none.
             .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes / 2)
-            // Files end at table boundaries, so a table's settled rows are not compacted again.
-            .setSstPartitionerFactory(partitioner)
             // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
             // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
@@ -127,7 +121,6 @@ final class RowStoreOptions implements AutoCloseable {
   public void close() {
     options.close();
     deletionCollector.close();
-    partitioner.close();
     bloomFilter.close();
     blockCache.close();
   }

@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import java.util.BitSet;
+
 /** Sets of columns as bit masks. A read and a write conflict if their masks intersect. */
 public final class ColumnMasks {
   /** A read that depends only on whether the key exists. */
@@ -18,5 +20,11 @@ public final class ColumnMasks {
   /** Returns the mask of the zero-based {@code position}. Positions from 62 up share one bit. */
   public static long of(int position) {
     return 1L << Math.min(position, LAST_COLUMN_BIT);
+  }
+
+  public static long of(BitSet positions) {
+    return positions.stream()
+        .mapToLong(ColumnMasks::of)
+        .reduce(NONE, (left, right) -> left | right);
   }
 }

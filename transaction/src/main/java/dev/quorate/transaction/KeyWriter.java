@@ -10,8 +10,8 @@ public interface KeyWriter {
    * the running statement. The snapshot advances to include that value.
    *
    * @param revealedMask the columns on which the statement's reply depends if it succeeds: those of
-   *     WHERE and RETURNING, but not those that only feed SET. The reply waits for undurable
-   *     commits that changed them.
+   *     WHERE and RETURNING, but not those left to {@link #dependOnPendingChanges}. The reply waits
+   *     for undurable commits that changed them.
    */
   byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask);
 
@@ -27,6 +27,15 @@ public interface KeyWriter {
    * COMMITTED, a key that the snapshot lacks is neither locked nor waited for.
    */
   byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask);
+
+  /**
+   * Makes replies wait for the undurable commits that changed {@code columnMask} of the locked
+   * {@code key}, except those whose loss could not be noticed. Call it before writing the key.
+   *
+   * @param givesSameReply tests each value that the key would have if the newest of those commits
+   *     were lost; null accepts none. It is not called after this method returns.
+   */
+  void dependOnPendingChanges(byte[] key, long columnMask, @Nullable RowPredicate givesSameReply);
 
   /** Locks {@code key} if that needs no wait, for NOWAIT and SKIP LOCKED. */
   boolean tryLock(byte[] key, LockMode mode);

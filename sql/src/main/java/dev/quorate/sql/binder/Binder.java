@@ -194,14 +194,14 @@ public final class Binder {
   /**
    * Plans the rows of {@code target}. For each, the operator locks the row, and sets its key slot,
    * its value slot and the slots that the given expressions read. It skips rows that the statement
-   * has already written.
+   * has already written. The reply depends on the columns that {@code revealedValues} read.
    */
   public Operator planTarget(
-      Target target, LockMode mode, List<Scalar> assignedValues, List<Scalar> returnedValues) {
+      Target target, LockMode mode, List<Scalar> assignedValues, List<Scalar> revealedValues) {
     List<Scalar> consumers = new ArrayList<>(assignedValues);
-    consumers.addAll(returnedValues);
+    consumers.addAll(revealedValues);
     RowLock lock =
-        new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(returnedValues));
+        new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(revealedValues));
     return planner.plan(new LogicalNode.Lock(target.rows(), lock), consumers);
   }
 

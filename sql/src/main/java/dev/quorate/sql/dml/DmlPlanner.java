@@ -21,6 +21,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -108,11 +109,15 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     int firstSlot = table.getFirstSlot();
     SortedMap<Integer, Scalar> assignments =
         Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
-    RowUpdater updater = new RowUpdater(expressions, assignments);
+    RowUpdater updater = new RowUpdater(expressions, assignments, firstSlot);
+    List<Scalar> revealedValues = new ArrayList<>(returning.values());
+    if (updater.changesAny(table.getColumnPositions(revealedValues))) {
+      revealedValues.addAll(assignments.values());
+    }
     // Removing a key takes the stronger lock, so only an update that changes one pays for it.
     Operator rows =
         binder.planTarget(
-            target, LockMode.UPDATE, List.copyOf(assignments.values()), returning.values());
+            target, LockMode.UPDATE, List.copyOf(assignments.values()), revealedValues);
     Modify.RowAction action =
         (execution, key, value, frame) ->
             updater.updateInFrame(execution, key, value, frame, firstSlot);

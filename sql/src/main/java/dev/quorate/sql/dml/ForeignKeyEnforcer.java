@@ -236,7 +236,7 @@ final class ForeignKeyEnforcer {
             default -> new Constant(type, null);
           });
     }
-    return new RowUpdater(expressions, assignments);
+    return new RowUpdater(expressions, assignments, Slot.NO_INDEX);
   }
 
   private Object[] castToChild(ExecutionContext context, Object[] parentRow) {

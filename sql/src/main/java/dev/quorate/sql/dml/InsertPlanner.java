@@ -253,7 +253,7 @@ final class InsertPlanner {
         new TableLayout(table),
         arbiters,
         new ConflictHandler.Update(
-            new RowUpdater(expressions, assignments),
+            new RowUpdater(expressions, assignments, target.getFirstSlot()),
             condition,
             target.getFirstSlot(),
             excluded.getFirstSlot(),

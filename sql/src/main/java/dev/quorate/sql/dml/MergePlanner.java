@@ -86,7 +86,8 @@ final class MergePlanner {
                 binder, scope, expressions, target.getFirstSlot(), update.assignments());
         consumers.addAll(assignments.values());
         yield new Merge.ModifyRow(
-            LockMode.UPDATE, new RowUpdater(expressions, assignments)::update);
+            LockMode.UPDATE,
+            new RowUpdater(expressions, assignments, target.getFirstSlot())::update);
       }
       case MergeAction.DeleteRow _ -> {
         RowDeleter deleter = new RowDeleter(expressions);

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
 import java.util.BitSet;
 import java.util.List;
 
@@ -13,6 +14,7 @@ final class RowDeleter {
   private final RowCodec codec;
   private final int columnCount;
   private final int[] readPositions;
+  private final long referencedMask;
   private final IndexWriter[] indexes;
   private final ForeignKeyEnforcer[] incomingKeys;
 
@@ -33,14 +35,18 @@ final class RowDeleter {
                 new ForeignKeyEnforcer(catalog, referrer.table(), referrer.foreignKey()))
             .toArray(ForeignKeyEnforcer[]::new);
     BitSet read = new BitSet();
+    referrers.forEach(referrer -> referrer.foreignKey().referencedColumns().forEach(read::set));
+    referencedMask = ColumnMasks.of(read);
     for (IndexWriter index : indexes) {
       read.or(index.getColumns());
     }
-    referrers.forEach(referrer -> referrer.foreignKey().referencedColumns().forEach(read::set));
     readPositions = read.stream().toArray();
   }
 
   void delete(ExecutionContext context, byte[] key, byte[] value) {
+    if (referencedMask != ColumnMasks.NONE) {
+      context.getTransaction().dependOnPendingChanges(key, referencedMask, null);
+    }
     context.getTransaction().delete(key);
     if (indexes.length + incomingKeys.length == 0) {
       return;

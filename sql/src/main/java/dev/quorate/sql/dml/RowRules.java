@@ -11,6 +11,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -88,6 +89,11 @@ final class RowRules {
 
   BitSet getReadColumns() {
     return readColumns;
+  }
+
+  /** Returns whether {@link #completeAndTest} may run again for one row. */
+  boolean isRepeatable() {
+    return Arrays.stream(checks).noneMatch(check -> Scalars.isVolatile(check.condition()));
   }
 
   /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */

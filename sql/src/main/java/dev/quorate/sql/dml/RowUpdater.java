@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -42,8 +43,15 @@ final class RowUpdater {
   private final ForeignKeyEnforcer[] outgoingKeys;
   private final ForeignKeyEnforcer[] incomingKeys;
 
-  /** {@code assignments} maps column positions to expressions over the caller's frame. */
-  RowUpdater(TableExpressions expressions, SortedMap<Integer, Scalar> assignments) {
+  private final UpdateDependencies dependencies;
+
+  /**
+   * Plans the update.
+   *
+   * @param assignments maps column positions to expressions over the caller's frame
+   * @param firstSlot where that frame has the old row, or {@link Slot#NO_INDEX}
+   */
+  RowUpdater(TableExpressions expressions, SortedMap<Integer, Scalar> assignments, int firstSlot) {
     Table table = expressions.getTable();
     TableLayout layout = new TableLayout(table);
     codec = layout.getRowCodec();
@@ -55,8 +63,7 @@ final class RowUpdater {
     rules = new RowRules(expressions, assigned);
     BitSet changed = rules.getChangedColumns();
     changedPositions = changed.stream().toArray();
-    changedMask =
-        changed.stream().mapToLong(ColumnMasks::of).reduce(0, (left, right) -> left | right);
+    changedMask = ColumnMasks.of(changed);
 
     keyPositions =
         table.indexes().stream()
@@ -71,7 +78,7 @@ final class RowUpdater {
         primaryKey != null
             && primaryKey.keys().stream().anyMatch(key -> changed.get(key.position()));
     keys = mayMove ? new RowKeys(expressions, layout) : null;
-    BitSet read = (BitSet) rules.getReadColumns().clone();
+    BitSet read = new BitSet();
     List<IndexWriter> affectedIndexes = new ArrayList<>();
     for (Index index : table.indexes()) {
       IndexWriter writer = new IndexWriter(expressions, index);
@@ -102,7 +109,15 @@ final class RowUpdater {
             .map(referrer ->
                 new ForeignKeyEnforcer(catalog, referrer.table(), referrer.foreignKey()))
             .toArray(ForeignKeyEnforcer[]::new);
+    dependencies =
+        new UpdateDependencies(table, codec, assignments, firstSlot, rules, read, mayMove);
+    read.or(rules.getReadColumns());
     readPositions = read.stream().toArray();
+  }
+
+  /** Returns whether one of the columns at {@code positions} gets a new value. */
+  boolean changesAny(int[] positions) {
+    return Arrays.stream(positions).anyMatch(rules.getChangedColumns()::get);
   }
 
   /** Is {@link #update}, and then writes the changed columns to {@code frame} for RETURNING. */
@@ -133,6 +148,7 @@ final class RowUpdater {
     if (!isValid) {
       throw rules.createViolation(context, codec.decode(newValue));
     }
+    dependencies.record(context, key, frame, newRow);
     if (keyPositions.length > 0 && !codec.hasIdenticalColumns(oldRow, newRow, keyPositions)) {
       context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
     }

@@ -81,11 +81,7 @@ public final class BoundTable {
   }
 
   long getColumnMask(BitSet slotIndexes) {
-    long mask = ColumnMasks.NONE;
-    for (int position : getColumnPositions(slotIndexes)) {
-      mask |= ColumnMasks.of(position);
-    }
-    return mask;
+    return ColumnMasks.of(slotIndexes.get(getFirstSlot(), getKeySlot()));
   }
 
   TableLayout getLayout() {

@@ -269,6 +269,12 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public void dependOnPendingChanges(
+      byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
+    // Applied rows are durable.
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     throw refuseWrite();
   }

@@ -220,6 +220,12 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public void dependOnPendingChanges(
+      byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
+    statements.getSnapshot().dependOnPendingChanges(key, writes, columnMask, givesSameReply);
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     statements.startOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));

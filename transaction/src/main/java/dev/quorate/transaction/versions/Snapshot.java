@@ -2,8 +2,10 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.storage.rows.AscendingLookup;
 import dev.quorate.storage.rows.Keys;
+import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.control.StatementControl;
@@ -26,6 +28,9 @@ public final class Snapshot {
 
   /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
   private static final int LOOKUP_THRESHOLD_READS = 64;
+
+  /** Bounds the work under a row's lock while commits pile up. A reply waits for older ones. */
+  private static final int MAX_TESTED_VERSION_COUNT = 256;
 
   private final History history;
   private final RowTable rows;
@@ -155,7 +160,7 @@ public final class Snapshot {
       List<Version> versions = collectVersions(key, Keys.getSuccessor(key), columnMask);
       return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
     }
-    dependOnChanges(version, columnMask);
+    dependOnChanges(version, columnMask, null);
     return version == null ? view.rows.get(key, control) : version.value();
   }
 
@@ -179,7 +184,7 @@ public final class Snapshot {
         switchView();
         continue;
       }
-      dependOnChanges(version, revealedMask);
+      dependOnChanges(version, revealedMask, null);
       if (RowEntry.isUnknown(value)) {
         // With no version in the chain, the key is unchanged since the view.
         boolean isCurrent =
@@ -188,6 +193,23 @@ public final class Snapshot {
         entry.offerBaseValue(value);
       }
       return value;
+    }
+  }
+
+  /** Implements {@code KeyWriter.dependOnPendingChanges} for the transaction of {@code writes}. */
+  public void dependOnPendingChanges(
+      byte[] key, WriteSet writes, long columnMask, @Nullable RowPredicate givesSameReply) {
+    RowEntry entry = rows.find(new Key(key));
+    Version version = entry == null ? null : entry.newest;
+    boolean readsOwnWrite = false;
+    for (; version != null && writes.isOwn(version); version = version.older) {
+      readsOwnWrite |= version.conflictsWith(columnMask);
+    }
+    if (readsOwnWrite) {
+      // An earlier statement may have derived these columns from any other.
+      dependOnChanges(version, ColumnMasks.ALL, null);
+    } else {
+      dependOnChanges(version, columnMask, givesSameReply);
     }
   }
 
@@ -343,12 +365,25 @@ public final class Snapshot {
     return version;
   }
 
-  private void dependOnChanges(@Nullable Version newest, long columnMask) {
+  /**
+   * Makes replies wait for the newest undurable change to {@code columnMask}, from the committed
+   * version {@code newest} back, whose previous value {@code givesSameReply} does not accept. The
+   * commits that survive a failover are a prefix, so every later change may be lost unnoticed.
+   */
+  private void dependOnChanges(
+      @Nullable Version newest, long columnMask, @Nullable RowPredicate givesSameReply) {
+    int testedCount = 0;
     for (Version version = newest; version != null; version = version.older) {
-      if (version.commit.isDurable()) {
+      if (version.commit.isDurable()
+          || (dependency != null && version.commit.sequence <= dependency.sequence)) {
         return;
       }
-      if (version.conflictsWith(columnMask)) {
+      if (version.conflictsWith(columnMask)
+          && (givesSameReply == null
+              || version.oldValue == null
+              || RowEntry.isUnknown(version.oldValue)
+              || ++testedCount > MAX_TESTED_VERSION_COUNT
+              || !givesSameReply.matches(version.key(), version.oldValue))) {
         dependOn(version.commit);
         return;
       }

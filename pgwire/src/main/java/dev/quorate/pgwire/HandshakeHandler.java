@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   }
 
   private final @Nullable ServerTls tls;
+  private final boolean requiresTls;
   private final HandshakeListener listener;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private State state = State.STARTUP;
@@ -50,9 +52,15 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   private @Nullable String mechanism;
   private @Nullable Future<?> timeout;
 
-  /** With a null {@code tls}, requests for TLS are declined. */
-  public HandshakeHandler(@Nullable ServerTls tls, HandshakeListener listener) {
+  /**
+   * @param tls null to decline requests for TLS
+   * @param requiresTls whether a client whose address is not a loopback one needs TLS to log in. A
+   *     cancel request never does, because most drivers send it unencrypted.
+   */
+  public HandshakeHandler(
+      @Nullable ServerTls tls, boolean requiresTls, HandshakeListener listener) {
     this.tls = tls;
+    this.requiresTls = requiresTls;
     this.listener = listener;
   }
 
@@ -126,11 +134,13 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
       isGssRequested = true;
       context.writeAndFlush(context.alloc().buffer(1).writeByte('N'));
     } else if (code == CANCEL_REQUEST_CODE) {
-      listener.cancelStatement(body.readInt(), body.readInt());
       state = State.CLOSING;
-      context.close();
+      listener
+          .cancelStatement(body.readInt(), body.readInt())
+          .whenComplete((_, _) -> context.close());
     } else {
       readParameters(context, code, body);
+      checkEncryption(context);
       lookUpUser(context);
     }
   }
@@ -165,6 +175,21 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     }
   }
 
+  private void checkEncryption(ChannelHandlerContext context) {
+    if (requiresTls
+        && !usesTls(context)
+        && !(context.channel().remoteAddress() instanceof InetSocketAddress client
+            && client.getAddress().isLoopbackAddress())) {
+      throw new ProtocolException(
+          ProtocolException.INVALID_AUTHORIZATION,
+          "a client on another host must use TLS: connect with sslmode=require or stricter");
+    }
+  }
+
+  private static boolean usesTls(ChannelHandlerContext context) {
+    return context.pipeline().get(SslHandler.class) != null;
+  }
+
   private void lookUpUser(ChannelHandlerContext context) {
     String user = parameters.getOrDefault("user", "");
     if (user.isEmpty()) {
@@ -195,9 +220,9 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
       startSession(context);
       return;
     }
-    boolean usesTls = context.pipeline().get(SslHandler.class) != null;
     exchange =
-        new ScramExchange(user, verifier, tls != null && usesTls ? tls.getBindingData() : null);
+        new ScramExchange(
+            user, verifier, tls != null && usesTls(context) ? tls.getBindingData() : null);
     state = State.CLIENT_FIRST;
     writeAuthentication(
         context, AUTHENTICATION_SASL, String.join("\0", exchange.getMechanisms()) + "\0\0");

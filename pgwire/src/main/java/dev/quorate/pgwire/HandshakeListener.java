@@ -26,5 +26,9 @@ public interface HandshakeListener {
    */
   ChannelHandler createSessionHandler(Map<String, String> parameters);
 
-  void cancelStatement(int processId, int secretKey);
+  /**
+   * The result completes once the request can no longer affect a statement that the session has not
+   * yet received. A client takes the closing of the connection for that guarantee.
+   */
+  CompletableFuture<?> cancelStatement(int processId, int secretKey);
 }

@@ -7,12 +7,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakeHandlerTest {
   private static final String VERSION_3_0 = "\0\3\0\0";
+  private static final String CANCEL_REQUEST = "\4\322\26\56";
   private static final String USER = "user\0app\0\0";
 
   @Test
@@ -47,8 +53,44 @@ class HandshakeHandlerTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "192.0.2.1, true, 28000",
+    "2001:db8::1, true, 28000",
+    "192.0.2.1, false, SCRAM",
+    "127.0.0.1, true, SCRAM",
+    "::1, true, SCRAM"
+  })
+  void requiresTlsFromClientsOnOtherHosts(String address, boolean requiresTls, String expected) {
+    EmbeddedChannel channel = createChannel(address, requiresTls, new FailingListener(true));
+
+    assertThat(exchange(channel, "", VERSION_3_0 + USER)).contains(expected);
+  }
+
+  @Test
+  void keepsAnUnencryptedCancelRequestOpenUntilItIsDelivered() {
+    FailingListener listener = new FailingListener(true);
+    EmbeddedChannel channel = createChannel("192.0.2.1", true, listener);
+
+    assertThat(exchange(channel, "", CANCEL_REQUEST + "pid key ")).isEmpty();
+    assertThat(channel.isOpen()).isTrue();
+    listener.cancellation().complete(null);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private static EmbeddedChannel createChannel(
+      String clientAddress, boolean requiresTls, HandshakeListener listener) {
+    return new EmbeddedChannel(new HandshakeHandler(null, requiresTls, listener)) {
+      @Override
+      protected SocketAddress remoteAddress0() {
+        return new InetSocketAddress(InetAddress.ofLiteral(clientAddress), 1);
+      }
+    };
+  }
+
   private static EmbeddedChannel createChannel(boolean isPasswordRequired) {
-    return new EmbeddedChannel(new HandshakeHandler(null, new FailingListener(isPasswordRequired)));
+    return new EmbeddedChannel(
+        new HandshakeHandler(null, false, new FailingListener(isPasswordRequired)));
   }
 
   /** Sends one message, whose {@code type} is empty at startup, and returns all replies. */
@@ -66,7 +108,12 @@ class HandshakeHandlerTest {
     return replies.toString();
   }
 
-  private record FailingListener(boolean isPasswordRequired) implements HandshakeListener {
+  private record FailingListener(boolean isPasswordRequired, CompletableFuture<?> cancellation)
+      implements HandshakeListener {
+    FailingListener(boolean isPasswordRequired) {
+      this(isPasswordRequired, new CompletableFuture<>());
+    }
+
     @Override
     public CompletableFuture<Authentication> getAuthentication(String user) {
       return CompletableFuture.completedFuture(
@@ -80,6 +127,8 @@ class HandshakeHandlerTest {
     }
 
     @Override
-    public void cancelStatement(int processId, int secretKey) {}
+    public CompletableFuture<?> cancelStatement(int processId, int secretKey) {
+      return cancellation;
+    }
   }
 }

@@ -62,14 +62,16 @@ public record NodeConfig(
    * @param clusterSecret the secret from which the key of peer traffic is derived
    * @param tlsCertificateFile the PEM certificate chain that SQL clients see
    * @param tlsKeyFile the PEM private key of that certificate
+   * @param requiresTls whether SQL clients on other hosts must use TLS
    */
   public record Secrets(
       @Nullable String password,
       @Nullable String clusterSecret,
       @Nullable Path tlsCertificateFile,
-      @Nullable Path tlsKeyFile) {
+      @Nullable Path tlsKeyFile,
+      boolean requiresTls) {
 
-    public static final Secrets NONE = new Secrets(null, null, null, null);
+    public static final Secrets NONE = new Secrets(null, null, null, null, true);
 
     private static final int MIN_CLUSTER_SECRET_LENGTH = 16;
 
@@ -92,7 +94,19 @@ public record NodeConfig(
           readPassword(environment),
           readSecret(environment, "QUORATE_CLUSTER_SECRET"),
           getPath(environment, "QUORATE_TLS_CERTIFICATE_FILE"),
-          getPath(environment, "QUORATE_TLS_KEY_FILE"));
+          getPath(environment, "QUORATE_TLS_KEY_FILE"),
+          readRequiresTls(environment));
+    }
+
+    private static boolean readRequiresTls(Map<String, String> environment) {
+      String value = environment.getOrDefault("QUORATE_REQUIRE_TLS", "");
+      return switch (value) {
+        case "", "true" -> true;
+        case "false" -> false;
+        default ->
+            throw new IllegalArgumentException(
+                "QUORATE_REQUIRE_TLS is '" + value + "'; expected true or false");
+      };
     }
 
     /** Throws IllegalArgumentException if a certificate is set and cannot be used with its key. */

@@ -59,4 +59,13 @@ class NodeConfigTest {
         ReplicaSettings.DEFAULTS,
         Secrets.readFrom(environment));
   }
+
+  @Test
+  void requiresTlsUnlessItIsExplicitlyDisabled() {
+    assertThat(NodeConfig.Secrets.readFrom(Map.of()).requiresTls()).isTrue();
+    assertThat(NodeConfig.Secrets.readFrom(Map.of("QUORATE_REQUIRE_TLS", "false")).requiresTls())
+        .isFalse();
+    assertThatThrownBy(() -> NodeConfig.Secrets.readFrom(Map.of("QUORATE_REQUIRE_TLS", "no")))
+        .hasMessageContaining("expected true or false");
+  }
 }

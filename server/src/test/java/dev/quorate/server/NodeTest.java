@@ -117,7 +117,7 @@ class NodeTest {
             cluster,
             InProcessCluster.findFreePorts(2),
             true,
-            new NodeConfig.Secrets(null, secret, null, null)));
+            new NodeConfig.Secrets(null, secret, null, null, true)));
   }
 
   private NodeConfig createConfig(int nodeId, boolean bootstrap) {

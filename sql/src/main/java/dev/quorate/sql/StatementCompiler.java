@@ -112,7 +112,7 @@ final class StatementCompiler {
       case SessionStatement.SetVariable set ->
           (execution, sink) -> {
             CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);
-            execution.checkRoleSettings();
+            execution.applyRoleSettings();
             return result;
           };
       default ->

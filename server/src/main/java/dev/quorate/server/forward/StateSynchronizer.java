@@ -133,7 +133,7 @@ final class StateSynchronizer {
   }
 
   private String getUser() {
-    return state.getSettings().getEnvironment().authenticatedUser();
+    return state.getSettings().getEnvironment().authenticatedUser().name();
   }
 
   private void writeSettings(ByteBuf output) {

@@ -17,6 +17,7 @@ import dev.quorate.sql.type.Types;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** {@code pg_stat_activity}, {@code pg_cancel_backend} and {@code pg_terminate_backend}. */
 final class ActivityExtension implements Extension {
@@ -58,7 +59,8 @@ final class ActivityExtension implements Extension {
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
-    defineSignal(builder, "pg_cancel_backend(int4) bool", Session::requestCancel);
+    // The wait keeps the cancel from a statement that is sent after this function has returned.
+    defineSignal(builder, "pg_cancel_backend(int4) bool", target -> target.requestCancel().join());
     defineSignal(
         builder,
         "pg_terminate_backend(int4) bool",
@@ -88,7 +90,7 @@ final class ActivityExtension implements Extension {
               "PID " + processId + " is not a session of this node"));
       return false;
     }
-    if (!canInspect(context.getCurrentRole(), target.state)) {
+    if (!canInspect(context, target.state)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "must be a superuser, or the same role, to signal session " + processId);
@@ -99,11 +101,10 @@ final class ActivityExtension implements Extension {
 
   private List<Object[]> listRows(ExecutionContext context) {
     requireSessionNode(context);
-    Role viewer = context.getCurrentRole();
     return registry.getSessions().stream()
         .map(session -> {
           context.chargeWork(1);
-          return createRow(session.getActivity(), canInspect(viewer, session.state));
+          return createRow(context, session.getActivity());
         })
         .toList();
   }
@@ -119,14 +120,16 @@ final class ActivityExtension implements Extension {
     }
   }
 
-  private static Object[] createRow(SessionActivity activity, boolean isVisible) {
+  private static Object[] createRow(ExecutionContext context, SessionActivity activity) {
     SessionState state = activity.state();
+    boolean isVisible = canInspect(context, state);
+    Role user = findUser(context, state);
     InetSocketAddress address = isVisible ? activity.clientAddress() : null;
     return new Object[] {
       (long) Catalog.DATABASE_OID,
       state.getDatabaseName(),
       (long) state.getProcessId(),
-      getUser(state),
+      user == null ? null : user.name(),
       state.getSettings().get("application_name"),
       address == null ? null : address.getAddress().getHostAddress(),
       address == null ? null : (Object) (long) address.getPort(),
@@ -140,11 +143,14 @@ final class ActivityExtension implements Extension {
     };
   }
 
-  private static boolean canInspect(Role viewer, SessionState target) {
-    return viewer.superuser() || viewer.name().equals(getUser(target));
+  private static boolean canInspect(ExecutionContext context, SessionState target) {
+    Role viewer = context.getCurrentRole();
+    Role user = findUser(context, target);
+    return viewer.superuser() || (user != null && user.oid() == viewer.oid());
   }
 
-  private static String getUser(SessionState state) {
-    return state.getSettings().getEnvironment().authenticatedUser();
+  /** Returns null if the role that the session logged in as has been dropped. */
+  private static @Nullable Role findUser(ExecutionContext context, SessionState state) {
+    return state.getSettings().getEnvironment().authenticatedUser().findIn(context.getCatalog());
   }
 }

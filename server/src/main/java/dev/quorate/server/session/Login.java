@@ -19,7 +19,7 @@ import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,9 @@ final class Login implements HandshakeListener {
   private final SessionServices services;
   private final Router router;
   private final Channel channel;
-  private @Nullable Role role;
+
+  /** The catalog that the password is checked against, which also decides the roles' identities. */
+  private @Nullable Catalog catalog;
 
   Login(Policy policy, SessionServices services, Router router, Channel channel) {
     this.policy = policy;
@@ -67,16 +69,15 @@ final class Login implements HandshakeListener {
     }
     ExecutionServices execution = services.execution();
     return execution
-        .readCurrentData(
-            channel.eventLoop(),
-            reader -> Optional.ofNullable(execution.engine().getCatalog(reader).findRole(user)))
+        .readCurrentData(channel.eventLoop(), reader -> execution.engine().getCatalog(reader))
         .thenCompose(
             found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()))
         .handle((found, failure) -> {
           if (failure != null) {
             throw toRefusal(Errors.toSqlException(failure));
           }
-          role = found.orElse(null);
+          catalog = found;
+          Role role = found.findRole(user);
           ScramVerifier verifier = role == null ? null : findVerifier(role);
           boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
           return new Authentication(needsDecoy ? policy.decoys().createVerifier(user) : verifier);
@@ -93,16 +94,18 @@ final class Login implements HandshakeListener {
   }
 
   @Override
-  public void cancelStatement(int processId, int secretKey) {
+  public CompletableFuture<?> cancelStatement(int processId, int secretKey) {
     Session session = services.registry().find(processId);
-    if (session != null && session.getSecretKey() == secretKey) {
-      session.requestCancel();
-    }
+    return session != null && session.getSecretKey() == secretKey
+        ? session.requestCancel()
+        : Steps.DONE;
   }
 
   private Session createSession(Map<String, String> parameters) {
     String user = parameters.getOrDefault("user", "");
     String database = parameters.getOrDefault("database", "");
+    Catalog roles = Objects.requireNonNull(catalog, "catalog");
+    Role role = roles.findRole(user);
     if (role == null || !role.canLogin()) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
@@ -122,21 +125,23 @@ final class Login implements HandshakeListener {
     policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
         SessionSettings.create(
-            user,
-            Map.of(
-                "max_connections", Integer.toString(policy.connectionLimit().getMaxSessionCount())),
-            StartupParameters.getSettings(parameters));
+                user,
+                Map.of(
+                    "max_connections",
+                    Integer.toString(policy.connectionLimit().getMaxSessionCount())),
+                StartupParameters.getSettings(parameters))
+            .resolveRoles(roles);
     SessionState state =
         new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
     return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());
   }
 
-  /** A password set by ALTER ROLE replaces the configured one. */
-  private @Nullable ScramVerifier findVerifier(Role found) {
-    if (found.passwordVerifier() != null) {
-      return ScramVerifier.parse(found.passwordVerifier());
+  private @Nullable ScramVerifier findVerifier(Role role) {
+    if (role.usesConfiguredPassword()) {
+      return policy.superuserVerifier();
     }
-    return found.oid() == Catalog.BOOTSTRAP_ROLE_OID ? policy.superuserVerifier() : null;
+    String verifier = role.findPasswordVerifier();
+    return verifier == null ? null : ScramVerifier.parse(verifier);
   }
 
   private static ProtocolException toRefusal(SqlException error) {

@@ -43,6 +43,7 @@ final class MessageHandler {
   private boolean isReadyDue;
 
   private boolean isSkippingUntilSync;
+  private boolean isCycleOpen;
 
   MessageHandler(Session session, boolean isSuperuser) {
     this.session = session;
@@ -50,6 +51,11 @@ final class MessageHandler {
     output = session.output;
     dispatcher = new StatementDispatcher(session);
     reporter = new ParameterReporter(session, isSuperuser);
+  }
+
+  /** Returns whether a message has been read since the last ReadyForQuery. */
+  boolean isCycleOpen() {
+    return isCycleOpen;
   }
 
   /** Starts the next step, or returns null if that needs more input. */
@@ -67,6 +73,7 @@ final class MessageHandler {
     if (message == null) {
       return null;
     }
+    isCycleOpen = true;
     boolean endsSkipping =
         message == Signal.SYNC
             || message == Signal.TERMINATE
@@ -94,6 +101,7 @@ final class MessageHandler {
 
   private CompletableFuture<?> endCycle() {
     isReadyDue = false;
+    isCycleOpen = false;
     script = Collections.emptyIterator();
     session.clearCancel();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());

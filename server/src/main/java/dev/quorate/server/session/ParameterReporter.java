@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +37,8 @@ final class ParameterReporter {
             BackendEncoder.writeParameterStatus(session.output.getBuffer(), name, value);
           }
         });
-    String roleName = current.getEnvironment().currentUser();
-    if (previous != null && roleName.equals(previous.getEnvironment().currentUser())) {
+    RoleReference role = current.getEnvironment().currentUser();
+    if (previous != null && role.equals(previous.getEnvironment().currentUser())) {
       return Steps.DONE;
     }
     // The value is only informative, so a node without a quorum leaves it as it is.
@@ -54,7 +55,7 @@ final class ParameterReporter {
     return execution.readCurrentData(
         session.eventLoop,
         reader -> {
-          Role role = execution.engine().getCatalog(reader).findRole(environment.currentUser());
+          Role role = environment.currentUser().findIn(execution.engine().getCatalog(reader));
           return role != null && role.superuser();
         });
   }

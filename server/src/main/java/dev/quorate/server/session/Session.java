@@ -57,7 +57,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private boolean isClosed;
 
-  /** A cancel that came too late for one statement of a pipeline or script fails the next. */
+  /**
+   * A cancel that came too late for one statement of a pipeline or script fails the next, if that
+   * has already arrived.
+   */
   private @Nullable SqlException pendingCancel;
 
   private @Nullable SqlException terminationReason;
@@ -127,15 +130,13 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
             : text.substring(0, MAX_RECORDED_QUERY_LENGTH);
   }
 
-  /** Fails the running statement, if any. It is thread-safe. */
-  void requestCancel() {
-    eventLoop.execute(() -> {
-      if (isBusy) {
-        pendingCancel =
-            new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-        transaction.interrupt(pendingCancel);
-      }
-    });
+  /**
+   * Fails the running statement, if any. It is thread-safe, and a message that arrives after the
+   * result has completed is not affected. That holds for forwarded statements too, since the
+   * interrupt precedes the next request on their channel.
+   */
+  CompletableFuture<?> requestCancel() {
+    return CompletableFuture.runAsync(this::cancelIfRunning, eventLoop);
   }
 
   /**
@@ -260,6 +261,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
           stepCount == MAX_STEPS_PER_TASK || output.isStalled() ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;
+        clearCancel();
         output.flushIfRequested();
         timer.startIdle();
         if (terminationReason != null) {
@@ -317,6 +319,15 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
           terminate(Errors.toSqlException(defect));
           return null;
         });
+  }
+
+  /** A session that only waits to send the rest of its last reply has nothing to cancel. */
+  private void cancelIfRunning() {
+    if (isBusy && messages.isCycleOpen()) {
+      pendingCancel =
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+      transaction.interrupt(pendingCancel);
+    }
   }
 
   private void startTermination() {

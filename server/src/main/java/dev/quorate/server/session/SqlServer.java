@@ -196,7 +196,9 @@ public final class SqlServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new HandshakeHandler(
-                                tls, new Login(policy, services, getRouter(channel), channel)));
+                                tls,
+                                secrets.requiresTls(),
+                                new Login(policy, services, getRouter(channel), channel)));
                   }
                 })
             .bind(config.listenAddress(), config.sqlPort())

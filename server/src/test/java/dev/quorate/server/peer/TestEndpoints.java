@@ -30,7 +30,7 @@ record TestEndpoints(InetSocketAddress address) {
             0,
             1,
             ReplicaSettings.DEFAULTS,
-            new NodeConfig.Secrets(null, secret, null, null));
+            new NodeConfig.Secrets(null, secret, null, null, true));
     return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
   }
 }

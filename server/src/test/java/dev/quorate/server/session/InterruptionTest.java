@@ -29,6 +29,7 @@ import org.postgresql.PGConnection;
 @Timeout(60)
 class InterruptionTest {
   private static final String UPDATE = "UPDATE t SET v = v + 1 WHERE k = 1";
+  private static final String SLOW_UPDATE = UPDATE + " AND pg_sleep(0.001) IS NOT NULL";
 
   @Parameter int nodeId;
   private TestCluster cluster;
@@ -83,6 +84,40 @@ class InterruptionTest {
 
       assertSqlState("57014", script::get);
       assertThat(queryValue(simple, "SELECT v FROM t")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void cancelBackendSparesTheNextStatement() throws Exception {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      queryValue(other, "SELECT pg_cancel_backend(" + getProcessId() + ")");
+      execute(connection, SLOW_UPDATE);
+    }
+    assertThat(queryValue(connection, "SELECT v FROM t")).isEqualTo("100");
+  }
+
+  @Test
+  void cancelRequestToEitherNodeSparesTheNextStatement() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(nodeId))) {
+      for (int attempt = 0; attempt < 200; attempt++) {
+        client.cancel(cluster.getPort(attempt % 3 == 0 ? 3 - nodeId : nodeId));
+        assertThat(client.query(SLOW_UPDATE)).isEqualTo("C(UPDATE 1) Z(I)");
+      }
+    }
+  }
+
+  @Test
+  void cancelThatCameTooLateSparesAMessageThatFollowsAFlush() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(nodeId))) {
+      assertThat(client.query("BEGIN; " + UPDATE)).endsWith("Z(T)");
+      cluster.database.setStalled(true);
+      client.run("COMMIT").add('H').flush();
+      waitUntil(() -> cluster.database.getCoordinator().listLocks().isEmpty());
+      client.cancel(cluster.getPort(nodeId));
+      cluster.database.setStalled(false);
+      assertThat(client.readUntil('C')).isEqualTo("1 2 C(COMMIT)");
+
+      assertThat(client.run(UPDATE).sync()).isEqualTo("1 2 C(UPDATE 1) Z(I)");
     }
   }
 

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoginTest {
   private static final String SUPERUSER = "user=quorate&password=secret";
@@ -24,7 +26,8 @@ class LoginTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, new NodeConfig.Secrets("secret", null, null, null), 2);
+    cluster =
+        new TestCluster(directory, new NodeConfig.Secrets("secret", null, null, null, true), 2);
   }
 
   @AfterEach
@@ -62,6 +65,23 @@ class LoginTest {
     assertThat(queryAs("user=app&password=app", "SELECT current_user")).isEqualTo("app");
     assertSqlState("28P01", () -> queryAs("user=blank&password=secret", "SELECT 1"));
     assertSqlState("28000", () -> queryAs("user=team&password=team", "SELECT 1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "''"})
+  void removalOfThePasswordDoesNotRestoreTheConfiguredOne(String password) throws SQLException {
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      execute(connection, "ALTER ROLE quorate PASSWORD 'rotated'");
+      execute(connection, "ALTER ROLE quorate PASSWORD " + password);
+
+      assertSqlState("28P01", () -> queryAs(SUPERUSER, "SELECT 1"));
+      assertSqlState("28P01", () -> queryAs("user=quorate&password=rotated", "SELECT 1"));
+      assertThat(
+              queryValue(connection, "SELECT rolpassword FROM pg_authid WHERE rolname = 'quorate'"))
+          .isNull();
+      execute(connection, "ALTER ROLE quorate PASSWORD 'again'");
+      assertThat(queryAs("user=quorate&password=again", "SELECT 1")).isEqualTo("1");
+    }
   }
 
   @Test

@@ -17,11 +17,13 @@ import java.util.StringJoiner;
 /** A client that sends exactly the messages that a test names, and renders the replies as text. */
 final class WireClient implements AutoCloseable {
   private static final int PROTOCOL_3_0 = 3 << 16;
+  private static final int CANCEL_REQUEST_CODE = 80877102;
   private static final int READ_TIMEOUT_MILLIS = 30_000;
 
   private final Socket socket;
   private final DataInputStream input;
   private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
+  private byte[] cancelKey = {};
 
   WireClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -76,6 +78,23 @@ final class WireClient implements AutoCloseable {
     }
   }
 
+  /** Sends a CancelRequest to {@code port}, and waits until the node has closed that connection. */
+  void cancel(int port) throws IOException {
+    try (Socket request = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      request.setSoTimeout(READ_TIMEOUT_MILLIS);
+      int length = 2 * Integer.BYTES + cancelKey.length;
+      request
+          .getOutputStream()
+          .write(
+              ByteBuffer.allocate(length)
+                  .putInt(length)
+                  .putInt(CANCEL_REQUEST_CODE)
+                  .put(cancelKey)
+                  .array());
+      request.getInputStream().readAllBytes();
+    }
+  }
+
   /** Ends the input, so that the server closes the connection after what it has read. */
   void shutDownOutput() throws IOException {
     flush();
@@ -88,6 +107,9 @@ final class WireClient implements AutoCloseable {
     StringJoiner transcript = new StringJoiner(" ");
     for (int type = input.read(); type >= 0; type = input.read()) {
       byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
+      if (type == 'K') {
+        cancelKey = body;
+      }
       String text = render((char) type, body);
       if (!text.equals("S(in_hot_standby=off)") || lastType == 'S') {
         transcript.add(text);

@@ -111,7 +111,7 @@ public final class SessionFunctions implements Extension {
     boolean isLocal = arguments[2] instanceof Boolean flag && flag;
     session.setSessionSettings(
         session.getSessionSettings().set(name, (String) arguments[1], isLocal));
-    context.checkRoleSettings();
+    context.applyRoleSettings();
     return session.getSettings().get(name);
   }
 

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A user or a group. A role inherits the privileges of the roles that it is a member of.
  *
- * @param passwordVerifier {@code SCRAM-SHA-256$iterations:salt$StoredKey:ServerKey}, or null if the
- *     role has no password
+ * @param passwordVerifier {@code SCRAM-SHA-256$iterations:salt$StoredKey:ServerKey}, {@link
+ *     #REMOVED_PASSWORD}, or null if the role has no password of its own
  * @param memberOf the OIDs of the roles granted directly to this one
  */
 public record Role(
@@ -18,4 +18,22 @@ public record Role(
     boolean canCreateRole,
     @Nullable String passwordVerifier,
     List<Integer> memberOf)
-    implements CatalogObject {}
+    implements CatalogObject {
+
+  /**
+   * Marks a bootstrap role whose password was removed, for which null means the configured one. It
+   * is a verifier that no password matches, so nodes of older releases refuse the login too.
+   */
+  public static final String REMOVED_PASSWORD =
+      "SCRAM-SHA-256$4096:%1$s==$%2$s=:%2$s=".formatted("A".repeat(22), "A".repeat(43));
+
+  /** Returns whether the role's password is the one in each node's configuration. */
+  public boolean usesConfiguredPassword() {
+    return oid == Catalog.BOOTSTRAP_ROLE_OID && passwordVerifier == null;
+  }
+
+  /** Returns the verifier of the password that SQL has set, if there is one. */
+  public @Nullable String findPasswordVerifier() {
+    return REMOVED_PASSWORD.equals(passwordVerifier) ? null : passwordVerifier;
+  }
+}

@@ -89,14 +89,7 @@ final class DdlContext {
     Role role =
         switch (name) {
           case DdlStatement.CURRENT_USER -> getCurrentRole();
-          case DdlStatement.SESSION_USER ->
-              getCatalog()
-                  .findRole(
-                      createExecutionContext()
-                          .getSession()
-                          .getSettings()
-                          .getEnvironment()
-                          .sessionUser());
+          case DdlStatement.SESSION_USER -> createExecutionContext().getSessionRole();
           default -> getCatalog().findRole(name);
         };
     if (role == null) {

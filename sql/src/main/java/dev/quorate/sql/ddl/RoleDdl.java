@@ -10,6 +10,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Roles and their memberships. */
 final class RoleDdl {
@@ -113,11 +114,7 @@ final class RoleDdl {
         case "superuser" -> isSuperuser = option.getBoolean();
         case "login" -> canLogin = option.getBoolean();
         case "createrole" -> canCreateRole = option.getBoolean();
-        case "password" ->
-            verifier =
-                option.value() == null || option.value().isEmpty()
-                    ? null
-                    : PasswordVerifiers.create(option.value());
+        case "password" -> verifier = createVerifier(old, option.value());
         case "inherit" -> requireDefault(option.getBoolean(), "NOINHERIT");
         case "connection_limit" ->
             requireDefault(option.getText().equals("-1"), "CONNECTION LIMIT");
@@ -149,6 +146,13 @@ final class RoleDdl {
             true);
       }
     }
+  }
+
+  private static @Nullable String createVerifier(Role role, @Nullable String password) {
+    if (password != null && !password.isEmpty()) {
+      return PasswordVerifiers.create(password);
+    }
+    return role.oid() == Catalog.BOOTSTRAP_ROLE_OID ? Role.REMOVED_PASSWORD : null;
   }
 
   private static void setMembership(DdlContext context, Role group, Role member, boolean isMember) {

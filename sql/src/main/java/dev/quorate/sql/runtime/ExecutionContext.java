@@ -9,6 +9,7 @@ import dev.quorate.sql.executor.MemoryPool;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.KeyReader;
@@ -177,14 +178,15 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns {@code session_user}. */
   public Role getSessionRole() {
-    Settings.Environment names = session.getSettings().getEnvironment();
-    Role authenticated = requireRole(names.authenticatedUser());
-    if (!authenticated.superuser() && !names.sessionUser().equals(authenticated.name())) {
+    Settings.Environment roles = session.getSettings().getEnvironment();
+    Role authenticated = requireRole(roles.authenticatedUser());
+    Role role = requireRole(roles.sessionUser());
+    if (!authenticated.superuser() && role.oid() != authenticated.oid()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to set session authorization \"" + names.sessionUser() + "\"");
+          "permission denied to set session authorization \"" + role.name() + "\"");
     }
-    return requireRole(names.sessionUser());
+    return role;
   }
 
   /** Returns {@code current_user}. Membership is checked here, so no setting can bypass it. */
@@ -192,8 +194,14 @@ public final class ExecutionContext implements QueryContext {
     return currentRole != null ? currentRole : checkRoleSettings();
   }
 
+  /** Binds the session to the roles that a change of its settings named, and checks them. */
+  public void applyRoleSettings() {
+    session.setSessionSettings(session.getSessionSettings().resolveRoles(catalog));
+    checkRoleSettings();
+  }
+
   /** Checks that the session may use the role that its settings name, and returns that role. */
-  public Role checkRoleSettings() {
+  private Role checkRoleSettings() {
     Role role = requireRole(session.getSettings().getEnvironment().currentUser());
     if (!catalog.isMember(getSessionRole(), role.oid())) {
       throw new SqlException(
@@ -332,11 +340,11 @@ public final class ExecutionContext implements QueryContext {
     return environment.objectNames().findName(this, aliasType, oid);
   }
 
-  private Role requireRole(String name) {
-    Role role = catalog.findRole(name);
+  private Role requireRole(RoleReference reference) {
+    Role role = reference.findIn(catalog);
     if (role == null) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + reference.name() + "\" does not exist");
     }
     return role;
   }

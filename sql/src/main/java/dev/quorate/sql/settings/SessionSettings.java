@@ -1,5 +1,6 @@
 package dev.quorate.sql.settings;
 
+import dev.quorate.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,14 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
         initial,
         session == current ? newCurrent : session.withValueOf(name, newCurrent),
         newCurrent);
+  }
+
+  /** Binds the session to the roles that its settings name, at login and after a change of them. */
+  public SessionSettings resolveRoles(Catalog catalog) {
+    Settings newInitial = initial.resolveRoles(catalog);
+    Settings newSession = session == initial ? newInitial : session.resolveRoles(catalog);
+    return new SessionSettings(
+        newInitial, newSession, current == session ? newSession : current.resolveRoles(catalog));
   }
 
   /** Sets the encoded temporary objects: those in force, and those that outlast the transaction. */

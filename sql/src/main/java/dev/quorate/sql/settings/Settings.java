@@ -1,6 +1,8 @@
 package dev.quorate.sql.settings;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.TimeZones;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting. Those that statements need are parsed once. */
@@ -21,14 +25,17 @@ public final class Settings {
   // Other transactional state of a session. No statement can name these, as they have a capital.
   static final String TEMPORARY_OBJECTS = "Temporary objects";
   static final String CONSTRAINT_MODES = "Constraint modes";
+  private static final String AUTHENTICATED_USER_OID = "Authenticated user OID";
+  private static final String SESSION_USER_OID = "Session user OID";
+  private static final String CURRENT_USER_OID = "Current user OID";
 
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
   /** The settings that a plan depends on. Equal environments are one instance. */
   public record Environment(
-      String authenticatedUser,
-      String sessionUser,
-      String currentUser,
+      RoleReference authenticatedUser,
+      RoleReference sessionUser,
+      RoleReference currentUser,
       List<String> searchPath,
       ZoneId timeZone) {}
 
@@ -48,14 +55,22 @@ public final class Settings {
   /** {@code values} holds the normalized values that were set, by their canonical names. */
   Settings(String authenticatedUser, Map<String, String> values) {
     this.values = Map.copyOf(values);
-    String sessionUser = values.getOrDefault("session_authorization", authenticatedUser);
+    RoleReference authenticated =
+        RoleReference.decode(authenticatedUser, values.get(AUTHENTICATED_USER_OID));
+    String authorization = values.get("session_authorization");
+    RoleReference sessionUser =
+        authorization == null
+            ? authenticated
+            : RoleReference.decode(authorization, values.get(SESSION_USER_OID));
     String role = get("role");
     environment =
         ENVIRONMENTS.intern(
             new Environment(
-                authenticatedUser,
+                authenticated,
                 sessionUser,
-                role.equals("none") ? sessionUser : role,
+                role.equals("none")
+                    ? sessionUser
+                    : RoleReference.decode(role, values.get(CURRENT_USER_OID)),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.parseSetting(get("TimeZone"))));
     extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
@@ -77,7 +92,7 @@ public final class Settings {
       return values.get(name.toLowerCase(Locale.ROOT));
     }
     return definition.name().equals("session_authorization")
-        ? environment.sessionUser()
+        ? environment.sessionUser().name()
         : values.getOrDefault(definition.name(), definition.defaultValue());
   }
 
@@ -204,7 +219,9 @@ public final class Settings {
     } else {
       changed.put(definition.name(), definition.normalizer().apply(definition.name(), value));
       if (definition.name().equals("session_authorization")) {
-        changed.remove("role");
+        changed.keySet().removeAll(Set.of(SESSION_USER_OID, "role", CURRENT_USER_OID));
+      } else if (definition.name().equals("role")) {
+        changed.remove(CURRENT_USER_OID);
       }
     }
     return withValues(changed);
@@ -222,12 +239,38 @@ public final class Settings {
               + MAX_TOTAL_LENGTH
               + " characters");
     }
-    return changed.equals(values) ? this : new Settings(environment.authenticatedUser(), changed);
+    return changed.equals(values)
+        ? this
+        : new Settings(environment.authenticatedUser().name(), changed);
   }
 
   /** Returns these settings with the value that {@code source} has for {@code name}. */
   Settings withValueOf(String name, Settings source) {
-    return withValue(name, Objects.requireNonNullElse(source.find(name), ""));
+    Settings changed = withValue(name, Objects.requireNonNullElse(source.find(name), ""));
+    return switch (name.toLowerCase(Locale.ROOT)) {
+      case "session_authorization" ->
+          changed.withInternalValue(SESSION_USER_OID, source.environment.sessionUser().encode());
+      case "role" ->
+          changed.withInternalValue(
+              CURRENT_USER_OID, source.values.getOrDefault(CURRENT_USER_OID, ""));
+      default -> changed;
+    };
+  }
+
+  /** Returns these settings with the OID of each role that they held only by name. */
+  Settings resolveRoles(Catalog catalog) {
+    return resolveRole(catalog, AUTHENTICATED_USER_OID, Environment::authenticatedUser)
+        .resolveRole(catalog, SESSION_USER_OID, Environment::sessionUser)
+        .resolveRole(catalog, CURRENT_USER_OID, Environment::currentUser);
+  }
+
+  private Settings resolveRole(
+      Catalog catalog, String oidName, Function<Environment, RoleReference> getter) {
+    RoleReference reference = getter.apply(environment);
+    Role role = reference.oid() == RoleReference.UNRESOLVED ? reference.findIn(catalog) : null;
+    return role == null
+        ? this
+        : withInternalValue(oidName, new RoleReference(role.name(), role.oid()).encode());
   }
 
   public static SqlException createUnknownNameError(String name) {

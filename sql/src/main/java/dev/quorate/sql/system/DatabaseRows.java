@@ -65,7 +65,7 @@ final class DatabaseRows {
           .set("rolsuper", role.superuser())
           .set("rolcreaterole", role.canCreateRole())
           .set("rolcanlogin", role.canLogin())
-          .set("rolpassword", role.passwordVerifier());
+          .set("rolpassword", role.findPasswordVerifier());
     }
   }
 

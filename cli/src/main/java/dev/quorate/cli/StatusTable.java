@@ -66,6 +66,8 @@ final class StatusTable {
     if (clusterVersion != null) {
       lines.add(describeClusterVersion(clusterVersion, reference.members()));
     }
+    Objects.requireNonNullElse(reference.upgradeNotices(), List.<String>of())
+        .forEach(notice -> lines.add("Upgrade: " + notice));
     if (reference.lastTakeover() != null) {
       lines.add("Last takeover: " + reference.lastTakeover());
     }

@@ -8,6 +8,7 @@ import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.server.session.SqlServer;
 import dev.quorate.server.upgrade.ClusterUpgrader;
+import dev.quorate.server.upgrade.DataMigrator;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -78,8 +79,10 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
           resources.add(
               SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
       ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
+      DataMigrator migrator = resources.add(new DataMigrator(replica, server.getEngine()));
       replica.start();
       upgrader.start();
+      migrator.start();
       return runtime;
     } catch (IOException | RuntimeException e) {
       resources.close();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastTakeover what the coordinator of the latest term redid and undid
  * @param version the node's release; a node of 0.1.0 reports none
  * @param clusterVersion the cluster version that the node has applied, if its release has one
+ * @param upgradeNotices what remains to be migrated, and the indexes that could not be repaired
  */
 public record NodeStatus(
     int nodeId,
@@ -35,7 +36,8 @@ public record NodeStatus(
     List<Member> members,
     @Nullable String lastTakeover,
     @Nullable String version,
-    @Nullable Integer clusterVersion) {
+    @Nullable Integer clusterVersion,
+    @Nullable List<String> upgradeNotices) {
 
   /** Describes a node whose replica is not running. */
   static NodeStatus createUnavailable(NodeConfig config, String reason) {
@@ -59,6 +61,7 @@ public record NodeStatus(
         List.of(),
         null,
         Version.CURRENT,
+        null,
         null);
   }
 

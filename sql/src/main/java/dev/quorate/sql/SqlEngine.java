@@ -11,14 +11,12 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
-import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.CommandResult;
@@ -28,7 +26,10 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.VerifiedIndexes;
 import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.upgrade.Migration;
+import dev.quorate.sql.upgrade.MigrationTransactions;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
@@ -37,8 +38,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,8 @@ public final class SqlEngine {
             functions.build(),
             BuiltInExtensions.OBJECT_NAMES,
             temporaryDirectory,
-            transactionFactory);
+            transactionFactory,
+            new VerifiedIndexes());
     catalogStore = new CatalogStore(relations);
     classifier = new StatementClassifier(writingFunctionNames);
   }
@@ -121,19 +123,24 @@ public final class SqlEngine {
 
   /** Stores {@link ClusterVersion#NEWEST}, in a statement of its own. The caller commits. */
   public void raiseClusterVersion(Transaction transaction) {
-    SessionState session =
-        new SessionState(
-            Identifiers.DATABASE_NAME,
-            0,
-            SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
     transaction.runStatement(() -> {
-      CatalogEditor editor = catalogStore.startEditing(transaction, session);
-      if (editor.getCatalog().getClusterVersion() != ClusterVersion.NEWEST) {
-        editor.put(new UpgradeState(ClusterVersion.NEWEST.getNumber()));
-        editor.publish();
-      }
+      CatalogEditor editor =
+          catalogStore.startEditing(transaction, MigrationTransactions.createSession());
+      Migration.raiseClusterVersion(editor);
+      editor.publish();
       return null;
     });
+  }
+
+  /** The parameters are those of {@link MigrationTransactions} and {@link Migration}. */
+  public Migration createMigration(
+      Supplier<Transaction> readers, Supplier<Transaction> writers, Consumer<String> log) {
+    return new Migration(
+        new MigrationTransactions(environment, catalogStore, readers, writers), log);
+  }
+
+  public VerifiedIndexes getVerifiedIndexes() {
+    return environment.verifiedIndexes();
   }
 
   /** Returns a context in which to resolve names, and to parse and format values. */

@@ -9,6 +9,7 @@ import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** An engine over a single-node database. */
@@ -37,6 +38,18 @@ public final class TestDatabase implements AutoCloseable {
     Transaction transaction = storage.begin(Isolation.READ_COMMITTED);
     engine.raiseClusterVersion(transaction);
     transaction.commit().join();
+  }
+
+  /** Runs the migration as a new coordinator would, and returns the lines that it logged. */
+  public List<String> migrate() {
+    List<String> lines = new ArrayList<>();
+    engine
+        .createMigration(
+            () -> storage.getDatabase().beginReadOnly(Isolation.SERIALIZABLE),
+            this::beginSideTransaction,
+            lines::add)
+        .run(engine.getVerifiedIndexes().reset());
+    return lines;
   }
 
   public TestSession connect() {

@@ -7,7 +7,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,20 @@ final class AdminConnection implements AutoCloseable {
         return result.getObject(1);
       }
     }
+  }
+
+  /** Returns the OIDs of the stored tables. */
+  List<Long> listTableOids() throws SQLException {
+    List<Long> oids = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY oid")) {
+      while (rows.next()) {
+        oids.add(rows.getLong(1));
+      }
+    }
+    return oids;
   }
 
   /** Returns the status of the node that this session is on. */

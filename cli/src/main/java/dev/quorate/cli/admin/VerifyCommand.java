@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Compares the replicas, or checks a backup. */
+/** Compares the replicas with each other and the indexes with their tables, or checks a backup. */
 @Command(
     name = "verify",
-    description = "Compares a checksum of every replica's rows at one LSN, or checks a backup.")
+    description =
+        "Compares a checksum of every replica's rows at one LSN and every index with its table, or checks a backup.")
 public final class VerifyCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -46,7 +48,40 @@ public final class VerifyCommand implements Callable<Integer> {
             + " at LSN "
             + verification.lsn()
             + ".");
-    return verification.hasPassed() ? 0 : 1;
+    boolean tablesAgree = verifyTables();
+    return verification.hasPassed() && tablesAgree ? 0 : 1;
+  }
+
+  /** One node suffices, since the replicas have been compared. */
+  private boolean verifyTables() throws SQLException, IOException, InterruptedException {
+    ProgressPrinter progress = new ProgressPrinter();
+    try (AdminConnection connection = cluster.connect()) {
+      if (connection.fetchStatus().clusterVersion() == null) {
+        System.out.println("Indexes were not compared: that needs an upgraded node in --hosts.");
+        return true;
+      }
+      while (connection.callFunction("quorate_pending_migrations") instanceof Long count
+          && count > 0) {
+        progress.printProgress("waiting for the migration of " + count + " indexes and tables");
+        Thread.sleep(POLL_INTERVAL);
+      }
+      List<Long> tableOids = connection.listTableOids();
+      int failedCount = 0;
+      for (int index = 0; index < tableOids.size(); index++) {
+        progress.printProgress("comparing table " + (index + 1) + " of " + tableOids.size());
+        if (connection.callNullableFunction("quorate_verify_table", tableOids.get(index))
+                instanceof String problems
+            && !problems.isEmpty()) {
+          System.out.println(problems);
+          failedCount++;
+        }
+      }
+      System.out.println(
+          failedCount == 0
+              ? "All indexes and generated columns agree with their tables."
+              : failedCount + " of " + tableOids.size() + " tables have PROBLEMS.");
+      return failedCount == 0;
+    }
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

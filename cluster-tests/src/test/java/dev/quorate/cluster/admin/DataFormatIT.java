@@ -1,5 +1,6 @@
 package dev.quorate.cluster.admin;
 
+import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Opens the data directory that {@code scripts/create-fixture} saved for each release. */
+/**
+ * Opens the data directory and the backup that {@code scripts/create-fixture} saved for each
+ * release.
+ */
 class DataFormatIT {
   @TempDir Path directory;
 
@@ -25,11 +29,62 @@ class DataFormatIT {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void opensTheDataDirectoryOfARelease(Path fixture) throws Exception {
+    extractFixture(fixture);
+    checkCluster(directory, fixture);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void restoresTheBackupOfARelease(Path fixture) throws Exception {
+    extractFixture(fixture);
+    Path restored = directory.resolve("restored");
+    CommandResult.runQuorate(
+            "restore",
+            directory.resolve("backup").toString(),
+            "--members=1",
+            "--data-dir=" + restored)
+        .assertSuccess();
+    checkCluster(restored, fixture);
+  }
+
+  private void extractFixture(Path fixture) throws Exception {
     CommandResult.run(
             new ProcessBuilder("tar", "-xzf", fixture.toString(), "-C", directory.toString()))
         .assertSuccess();
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory).nodeCount(1).memory("512m").start()) {
+  }
+
+  /** A reopened fixture has a duplicate that its stale unique index accepted. */
+  private static void checkExpressionIndexes(LocalCluster cluster, boolean hasDuplicate)
+      throws Exception {
+    String lookup =
+        "SELECT string_agg(id::text, ',' ORDER BY id) FROM consignee WHERE regexp_replace(name, '[\\W]', '', 'g') = 'MüllerGmbH'";
+    String insert = "INSERT INTO consignee VALUES (4, 'Müller GmbH')";
+    assertThat(runSql(cluster, 1, lookup)).isEqualTo(hasDuplicate ? "1,2" : "1");
+    assertThatThrownBy(() -> runSql(cluster, 1, insert)).hasMessageContaining("duplicate key");
+    if (hasDuplicate) {
+      CommandResult result = runCommand(cluster, "verify");
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.output()).contains("consignee_normalized", "=(MüllerGmbH) is duplicated");
+      runSql(cluster, 1, "DELETE FROM consignee WHERE id = 2; REINDEX INDEX consignee_normalized");
+    }
+    assertThat(runCommand(cluster, "verify").assertSuccess()).contains("All indexes");
+    assertThat(runSql(cluster, 1, "EXPLAIN (FORMAT JSON) " + lookup))
+        .contains("consignee_normalized");
+    assertThat(runSql(cluster, 1, lookup)).isEqualTo("1");
+    assertThatThrownBy(() -> runSql(cluster, 1, insert)).hasMessageContaining("duplicate key");
+    assertThat(runSql(cluster, 1, "SELECT id FROM consignee WHERE code = 'MüllerGmbH'"))
+        .isEqualTo("1");
+    assertThat(
+            runSql(cluster, 1, "SELECT id FROM consignee WHERE rate::text = '0.30000000000000004'"))
+        .isEqualTo("1");
+    assertThat(runSql(cluster, 1, "SELECT id FROM consignee WHERE name !~ '[\\W]' AND id < 100"))
+        .isEqualTo("3");
+    assertThat(runSql(cluster, 1, "SELECT count(*) FROM consignee")).isEqualTo("303");
+  }
+
+  private static void checkCluster(Path root, Path fixture) throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(root).nodeCount(1).memory("512m").start()) {
+      checkExpressionIndexes(cluster, fixture.getFileName().toString().contains("reopened"));
       assertThat(runSql(cluster, 1, "SELECT string_agg(label, ',' ORDER BY id) FROM parcel"))
           .isEqualTo("flushed,logged");
       assertThat(

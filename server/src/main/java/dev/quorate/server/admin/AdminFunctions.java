@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -17,11 +18,15 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.upgrade.Migration;
+import dev.quorate.sql.upgrade.TableVerifier;
 import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.TableLockMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +80,11 @@ final class AdminFunctions implements Extension {
         builder,
         "quorate_verification_status(int8) text",
         arguments -> Json.format(verifier.collectChecksums((Long) arguments[0], true)));
+    defineWithContext(
+        builder,
+        "quorate_pending_migrations() int8",
+        (context, _) -> (long) Migration.countPendingObjects(context.getCatalog()));
+    defineWithContext(builder, "quorate_verify_table(oid) text", AdminFunctions::verifyTable);
     define(builder, "quorate_start_backup() text", _ -> backups.startBackup());
     define(
         builder,
@@ -104,6 +114,15 @@ final class AdminFunctions implements Extension {
                 Column.of("mode", Types.TEXT),
                 Column.of("granted", Types.BOOL)),
             this::listLocks));
+  }
+
+  private static @Nullable String verifyTable(ExecutionContext context, Object[] arguments) {
+    Table table = context.getCatalog().find(Table.class, ((Long) arguments[0]).intValue());
+    if (table == null) {
+      return null;
+    }
+    context.getTransaction().lockTable(table.oid(), TableLockMode.READ);
+    return String.join("\n", new TableVerifier(context, table).findProblems());
   }
 
   private static int getNodeId(Object[] arguments) {
@@ -143,11 +162,20 @@ final class AdminFunctions implements Extension {
       FunctionRegistry.Builder builder,
       String signature,
       Function<Object[], @Nullable Object> body) {
+    defineWithContext(builder, signature, (_, arguments) -> body.apply(arguments));
+  }
+
+  private static void defineWithContext(
+      FunctionRegistry.Builder builder,
+      String signature,
+      BiFunction<ExecutionContext, Object[], @Nullable Object> body) {
     builder
         .define(signature)
         .markVolatile()
-        .asNary((context, arguments) ->
-            runOperation(ExecutionContext.from(context), () -> body.apply(arguments)));
+        .asNary((functionContext, arguments) -> {
+          ExecutionContext context = ExecutionContext.from(functionContext);
+          return runOperation(context, () -> body.apply(context, arguments));
+        });
   }
 
   private static VirtualTable createView(

@@ -48,6 +48,7 @@ public final class LocalReplica {
   private final SnapshotTransfers snapshots;
   private final ReplicaDriver driver;
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
+  private volatile List<String> upgradeNotices = List.of();
 
   /**
    * Opens the storage. Closing {@code resources} stops the replica.
@@ -148,6 +149,14 @@ public final class LocalReplica {
     return versionBarrier;
   }
 
+  public List<String> getUpgradeNotices() {
+    return upgradeNotices;
+  }
+
+  public void setUpgradeNotices(List<String> notices) {
+    upgradeNotices = notices;
+  }
+
   public PeerStreams getStreams() {
     return streams;
   }
@@ -214,7 +223,8 @@ public final class LocalReplica {
             .toList(),
         takeover == null ? null : takeover.describe(),
         Version.CURRENT,
-        getClusterVersion().getNumber());
+        getClusterVersion().getNumber(),
+        upgradeNotices);
   }
 
   private @Nullable String findWaitingReason(ReplicaStatus status) {

@@ -82,7 +82,7 @@ public final class ClusterUpgrader implements AutoCloseable {
   }
 
   private ClusterVersion refreshVersion() {
-    ClusterVersion version = readAppliedCatalog().getClusterVersion();
+    ClusterVersion version = readAppliedCatalog(replica, engine).getClusterVersion();
     if (version != replica.getClusterVersion()) {
       LOGGER.info("the cluster version is {}", version.getNumber());
       replica.getEndpoint().getVersions().setClusterVersion(version);
@@ -93,7 +93,7 @@ public final class ClusterUpgrader implements AutoCloseable {
     return version;
   }
 
-  private Catalog readAppliedCatalog() {
+  static Catalog readAppliedCatalog(LocalReplica replica, SqlEngine engine) {
     Transaction reader = replica.getDatabase().beginStaleRead();
     try {
       return reader.runStatement(() -> engine.getCatalog(reader));

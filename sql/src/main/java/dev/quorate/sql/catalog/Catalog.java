@@ -117,9 +117,17 @@ public final class Catalog {
     return get(Database.class, DATABASE_OID);
   }
 
-  public ClusterVersion getClusterVersion() {
+  public UpgradeState getUpgradeState() {
     UpgradeState state = find(UpgradeState.class, UpgradeState.OID);
-    return state == null ? ClusterVersion.V1 : ClusterVersion.fromNumber(state.clusterVersion());
+    return state == null ? UpgradeState.UNVERSIONED : state;
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return ClusterVersion.fromNumber(getUpgradeState().clusterVersion());
+  }
+
+  public IndexState getIndexState(Index index) {
+    return getUpgradeState().getIndexState(index);
   }
 
   /** Refuses {@code feature} while a member may be unable to read what it would write. */

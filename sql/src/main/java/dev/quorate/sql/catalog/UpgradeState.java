@@ -1,12 +1,58 @@
 package dev.quorate.sql.catalog;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The stored {@link ClusterVersion}. A catalog without this object has {@link ClusterVersion#V1}.
+ * The stored {@link ClusterVersion}, and what remains of the migration to it. A catalog without
+ * this object has {@link ClusterVersion#V1}. An index is named by its storage ID, so whatever
+ * rebuilds it also makes it trusted.
  *
  * @param clusterVersion the {@linkplain ClusterVersion#getNumber number} of the version
+ * @param unverifiedStorageIds the {@link IndexState#UNVERIFIED} indexes
+ * @param defectsByStorageId why each {@link IndexState#DEFECTIVE} index is so
+ * @param unverifiedTableOids the tables whose generated columns are yet to be recomputed
  */
-public record UpgradeState(int clusterVersion) implements CatalogObject {
+public record UpgradeState(
+    int clusterVersion,
+    Set<Integer> unverifiedStorageIds,
+    Map<Integer, String> defectsByStorageId,
+    Set<Integer> unverifiedTableOids)
+    implements CatalogObject {
   static final int OID = 6;
+  static final UpgradeState UNVERSIONED = new UpgradeState(1, Set.of(), Map.of(), Set.of());
+
+  /** Records the end of the repair of an index; {@code defect} is null if it is now trusted. */
+  public UpgradeState withRepairedIndex(int storageId, @Nullable String defect) {
+    Map<Integer, String> defects = new HashMap<>(defectsByStorageId);
+    if (defect != null) {
+      defects.put(storageId, defect);
+    }
+    return new UpgradeState(
+        clusterVersion, copyWithout(unverifiedStorageIds, storageId), defects, unverifiedTableOids);
+  }
+
+  public UpgradeState withRepairedTable(int tableOid) {
+    return new UpgradeState(
+        clusterVersion,
+        unverifiedStorageIds,
+        defectsByStorageId,
+        copyWithout(unverifiedTableOids, tableOid));
+  }
+
+  public IndexState getIndexState(Index index) {
+    if (clusterVersion == 1
+        ? !index.getExpressions().isEmpty()
+        : unverifiedStorageIds.contains(index.storageId())) {
+      return IndexState.UNVERIFIED;
+    }
+    return defectsByStorageId.containsKey(index.storageId())
+        ? IndexState.DEFECTIVE
+        : IndexState.TRUSTED;
+  }
 
   @Override
   public int oid() {
@@ -16,5 +62,11 @@ public record UpgradeState(int clusterVersion) implements CatalogObject {
   @Override
   public String name() {
     return "upgrade state";
+  }
+
+  private static Set<Integer> copyWithout(Set<Integer> ids, int removedId) {
+    Set<Integer> copy = new HashSet<>(ids);
+    copy.remove(removedId);
+    return copy;
   }
 }

@@ -43,6 +43,14 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
       if (entry == null || !entry.isUnique()) {
         continue;
       }
+      UntrustedIndex untrusted = arbiter.getUntrusted();
+      if (untrusted != null) {
+        byte[] locator = untrusted.findDuplicate(context, entry.key(), NO_LOCATOR);
+        if (locator != null) {
+          return layout.toRowKey(locator);
+        }
+        continue;
+      }
       boolean isRowKey = arbiter.getIndex().isPrimary();
       // An existing entry is read without a lock: DO NOTHING needs none, and other writers lock a
       // row before its index entries. A concurrent change to the entry reruns the statement.

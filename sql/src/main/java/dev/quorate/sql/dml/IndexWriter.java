@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.dml.DeferredChecks.Suspect;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the keys of one index, and writes the entries of a secondary one. */
@@ -43,6 +45,9 @@ public final class IndexWriter {
   private final @Nullable Scalar predicate;
   private final EndAction<Object[]> duplicateCheck = this::checkOrDeferDuplicates;
 
+  /** Null if the index is {@link IndexState#TRUSTED}. */
+  private final @Nullable UntrustedIndex untrusted;
+
   public IndexWriter(TableExpressions expressions, Index index) {
     this.table = expressions.getTable();
     this.index = index;
@@ -57,6 +62,17 @@ public final class IndexWriter {
         index.predicate() == null
             ? null
             : expressions.compileIndexPredicate(Parser.parseExpression(index.predicate()));
+    IndexState state = expressions.getCatalog().getIndexState(index);
+    untrusted = state == IndexState.TRUSTED ? null : new UntrustedIndex(this, table, state);
+  }
+
+  @Nullable UntrustedIndex getUntrusted() {
+    return untrusted;
+  }
+
+  public boolean isImmutable() {
+    return parts.stream().allMatch(Scalars::isImmutable)
+        && (predicate == null || Scalars.isImmutable(predicate));
   }
 
   public Index getIndex() {
@@ -143,6 +159,23 @@ public final class IndexWriter {
     }
   }
 
+  /**
+   * Is {@link #computeEntry} for a row that is already stored. If an earlier release accepted a row
+   * whose entry cannot be computed, it has none, and {@code errorHandler} gets the reason.
+   */
+  public @Nullable Entry computeStoredEntry(
+      ExecutionContext context, Object[] row, byte[] locator, Consumer<SqlException> errorHandler) {
+    try {
+      return computeEntry(context, row, locator);
+    } catch (SqlException e) {
+      if (untrusted == null || !e.getState().isCausedByValue()) {
+        throw e;
+      }
+      errorHandler.accept(e);
+      return null;
+    }
+  }
+
   /** Returns {@code key}, or throws 54000 if it is too long. */
   byte[] checkLength(byte[] key) {
     if (key.length > MAX_KEY_BYTES) {
@@ -172,7 +205,7 @@ public final class IndexWriter {
       byte[] oldLocator,
       Object[] newRow,
       byte[] newLocator) {
-    Entry oldEntry = computeEntry(context, oldRow, oldLocator);
+    Entry oldEntry = computeStoredEntry(context, oldRow, oldLocator, _ -> {});
     Entry newEntry = computeEntry(context, newRow, newLocator);
     if (oldEntry != null
         && newEntry != null
@@ -189,7 +222,7 @@ public final class IndexWriter {
   }
 
   void delete(ExecutionContext context, Object[] row, byte[] locator) {
-    Entry entry = computeEntry(context, row, locator);
+    Entry entry = computeStoredEntry(context, row, locator, _ -> {});
     if (entry != null) {
       deleteEntry(context.getTransaction(), entry, locator);
     }
@@ -230,9 +263,14 @@ public final class IndexWriter {
 
   private void insertEntry(ExecutionContext context, Entry entry, Object[] row, byte[] locator) {
     Transaction transaction = context.getTransaction();
-    if (entry.isUnique()
-        && transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE) != null) {
-      throw createViolation(context, row);
+    if (entry.isUnique()) {
+      byte[] duplicate =
+          untrusted == null
+              ? transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE)
+              : untrusted.findDuplicate(context, entry.key(), locator);
+      if (duplicate != null) {
+        throw createViolation(context, row);
+      }
     }
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
@@ -242,12 +280,14 @@ public final class IndexWriter {
   }
 
   private void deleteEntry(Transaction transaction, Entry entry, byte[] locator) {
-    // While a unique index is being built, the entry may be that of a duplicate row.
-    if (index.valid()
+    // While a unique index is being built or untrusted, the entry may be that of a duplicate row.
+    if ((index.valid() && untrusted == null)
         || !entry.isUnique()
         || Arrays.equals(
             locator, transaction.getForUpdate(entry.key(), LockMode.EXCLUSIVE, ColumnMasks.NONE))) {
       transaction.delete(entry.key());
+    } else if (untrusted != null) {
+      transaction.delete(TableLayout.concatenate(entry.key(), locator));
     }
   }
 }

@@ -282,8 +282,8 @@ final class InsertPlanner {
     List<IndexWriter> candidates =
         table.indexes().stream()
             .filter(index -> index.kind() != Index.Kind.NON_UNIQUE)
-            .filter(Index::valid)
             .map(index -> new IndexWriter(expressions, index))
+            .filter(writer -> writer.getIndex().valid() || writer.getUntrusted() != null)
             .toList();
     if (clause.indexKeys().isEmpty()) {
       if (!clause.assignments().isEmpty()) {

@@ -117,4 +117,9 @@ public enum SqlState {
   public String getCode() {
     return code;
   }
+
+  /** Returns whether an expression that failed with this state always fails for the same input. */
+  public boolean isCausedByValue() {
+    return code.startsWith("22") || code.startsWith("54") || this == FEATURE_NOT_SUPPORTED;
+  }
 }

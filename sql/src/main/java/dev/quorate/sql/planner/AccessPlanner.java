@@ -8,6 +8,7 @@ import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -181,7 +182,11 @@ final class AccessPlanner {
     BitSet tableSlots = Scalars.getSlots(table.getAllSlots());
     List<IndexMatch> matches = new ArrayList<>();
     for (BoundIndex index :
-        indexesByTable.computeIfAbsent(table, _ -> BoundIndex.bindAll(table, indexBinder))) {
+        indexesByTable.computeIfAbsent(
+            table,
+            _ ->
+                BoundIndex.bindAll(
+                    table, indexBinder, ExecutionContext.from(context).getCatalog()))) {
       if (index.coversRows(conjuncts)) {
         matches.add(new IndexMatch(index, conjuncts, tableSlots));
       }

@@ -1,6 +1,8 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Compare;
@@ -31,7 +33,7 @@ record BoundIndex(
     List<OrderKey> order,
     List<Scalar> predicate) {
   /** Returns the usable indexes of {@code table}, starting with the table itself. */
-  static List<BoundIndex> bindAll(BoundTable table, Planner.IndexBinder binder) {
+  static List<BoundIndex> bindAll(BoundTable table, Planner.IndexBinder binder, Catalog catalog) {
     Index primaryKey = table.getTable().findPrimaryKey();
     List<OrderKey> primaryKeys =
         primaryKey == null ? List.of() : bindKeys(primaryKey, table, binder);
@@ -40,7 +42,9 @@ record BoundIndex(
         new BoundIndex(
             primaryKey, table.getLayout().getKeyCodec(), primaryKeys, primaryKeys, List.of()));
     for (Index index : table.getTable().indexes()) {
-      if (index.valid() && !index.isPrimary()) {
+      if (index.valid()
+          && !index.isPrimary()
+          && catalog.getIndexState(index) == IndexState.TRUSTED) {
         List<OrderKey> keys = bindKeys(index, table, binder);
         List<OrderKey> order = new ArrayList<>(keys);
         order.addAll(primaryKeys);

@@ -16,4 +16,5 @@ public record EngineEnvironment(
     FunctionRegistry functions,
     ObjectNames objectNames,
     Path temporaryDirectory,
-    Supplier<Transaction> transactionFactory) {}
+    Supplier<Transaction> transactionFactory,
+    VerifiedIndexes verifiedIndexes) {}

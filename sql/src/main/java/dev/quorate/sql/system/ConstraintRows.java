@@ -34,7 +34,7 @@ final class ConstraintRows {
             .set("indimmediate", index.deferral() == null)
             .set("indnullsnotdistinct", index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT)
             .set("indisprimary", index.isPrimary())
-            .set("indisvalid", index.valid())
+            .set("indisvalid", isValid(catalog, index))
             .setIntegers("indkey", positions.map(position -> position + 1), 0)
             .setIntegers(
                 "indcollation",
@@ -103,6 +103,15 @@ final class ConstraintRows {
       case CASCADE -> "c";
       case SET_NULL -> "n";
       case SET_DEFAULT -> "d";
+    };
+  }
+
+  /** An index that awaits its migration counts as valid, because pg_dump omits an invalid one. */
+  private static boolean isValid(Catalog catalog, Index index) {
+    return switch (catalog.getIndexState(index)) {
+      case TRUSTED -> index.valid();
+      case UNVERIFIED -> true;
+      case DEFECTIVE -> false;
     };
   }
 }

@@ -1,0 +1,112 @@
+package dev.quorate.server.upgrade;
+
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.upgrade.Migration;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.engine.Coordinator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link Migration} while this node coordinates, and publishes its notices on every node.
+ * Its thread ends when the cluster has the newest version and no notice remains.
+ */
+public final class DataMigrator implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataMigrator.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A term in which this node coordinates, with its set from {@link VerifiedIndexes#reset}. */
+  private record Term(Coordinator coordinator, Set<Integer> verifiedStorageIds) {}
+
+  private final LocalReplica replica;
+  private final SqlEngine engine;
+  private final Thread thread = Thread.ofPlatform().name("migrator").daemon().unstarted(this::run);
+  private volatile @Nullable Term currentTerm;
+  private volatile boolean closed;
+
+  /** Create it before the replica starts, so that it sees every term. */
+  public DataMigrator(LocalReplica replica, SqlEngine engine) {
+    this.replica = replica;
+    this.engine = engine;
+    replica.getTracker().addListener(this::trackTerm);
+  }
+
+  /** Call this after the replica has started. */
+  public void start() {
+    thread.start();
+  }
+
+  private void trackTerm(CoordinatorView view) {
+    Coordinator coordinator = view.localCoordinator();
+    Term previous = currentTerm;
+    if (previous == null || !previous.coordinator().equals(coordinator)) {
+      Set<Integer> verifiedStorageIds = engine.getVerifiedIndexes().reset();
+      currentTerm = coordinator == null ? null : new Term(coordinator, verifiedStorageIds);
+    }
+  }
+
+  private void run() {
+    while (!closed) {
+      try {
+        Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica, engine);
+        List<String> notices = Migration.listNotices(catalog);
+        if (!notices.equals(replica.getUpgradeNotices())) {
+          notices.forEach(LOGGER::warn);
+          replica.setUpgradeNotices(notices);
+        }
+        Term term = currentTerm;
+        if (notices.isEmpty() && catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+          return;
+        } else if (term != null && !notices.isEmpty()) {
+          migrate(term);
+        }
+      } catch (TransactionException | CompletionException e) {
+        LOGGER.debug("the migration was interrupted; the next attempt follows", e);
+      } catch (RuntimeException e) {
+        // Queries stay correct without the migration, so this must not stop the node.
+        LOGGER.error("the migration failed, and is repeated in a minute", e);
+        LockSupport.parkNanos(Duration.ofMinutes(1).toNanos());
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private void migrate(Term term) {
+    engine
+        .createMigration(
+            () -> beginReading(term),
+            () -> term.coordinator().begin(Isolation.READ_COMMITTED),
+            LOGGER::warn)
+        .run(term.verifiedStorageIds());
+  }
+
+  /** A scan can take hours, so it ends with the term. */
+  private Transaction beginReading(Term term) {
+    Transaction reader = replica.getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
+    reader.setThrottle(() -> {
+      Term current = currentTerm;
+      if (closed || current == null || !current.coordinator().equals(term.coordinator())) {
+        throw new TransactionException(
+            TransactionException.Reason.TERM_ENDED, "this node is no longer the coordinator");
+      }
+    });
+    return reader;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Recomputes the stored generated columns of a table, as {@code SET column = DEFAULT} does. */
+public final class GeneratedColumns {
+  private final RowCodec codec;
+  private final Map<Integer, Scalar> valuesByPosition = new HashMap<>();
+  private final RowUpdater updater;
+
+  public GeneratedColumns(TableExpressions expressions) {
+    Table table = expressions.getTable();
+    codec = new TableLayout(table).getRowCodec();
+    SortedMap<Integer, Scalar> assignments = new TreeMap<>();
+    for (int position = 0; position < table.columns().size(); position++) {
+      Column column = table.columns().get(position);
+      if (column.generation() == Column.Generation.STORED && column.expression() != null) {
+        valuesByPosition.put(
+            position,
+            expressions.compileDerivedValue(
+                Parser.parseExpression(column.expression()), column, Clause.GENERATED));
+        assignments.put(position, expressions.compileDefault(position));
+      }
+    }
+    updater = new RowUpdater(expressions, assignments, Slot.NO_INDEX);
+  }
+
+  public static boolean existIn(Table table) {
+    return table.columns().stream()
+        .anyMatch(column -> column.generation() == Column.Generation.STORED);
+  }
+
+  /** Returns whether the encoded row {@code value} has another value than an expression gives. */
+  public boolean isStale(ExecutionContext context, byte[] value) {
+    Object[] stored = codec.decode(value);
+    Object[] expected = stored.clone();
+    try {
+      valuesByPosition.forEach((position, expression) ->
+          expected[position] = expression.evaluate(stored, context.forStoredExpressions()));
+    } catch (SqlException e) {
+      if (!e.getState().isCausedByValue()) {
+        throw e;
+      }
+      return true;
+    }
+    return !Arrays.equals(codec.encode(stored), codec.encode(expected));
+  }
+
+  /** Updates the row {@code key} if it still exists and is stale, and checks its constraints. */
+  public boolean recompute(ExecutionContext context, byte[] key) {
+    byte[] value = context.getTransaction().getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE);
+    if (value == null || !isStale(context, value)) {
+      return false;
+    }
+    updater.update(context, key, value, new Object[0]);
+    context.runEndActions();
+    DeferredChecks.checkAll(context);
+    return true;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.quorate.sql.upgrade;
+
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.GeneratedColumns;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.KeySpace;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Recomputes the stale generated columns of one table, while others write. */
+final class GeneratedColumnRepair {
+  private final MigrationTransactions transactions;
+  private final Table table;
+  private long changedRowCount;
+  private boolean hasProgressed;
+  private @Nullable SqlException lastError;
+
+  GeneratedColumnRepair(MigrationTransactions transactions, Table table) {
+    this.transactions = transactions;
+    this.table = table;
+  }
+
+  /**
+   * Repeats passes until every stale row that is left fails: a stale row can move to another key,
+   * and a new value can collide with the stale value of a later row.
+   */
+  void run(Consumer<String> log) {
+    do {
+      hasProgressed = false;
+      lastError = null;
+      try {
+        transactions.read(this::runPass);
+      } catch (SqlException e) {
+        lastError = e;
+      }
+      transactions.awaitCommits();
+    } while (hasProgressed);
+    if (changedRowCount > 0) {
+      log.accept(
+          "recomputed the generated columns of %d rows of table %s"
+              .formatted(changedRowCount, table.name()));
+    }
+    if (lastError != null) {
+      log.accept(
+          "some rows of table %s keep a stale generated column: %s"
+              .formatted(table.name(), lastError.getMessage()));
+    }
+  }
+
+  private long runPass(ExecutionContext snapshot) {
+    Table current = snapshot.getCatalog().find(Table.class, table.oid());
+    return current == null
+        ? 0
+        : new TableVerifier(snapshot, current).visitStaleRows(this::repairRow);
+  }
+
+  private void repairRow(byte[] key) {
+    try {
+      if (transactions.writeTable(table.oid(), context -> recomputeRow(context, key))) {
+        changedRowCount++;
+      }
+      hasProgressed = true;
+    } catch (SqlException e) {
+      lastError = e;
+    }
+  }
+
+  private boolean recomputeRow(ExecutionContext context, byte[] key) {
+    Table current = context.getCatalog().find(Table.class, table.oid());
+    return current != null
+        && current.storageId() == KeySpace.getId(key)
+        && new GeneratedColumns(new TableExpressions(context, current)).recompute(context, key);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.quorate.sql.upgrade;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexState;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.UpgradeState;
+import dev.quorate.sql.dml.GeneratedColumns;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's work for {@link ClusterVersion#NEWEST}. One thread at a time uses it. */
+public final class Migration {
+  private final MigrationTransactions transactions;
+  private final Consumer<String> log;
+
+  /** Creates a migration that describes to {@code log} what it changed or could not repair. */
+  public Migration(MigrationTransactions transactions, Consumer<String> log) {
+    this.transactions = transactions;
+    this.log = log;
+  }
+
+  /** Stores the newest version, with everything that an earlier release computed as unverified. */
+  public static void raiseClusterVersion(CatalogEditor editor) {
+    Catalog catalog = editor.getCatalog();
+    if (catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+      return;
+    }
+    List<Index> indexes = listIndexes(catalog, IndexState.UNVERIFIED);
+    // The index state now keeps queries away, and the repair completes an invalid index.
+    indexes.stream()
+        .filter(index -> !index.valid())
+        .forEach(index -> setValid(editor, index, true));
+    editor.put(
+        new UpgradeState(
+            ClusterVersion.NEWEST.getNumber(),
+            indexes.stream().map(Index::storageId).collect(Collectors.toSet()),
+            Map.of(),
+            catalog.list(Table.class).stream()
+                .filter(GeneratedColumns::existIn)
+                .map(Table::oid)
+                .collect(Collectors.toSet())));
+  }
+
+  /** Returns a line for each index that queries ignore, and each table that awaits migration. */
+  public static List<String> listNotices(Catalog catalog) {
+    List<String> notices = new ArrayList<>();
+    for (Index index : listIndexes(catalog, IndexState.DEFECTIVE)) {
+      String defect = catalog.getUpgradeState().defectsByStorageId().get(index.storageId());
+      notices.add(TableVerifier.describeProblem(catalog, index, Objects.requireNonNull(defect)));
+    }
+    int indexCount = listIndexes(catalog, IndexState.UNVERIFIED).size();
+    if (indexCount > 0) {
+      notices.add(indexCount + " expression or partial indexes are unused until they are migrated");
+    }
+    int tableCount = listUnverifiedTables(catalog).size();
+    if (tableCount > 0) {
+      notices.add("the generated columns of " + tableCount + " tables await migration");
+    }
+    return notices;
+  }
+
+  /** Returns the number of indexes and tables that the coordinator is now migrating. */
+  public static int countPendingObjects(Catalog catalog) {
+    return catalog.getClusterVersion() == ClusterVersion.V1
+        ? 0
+        : listIndexes(catalog, IndexState.UNVERIFIED).size() + listUnverifiedTables(catalog).size();
+  }
+
+  /**
+   * Does all the work that the cluster version allows.
+   *
+   * @param verifiedStorageIds the set of this term from {@link VerifiedIndexes#reset}
+   */
+  public void run(Set<Integer> verifiedStorageIds) {
+    Catalog catalog = transactions.read(ExecutionContext::getCatalog);
+    for (Index index : listIndexes(catalog, IndexState.UNVERIFIED)) {
+      if (catalog.getClusterVersion() != ClusterVersion.V1) {
+        repairIndex(index);
+      } else if (index.valid() && !verifiedStorageIds.contains(index.storageId())) {
+        verifyIndex(index, verifiedStorageIds);
+      }
+    }
+    listUnverifiedTables(catalog).forEach(this::repairGeneratedColumns);
+  }
+
+  /**
+   * Older members still use the entries, so none is changed. An index that differs is marked
+   * invalid, which makes their queries ignore it too.
+   */
+  private void verifyIndex(Index index, Set<Integer> verifiedStorageIds) {
+    String mismatch =
+        readIndex(
+            index,
+            (snapshot, current) ->
+                new TableVerifier(
+                        snapshot, snapshot.getCatalog().get(Table.class, index.tableOid()))
+                    .findMismatch(current));
+    if (mismatch == null) {
+      verifiedStorageIds.add(index.storageId());
+      return;
+    }
+    transactions.editCatalog(editor -> {
+      Index current = findCurrent(editor.getCatalog(), index);
+      if (current != null && editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
+        setValid(editor, current, false);
+        log.accept(TableVerifier.describeProblem(editor.getCatalog(), current, mismatch));
+      }
+    });
+  }
+
+  private void repairIndex(Index index) {
+    String defect =
+        readIndex(
+            index, (snapshot, current) -> new IndexRepair(transactions, snapshot, current).run());
+    transactions.editCatalog(editor -> {
+      Catalog catalog = editor.getCatalog();
+      editor.put(catalog.getUpgradeState().withRepairedIndex(index.storageId(), defect));
+    });
+  }
+
+  /** Returns the problem that {@code check} finds, or null if the index was dropped or rebuilt. */
+  private @Nullable String readIndex(
+      Index index, BiFunction<ExecutionContext, Index, @Nullable String> check) {
+    try {
+      return transactions.<@Nullable String>read(snapshot -> {
+        Index current = findCurrent(snapshot.getCatalog(), index);
+        return current == null ? null : check.apply(snapshot, current);
+      });
+    } catch (SqlException e) {
+      if (!e.getState().isCausedByValue() && !e.getState().getCode().startsWith("42")) {
+        throw e;
+      }
+      return "its expressions are no longer valid: " + e.getMessage() + ". Replace the index";
+    }
+  }
+
+  private void repairGeneratedColumns(Table table) {
+    new GeneratedColumnRepair(transactions, table).run(log);
+    transactions.editCatalog(
+        editor -> editor.put(editor.getCatalog().getUpgradeState().withRepairedTable(table.oid())));
+  }
+
+  private static @Nullable Index findCurrent(Catalog catalog, Index index) {
+    Index current = catalog.find(Index.class, index.oid());
+    return current != null && current.storageId() == index.storageId() ? current : null;
+  }
+
+  private static void setValid(CatalogEditor editor, Index index, boolean valid) {
+    editor.put(
+        editor.getCatalog().get(Table.class, index.tableOid()).withIndex(index.withValid(valid)));
+  }
+
+  /** Unique indexes come first, because they slow down writers until they are verified. */
+  private static List<Index> listIndexes(Catalog catalog, IndexState state) {
+    return catalog.list(Table.class).stream()
+        .flatMap(table -> table.indexes().stream())
+        .filter(index -> catalog.getIndexState(index) == state)
+        .sorted(Comparator.comparing(index -> !index.isUnique()))
+        .toList();
+  }
+
+  private static List<Table> listUnverifiedTables(Catalog catalog) {
+    return catalog.list(Table.class).stream()
+        .filter(table -> catalog.getUpgradeState().unverifiedTableOids().contains(table.oid()))
+        .toList();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.quorate.sql.upgrade;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.EngineEnvironment;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.table.SideTransactions;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the transactions of a migration, as the superuser. One thread at a time uses it. */
+public final class MigrationTransactions {
+  /** Other transactions queue behind a waiting lock request, so a long wait is given up. */
+  private static final long LOCK_TIMEOUT_MILLIS = 100;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(400);
+
+  /** Bounds the repairs that are not durable yet. */
+  private static final int COMMITS_PER_WAIT = 256;
+
+  private final EngineEnvironment environment;
+  private final CatalogStore store;
+  private final Supplier<Transaction> readers;
+  private final Supplier<Transaction> writers;
+  private long commitCount;
+
+  /**
+   * Creates a runner.
+   *
+   * @param readers begins a serializable read-only transaction
+   * @param writers begins a READ COMMITTED transaction, always in the same term
+   */
+  public MigrationTransactions(
+      EngineEnvironment environment,
+      CatalogStore store,
+      Supplier<Transaction> readers,
+      Supplier<Transaction> writers) {
+    this.environment = environment;
+    this.store = store;
+    this.readers = readers;
+    this.writers = writers;
+  }
+
+  /** Runs {@code query} on a snapshot that has every commit that this object has waited for. */
+  <T extends @Nullable Object> T read(Function<ExecutionContext, T> query) {
+    Transaction transaction = readers.get();
+    try {
+      return transaction.runStatement(() -> query.apply(createContext(transaction)));
+    } finally {
+      SideTransactions.abandon(transaction);
+    }
+  }
+
+  /** Changes rows or entries of a table. It may return before the change is durable. */
+  <T extends @Nullable Object> T writeTable(int tableOid, Function<ExecutionContext, T> change) {
+    return write(
+        ++commitCount % COMMITS_PER_WAIT == 0,
+        transaction -> {
+          transaction.lockTable(tableOid, TableLockMode.WRITE);
+          return change.apply(createContext(transaction));
+        });
+  }
+
+  /** Waits until all changes are durable, by committing a transaction that logs its end. */
+  void awaitCommits() {
+    write(true, Transaction::revealId);
+  }
+
+  /** Changes the catalog. A change waits until it and all earlier ones are durable. */
+  void editCatalog(Consumer<CatalogEditor> change) {
+    write(
+        true,
+        transaction -> {
+          CatalogEditor editor = store.startEditing(transaction, createSession());
+          change.accept(editor);
+          editor.publish();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T write(
+      boolean waitsForCommit, Function<Transaction, T> work) {
+    while (true) {
+      Transaction transaction = writers.get();
+      try {
+        transaction.setLockTimeout(LOCK_TIMEOUT_MILLIS);
+        T result = transaction.runStatement(() -> work.apply(transaction));
+        CompletableFuture<?> commit = transaction.commit();
+        if (waitsForCommit || commit.isCompletedExceptionally()) {
+          commit.join();
+        }
+        return result;
+      } catch (TransactionException e) {
+        if (e.getReason() != TransactionException.Reason.LOCK_TIMEOUT
+            && e.getReason() != TransactionException.Reason.DEADLOCK) {
+          throw e;
+        }
+      } finally {
+        SideTransactions.abandon(transaction);
+      }
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+  }
+
+  private ExecutionContext createContext(Transaction transaction) {
+    return new ExecutionContext(
+        environment, store.getCatalog(transaction), createSession(), transaction, new Object[0]);
+  }
+
+  public static SessionState createSession() {
+    return new SessionState(
+        Identifiers.DATABASE_NAME,
+        0,
+        SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.quorate.sql.upgrade;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexState;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.UpgradeState;
+import dev.quorate.sql.dml.GeneratedColumns;
+import dev.quorate.sql.dml.IndexWriter;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.KeyCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the indexes and generated columns of a table with its rows, in one snapshot. */
+public final class TableVerifier {
+  private final ExecutionContext context;
+  private final Table table;
+  private final TableLayout layout;
+
+  /** A checksum of a set of entries that does not depend on their order, so scans suffice. */
+  private static final class EntryChecksum {
+    private long entryCount;
+    private long sum;
+
+    void addEntry(byte[] key, byte[] locator) {
+      long hash = key.length;
+      for (byte[] part : List.of(key, locator)) {
+        for (byte element : part) {
+          hash = (hash ^ (element & 0xff)) * 0x9e3779b97f4a7c15L;
+          hash ^= hash >>> 32;
+        }
+      }
+      entryCount++;
+      sum += hash;
+    }
+  }
+
+  public TableVerifier(ExecutionContext context, Table table) {
+    this.context = context;
+    this.table = table;
+    layout = new TableLayout(table);
+  }
+
+  /** Returns one line for each problem. It skips the index of an unfinished concurrent build. */
+  public List<String> findProblems() {
+    List<String> problems = new ArrayList<>();
+    UpgradeState state = context.getCatalog().getUpgradeState();
+    for (Index index : table.indexes()) {
+      if (index.isPrimary()) {
+        continue;
+      }
+      String problem = state.defectsByStorageId().get(index.storageId());
+      if (problem == null
+          && (index.valid() || state.getIndexState(index) == IndexState.UNVERIFIED)) {
+        problem = findMismatch(index);
+      }
+      if (problem != null) {
+        problems.add(describeProblem(context.getCatalog(), index, problem));
+      }
+    }
+    long staleRowCount = GeneratedColumns.existIn(table) ? visitStaleRows(_ -> {}) : 0;
+    if (staleRowCount > 0) {
+      problems.add(
+          "table %s: a generated column differs from its expression in %d rows"
+              .formatted(formatName(context.getCatalog(), table), staleRowCount));
+    }
+    return problems;
+  }
+
+  static String describeProblem(Catalog catalog, Index index, String problem) {
+    return "index " + formatName(catalog, index) + ": " + problem;
+  }
+
+  static String formatName(Catalog catalog, Relation relation) {
+    return Identifiers.quote(catalog.get(Schema.class, relation.schemaOid()).name())
+        + "."
+        + Identifiers.quote(relation.name());
+  }
+
+  /** Returns how the secondary {@code index} differs from the rows, or null if it agrees. */
+  @Nullable String findMismatch(Index index) {
+    EntryChecksum expected = new EntryChecksum();
+    try {
+      IndexWriter writer = new IndexWriter(new TableExpressions(context, table), index);
+      int[] positions = writer.getColumns().stream().toArray();
+      visitRows((locator, value) -> {
+        Object[] row = new Object[table.columns().size()];
+        layout.getRowCodec().decodeColumns(value, positions, row, 0);
+        IndexWriter.Entry entry = writer.computeEntry(context, row, locator);
+        if (entry != null) {
+          expected.addEntry(entry.key(), locator);
+        }
+      });
+    } catch (SqlException e) {
+      if (!e.getState().isCausedByValue()) {
+        throw e;
+      }
+      return "an entry cannot be computed: " + e.getMessage();
+    }
+    EntryChecksum actual = new EntryChecksum();
+    visitEntries(index, actual::addEntry);
+    return expected.entryCount == actual.entryCount && expected.sum == actual.sum
+        ? null
+        : "its %d entries differ from the %d that the rows give"
+            .formatted(actual.entryCount, expected.entryCount);
+  }
+
+  /** Passes the key of each row with a stale generated column, and returns their number. */
+  long visitStaleRows(Consumer<byte[]> visitor) {
+    GeneratedColumns columns = new GeneratedColumns(new TableExpressions(context, table));
+    long[] rowCount = {0};
+    visitRows((locator, value) -> {
+      if (columns.isStale(context, value)) {
+        rowCount[0]++;
+        visitor.accept(layout.toRowKey(locator));
+      }
+    });
+    return rowCount[0];
+  }
+
+  /** Passes the locator and the encoded value of each row. */
+  void visitRows(BiConsumer<byte[], byte[]> visitor) {
+    visitStorage(
+        table.storageId(), (key, value) -> visitor.accept(TableLayout.toLocator(key), value));
+  }
+
+  /** Passes the key and the locator of each entry. */
+  void visitEntries(Index index, BiConsumer<byte[], byte[]> visitor) {
+    visitStorage(index.storageId(), visitor);
+  }
+
+  private void visitStorage(int storageId, BiConsumer<byte[], byte[]> visitor) {
+    try (KeyCursor cursor =
+        context
+            .getReader()
+            .scanWithoutValidation(
+                KeySpace.DATA.getPrefix(storageId),
+                KeySpace.DATA.getPrefix(storageId + 1),
+                false)) {
+      while (cursor.next()) {
+        visitor.accept(cursor.getKey(), cursor.getValue());
+      }
+    }
+  }
+}

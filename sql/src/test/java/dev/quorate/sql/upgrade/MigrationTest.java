@@ -1,0 +1,300 @@
+package dev.quorate.sql.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Transaction;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The data of an earlier release is simulated by changing an expression in the catalog after its
+ * results were stored: {@code btrim(name)} becomes {@code lower(name)}.
+ */
+class MigrationTest {
+  private static final String LOOKUP =
+      "SELECT id FROM person WHERE lower(name) = 'ann' ORDER BY id";
+
+  private TestDatabase database;
+  private TestSession session;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    database = new TestDatabase(directory, ClusterVersion.V1);
+    session = database.connect();
+    session.execute(
+        """
+        CREATE TABLE person (id int PRIMARY KEY, name text);
+        INSERT INTO person VALUES (1, 'Ann'), (2, ' bob');
+        INSERT INTO person SELECT id, 'p' || id FROM generate_series(100, 600) id
+        """);
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    session.close();
+    database.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX stale ON person (btrim(name))",
+        "CREATE UNIQUE INDEX stale ON person (btrim(name))",
+        "CREATE INDEX stale ON person (id) WHERE btrim(name) = 'ann'"
+      })
+  void queriesIgnoreAnIndexUntilItIsRepaired(String definition) {
+    createStaleIndex(definition);
+    assertThat(findProblems()).singleElement().asString().contains("public.stale", "differ");
+    assertThat(session.query(LOOKUP)).containsExactly("1");
+    database.raiseClusterVersion();
+    assertThat(session.query(LOOKUP)).containsExactly("1");
+    assertThat(usesIndex()).isFalse();
+
+    database.migrate();
+    assertThat(usesIndex()).isTrue();
+    assertThat(session.query(LOOKUP)).containsExactly("1");
+    assertThat(findProblems()).isEmpty();
+    assertThat(listNotices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enforcesUniquenessBeforeTheRepair(boolean isVersionRaised) {
+    createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    if (isVersionRaised) {
+      database.raiseClusterVersion();
+    } else {
+      assertThat(database.migrate()).singleElement().asString().contains("public.stale");
+      assertThat(getTable(read(ExecutionContext::getCatalog)).indexes().getLast().valid())
+          .isFalse();
+    }
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, 'ANN')")).isEqualTo("23505");
+    assertThat(session.getSqlState("UPDATE person SET name = 'ANN' WHERE id = 2"))
+        .isEqualTo("23505");
+    assertThat(
+            session.query(
+                "INSERT INTO person VALUES (3, 'ANN') ON CONFLICT (lower(name)) DO UPDATE SET name = 'aNN' RETURNING id"))
+        .containsExactly("1");
+    // The stale entry of row 2 has this key.
+    session.execute("INSERT INTO person VALUES (4, 'Bob')");
+    session.execute(
+        "BEGIN; DELETE FROM person WHERE id = 1; INSERT INTO person VALUES (5, 'ANN'); COMMIT");
+    assertThat(session.getSqlState("INSERT INTO person VALUES (6, 'x'), (7, 'X')"))
+        .isEqualTo("23505");
+
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(findProblems()).isEmpty();
+    assertThat(usesIndex()).isTrue();
+    assertThat(session.query(LOOKUP)).containsExactly("5");
+  }
+
+  @Test
+  void verifiedIndexNeedsNoScanUntilTheTermEnds() {
+    session.execute("CREATE UNIQUE INDEX ON person (lower(name))");
+    assertThat(database.migrate()).isEmpty();
+    AtomicInteger scanCount = new AtomicInteger();
+    database.setSideTransactionListener(scanCount::incrementAndGet);
+    session.execute("INSERT INTO person VALUES (3, 'Eve')");
+    assertThat(session.getSqlState("INSERT INTO person VALUES (4, 'ANN')")).isEqualTo("23505");
+    assertThat(scanCount).hasValue(0);
+    database.getEngine().getVerifiedIndexes().reset();
+    session.execute("INSERT INTO person VALUES (4, 'Joe')");
+    assertThat(scanCount).hasPositiveValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void reportsAndKeepsDuplicates(int deletedId) {
+    session.execute("INSERT INTO person VALUES (3, 'ANN')");
+    createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    database.raiseClusterVersion();
+    database.migrate();
+    database.failOver();
+    assertThat(listNotices())
+        .isEqualTo(findProblems())
+        .singleElement()
+        .asString()
+        .contains("public.stale", "Key (lower(name))=(ann) is duplicated", "REINDEX");
+    assertThat(session.query(LOOKUP)).containsExactly("1", "3");
+    assertThat(session.query("SELECT count(*) FROM pg_index WHERE NOT indisvalid"))
+        .containsExactly("1");
+    assertThat(session.getSqlState("REINDEX INDEX stale")).isEqualTo("23505");
+
+    session.execute("DELETE FROM person WHERE id = " + deletedId);
+    assertThat(session.getSqlState("INSERT INTO person VALUES (4, 'aNN')")).isEqualTo("23505");
+    session.execute("REINDEX INDEX stale");
+    assertThat(findProblems()).isEmpty();
+    assertThat(listNotices()).isEmpty();
+    assertThat(usesIndex()).isTrue();
+  }
+
+  @Test
+  void rowWhoseEntryCannotBeComputedIsReportedAndCanBeDeleted() {
+    session.execute("CREATE INDEX stale ON person ((10 / (id - 0)))");
+    replaceInExpressions("- 0", "- 2");
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(listNotices()).singleElement().asString().contains("division by zero");
+    session.execute("DELETE FROM person WHERE id = 2; REINDEX INDEX stale");
+    assertThat(findProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void repairSurvivesConcurrentWritesAndAFailover(int seed) {
+    session.execute("UPDATE person SET name = upper(name) WHERE id < 140");
+    createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    database.raiseClusterVersion();
+    Random random = new Random(seed);
+    int failingNumber = random.nextInt(1, 60);
+    AtomicInteger transactionCount = new AtomicInteger();
+    AtomicBoolean isWriting = new AtomicBoolean();
+    database.setSideTransactionListener(() -> {
+      if (isWriting.compareAndSet(false, true)) {
+        assertThat(session.getSqlState(createRandomWrite(random))).isIn("00000", "23505");
+        isWriting.set(false);
+        if (transactionCount.incrementAndGet() == failingNumber) {
+          throw new CancellationException();
+        }
+      }
+    });
+    assertThatThrownBy(database::migrate).isInstanceOf(CancellationException.class);
+    database.failOver();
+    database.migrate();
+    assertThat(listNotices()).isEmpty();
+    assertThat(findProblems()).isEmpty();
+    assertThat(session.query("SELECT count(*) - count(DISTINCT lower(name)) FROM person"))
+        .containsExactly("0");
+  }
+
+  @Test
+  void recomputesGeneratedColumnsAndKeepsRowsThatWouldViolateAConstraint() {
+    session.execute(
+        """
+        ALTER TABLE person ADD folded text GENERATED ALWAYS AS (btrim(name)) STORED UNIQUE;
+        INSERT INTO person VALUES (0, 'BOB'), (3, 'ANN')
+        """);
+    replaceInExpressions("btrim", "lower");
+    assertThat(findProblems()).singleElement().asString().contains("public.person", "4 rows");
+    database.raiseClusterVersion();
+    assertThat(database.migrate())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("recomputed", "3 rows"),
+            line -> assertThat(line).contains("duplicate key"));
+    assertThat(session.query("SELECT folded FROM person WHERE id < 100 ORDER BY id"))
+        .containsExactly("bob", "ann", " bob", "ANN");
+    assertThat(findProblems()).singleElement().asString().contains("1 rows");
+    assertThat(listNotices()).isEmpty();
+  }
+
+  @Test
+  void verifierFindsAMissingEntryOfAPlainIndex() {
+    session.execute("CREATE INDEX plain ON person (name)");
+    assertThat(findProblems()).isEmpty();
+    int storageId = read(context -> getTable(context.getCatalog()).indexes().getLast().storageId());
+    commitChange(transaction -> {
+      try (KeyCursor cursor =
+          transaction.scanWithoutValidation(
+              KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getEnd(), false)) {
+        assertThat(cursor.next()).isTrue();
+        transaction.delete(cursor.getKey());
+      }
+    });
+    assertThat(findProblems())
+        .containsExactly(
+            "index public.plain: its 502 entries differ from the 503 that the rows give");
+  }
+
+  private static String createRandomWrite(Random random) {
+    int id = random.nextInt(100, 140);
+    int other = random.nextInt(100, 140);
+    return switch (random.nextInt(4)) {
+      case 0 -> "DELETE FROM person WHERE id = " + id;
+      case 1 -> "INSERT INTO person VALUES (%d, 'P%d')".formatted(id, other);
+      case 2 -> "UPDATE person SET name = 'p%d' WHERE id = %d".formatted(other, id);
+      default -> "UPDATE person SET id = %d WHERE id = %d".formatted(other, id);
+    };
+  }
+
+  private void createStaleIndex(String definition) {
+    session.execute(definition);
+    replaceInExpressions("btrim", "lower");
+  }
+
+  private void replaceInExpressions(String oldText, String newText) {
+    byte[] key = KeySpace.CATALOG.getPrefix(read(context -> getTable(context.getCatalog()).oid()));
+    commitChange(transaction -> {
+      transaction.lockSchema();
+      String record =
+          new String(transaction.get(key, ColumnMasks.ALL), StandardCharsets.ISO_8859_1);
+      assertThat(record).contains(oldText);
+      transaction.put(
+          key,
+          record.replace(oldText, newText).getBytes(StandardCharsets.ISO_8859_1),
+          ColumnMasks.ALL);
+      transaction.markSchemaChanged();
+    });
+    database.failOver();
+  }
+
+  private void commitChange(Consumer<Transaction> change) {
+    Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
+    transaction.runStatement(() -> {
+      change.accept(transaction);
+      return null;
+    });
+    transaction.commit().join();
+  }
+
+  private boolean usesIndex() {
+    return session.query("EXPLAIN " + LOOKUP).toString().contains("stale");
+  }
+
+  private List<String> findProblems() {
+    return read(
+        context -> new TableVerifier(context, getTable(context.getCatalog())).findProblems());
+  }
+
+  private List<String> listNotices() {
+    return read(context -> Migration.listNotices(context.getCatalog()));
+  }
+
+  private static Table getTable(Catalog catalog) {
+    return (Table) catalog.findRelation(Catalog.PUBLIC_SCHEMA_OID, "person");
+  }
+
+  private <T> T read(Function<ExecutionContext, T> query) {
+    Transaction reader = database.getStorage().getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
+    try {
+      return reader.runStatement(
+          () -> query.apply(database.getEngine().createContext(session.getState(), reader)));
+    } finally {
+      var _ = reader.rollback();
+    }
+  }
+}

@@ -1,8 +1,10 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
+import java.util.List;
 
 /**
  * A plan with what it was made for.
@@ -11,6 +13,8 @@ import dev.quorate.sql.settings.Settings;
  * @param tableOids the tables that it uses
  * @param hasScans whether it can read many rows, so that a custom plan may be better
  * @param hasWritingView whether a view that it reads locks rows or calls a function that writes
+ * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
+ * @param sessionLiterals the literals whose values depend on the time zone or the clock
  */
 record CompiledStatement(
     Catalog catalog,
@@ -20,5 +24,7 @@ record CompiledStatement(
     int[] tableOids,
     boolean hasScans,
     boolean hasWritingView,
+    boolean dependsOnConstants,
+    List<TypedLiteral> sessionLiterals,
     LengthPredictor lengthPredictor,
     StatementPlan plan) {}

@@ -3,13 +3,12 @@ package dev.quorate.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
@@ -36,8 +35,10 @@ import dev.quorate.transaction.WouldBlockException;
 import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -160,25 +161,30 @@ public final class SqlEngine {
   }
 
   /**
-   * Returns whether constants in place of the parameters of {@code statement} might give a better
-   * plan, because one of its tables has a partial or an expression index.
+   * Returns whether literals in place of the parameters of {@code statement} might give another
+   * result, or a better plan because one of its tables has a partial or an expression index.
    */
   public boolean dependsOnConstants(
       SqlStatement statement, SessionState session, Transaction transaction) {
-    CompiledStatement compiled = getPlan(statement, createContext(session, transaction));
-    for (int tableOid : compiled.tableOids()) {
-      for (Index index : compiled.catalog().get(Table.class, tableOid).indexes()) {
-        if (index.predicate() != null) {
-          return true;
-        }
-        for (Index.Key key : index.keys()) {
-          if (key.expression() != null) {
-            return true;
-          }
-        }
-      }
+    return !statement.isValidTemplate()
+        || getPlan(statement, createContext(session, transaction)).dependsOnConstants();
+  }
+
+  /**
+   * Returns the text of {@code statement} with the present values of the literals that depend on
+   * the time zone or the clock, or "" if it has none. A prepared statement keeps those values.
+   */
+  public String resolveLiterals(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    ExecutionContext context = createContext(session, transaction);
+    Map<Integer, String> valuesByOffset = new HashMap<>();
+    for (TypedLiteral typed : getPlan(statement, context).sessionLiterals()) {
+      valuesByOffset.put(
+          typed.literal().position().offset() - statement.getOffset(), typed.resolveText(context));
     }
-    return false;
+    return valuesByOffset.isEmpty()
+        ? ""
+        : Parser.replaceStrings(statement.getText(), valuesByOffset);
   }
 
   /** Describes a {@link StatementKind#SETTING} statement. */

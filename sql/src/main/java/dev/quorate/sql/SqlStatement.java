@@ -5,8 +5,10 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
+import dev.quorate.sql.parser.ReplaceableLiterals;
 import dev.quorate.sql.settings.Settings;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ public final class SqlStatement {
 
   /** Newest first, and all for one permanent catalog. A lost update costs only a replan. */
   private volatile CompiledStatement[] plans = NO_PLANS;
+
+  /** Computed on first use, since only a {@link LiteralTemplate} needs it. */
+  private volatile @Nullable BitSet replaceableLiterals;
 
   SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
     this.parsed = parsed;
@@ -60,6 +65,21 @@ public final class SqlStatement {
   /** Returns the types that {@link SqlEngine#prepare} was given. Do not modify the array. */
   public int[] getDeclaredTypeOids() {
     return declaredTypeOids;
+  }
+
+  /** Returns the indexes of the parameters that may stand for literals. Do not modify the set. */
+  BitSet getReplaceableLiterals() {
+    BitSet indexes = replaceableLiterals;
+    if (indexes == null) {
+      indexes = ReplaceableLiterals.findIndexes(getSyntaxTree());
+      replaceableLiterals = indexes;
+    }
+    return indexes;
+  }
+
+  /** Returns whether the syntax allows every parameter to stand for a literal. */
+  boolean isValidTemplate() {
+    return getReplaceableLiterals().cardinality() == getParameterCount();
   }
 
   @Nullable CompiledStatement findPlan(Catalog catalog, Settings.Environment environment) {

@@ -8,6 +8,7 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.copy.CopyFromPlan;
 import dev.quorate.sql.copy.CopyToPlan;
 import dev.quorate.sql.ddl.DdlPlan;
@@ -71,6 +72,10 @@ final class StatementCompiler {
         resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
         binder.hasScans() && !(plan instanceof ExplainPlan),
         binder.getViewQueries().stream().anyMatch(engine::isWriting),
+        !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),
+        binder.findContextualLiterals(statement.getSyntaxTree()).stream()
+            .filter(literal -> literal.dependsOnSession(context))
+            .toList(),
         new LengthPredictor(),
         plan);
   }
@@ -83,6 +88,12 @@ final class StatementCompiler {
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableCustomPlans();
     return plan(statement.getSyntaxTree(), resolver, binder, store);
+  }
+
+  private boolean usesIndexExpressions(NameResolver resolver) {
+    return resolver.getUsedTableOids().stream()
+        .flatMap(oid -> context.getCatalog().get(Table.class, oid).indexes().stream())
+        .anyMatch(index -> !index.getExpressions().isEmpty());
   }
 
   private StatementPlan plan(

@@ -1,8 +1,12 @@
 package dev.quorate.cluster.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +14,9 @@ import java.util.Properties;
 
 /** Runs each statement on PostgreSQL and on Quorate, and collects the differences. */
 final class DatabasePair implements AutoCloseable {
+  /** A seed that selects the simple protocol. */
+  static final long SIMPLE_PROTOCOL = 1;
+
   private final Connection postgres;
   private final Connection quorate;
   private final List<String> differences = new ArrayList<>();
@@ -36,6 +43,24 @@ final class DatabasePair implements AutoCloseable {
         expected.findDifference(sql, StatementResult.execute(quorate, sql));
     difference.ifPresent(differences::add);
     return difference.isEmpty();
+  }
+
+  /** Is {@link #compare} for the statement that {@code query} returns in each database. */
+  void compareGenerated(String query) {
+    String sql = fetchText(quorate, query);
+    StatementResult.execute(postgres, fetchText(postgres, query))
+        .findDifference(sql, StatementResult.execute(quorate, sql))
+        .ifPresent(differences::add);
+  }
+
+  private static String fetchText(Connection connection, String query) {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    } catch (SQLException e) {
+      throw new AssertionError(query, e);
+    }
   }
 
   List<String> getDifferences() {

@@ -6,6 +6,7 @@ import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,21 @@ final class DifferentialIT {
   }
 
   @Test
+  void simpleQueryLiteralsMatchPostgres() throws Exception {
+    assertNoDifferences(DefinitionWorkloads::compareLiterals, _ -> DatabasePair.SIMPLE_PROTOCOL);
+  }
+
+  @Test
+  void definitionsUnderOtherSettingsMatchPostgres() throws Exception {
+    assertNoDifferences(DefinitionWorkloads::compareUnderOtherSettings);
+  }
+
+  @Test
+  void alteredViewsAndTheirDefinitionsMatchPostgres() throws Exception {
+    assertNoDifferences(DefinitionWorkloads::compareAlteredViews);
+  }
+
+  @Test
   void readCommittedSchedulesMatchPostgres() throws Exception {
     try (ConcurrentSchedule schedule =
         new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {
@@ -68,9 +84,15 @@ final class DifferentialIT {
   }
 
   private static void assertNoDifferences(Workload workload) throws IOException, SQLException {
+    assertNoDifferences(workload, seed -> seed);
+  }
+
+  private static void assertNoDifferences(Workload workload, LongUnaryOperator toProtocolSeed)
+      throws IOException, SQLException {
     for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
       try (DatabasePair databases =
-          new DatabasePair(postgres.getJdbcUrl(), selectUrl(seed), seed)) {
+          new DatabasePair(
+              postgres.getJdbcUrl(), selectUrl(seed), toProtocolSeed.applyAsLong(seed))) {
         workload.run(databases, seed);
         assertThat(databases.getDifferences()).as("seed %d", seed).isEmpty();
         assertThat(databases.getErrorRate()).as("seed %d", seed).isLessThan(0.75);

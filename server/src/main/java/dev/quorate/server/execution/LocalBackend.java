@@ -6,6 +6,7 @@ import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.execution.AdmissionGate.Permit;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -202,9 +203,12 @@ public final class LocalBackend implements Backend {
         source,
         false,
         _ -> {
+          SqlStatement statement = source.resolve(engine);
           Description description =
-              ResultEncoder.toDescription(engine.describe(source.resolve(engine), session, open));
-          return new Reply(Reply.Status.COMPLETE, Reply.NO_OUTPUT, "", 0, description, null);
+              ResultEncoder.toDescription(engine.describe(statement, session, open));
+          String resolvedSql = engine.resolveLiterals(statement, session, open);
+          return new Reply(
+              Reply.Status.COMPLETE, Reply.NO_OUTPUT, resolvedSql, 0, description, null);
         });
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The answer to a {@link Request}.
  *
  * @param output whole backend messages, encoded for the client: descriptions, rows and notices
- * @param tag the command tag of a completed statement
+ * @param tag the command tag of a completed statement; for {@link Request.Describe}, the result of
+ *     {@link dev.quorate.sql.SqlEngine#resolveLiterals}
  * @param value for a statement, the transaction's ID once it has effects and 0 before; for {@link
  *     Request.Step#CREATE_SAVEPOINT}, the savepoint
  */

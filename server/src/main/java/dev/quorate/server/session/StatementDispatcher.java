@@ -17,6 +17,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares, describes and executes a statement in the way that its kind requires. */
 final class StatementDispatcher {
-  private record LocalAnalysis(long schemaVersion, Description description) {}
+  /** {@code resolvedSql} is the result of {@link SqlEngine#resolveLiterals}. */
+  private record Analysis(Description description, String resolvedSql) {}
+
+  private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
   private final Session session;
   private final SqlEngine engine;
@@ -67,13 +71,16 @@ final class StatementDispatcher {
         });
   }
 
-  /** Returns {@code prepared} with its description, and with the inferred parameter types fixed. */
+  /**
+   * Returns {@code prepared} with its description, and with the inferred parameter types and the
+   * values of its literals fixed.
+   */
   CompletableFuture<PreparedStatement> analyze(PreparedStatement prepared) {
     SqlStatement statement = prepared.getStatement();
     if (statement == null || prepared.getDescription() != null) {
       return completedFuture(prepared);
     }
-    return describe(statement).thenCompose(description -> fixTypes(statement, description));
+    return analyzeStatement(statement).thenCompose(analysis -> applyAnalysis(statement, analysis));
   }
 
   /** Returns the session's statement {@code name}, after analyzing it if that is still due. */
@@ -100,12 +107,15 @@ final class StatementDispatcher {
         || hasUnconfirmedSchemaChange) {
       return false;
     }
+    startAnalysis();
     ExecutionServices services = session.services.execution();
     LocalAnalysis analysis =
         services.tryReadAppliedData(reader ->
             new LocalAnalysis(
                 reader.getSchemaVersion(),
-                ResultEncoder.toDescription(engine.describe(statement, session.state, reader))));
+                new Analysis(
+                    ResultEncoder.toDescription(engine.describe(statement, session.state, reader)),
+                    engine.resolveLiterals(statement, session.state, reader))));
     if (analysis == null) {
       return false;
     }
@@ -116,20 +126,32 @@ final class StatementDispatcher {
             .thenComposeAsync(
                 version ->
                     version == analysis.schemaVersion()
-                        ? fixTypes(statement, analysis.description())
+                        ? applyAnalysis(statement, analysis.result())
                         : completedFuture(parsed),
                 session.eventLoop)
             .thenAccept(analyzed -> session.statements.replace(name, parsed, analyzed));
     return true;
   }
 
-  private CompletableFuture<PreparedStatement> fixTypes(
-      SqlStatement statement, Description description) {
-    if (Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
+  /** Outside a transaction, the literal {@code 'now'} is the time of the analysis. */
+  private void startAnalysis() {
+    if (!session.block.isOpen()) {
+      session.state.beginTransaction(DateTimes.readClock());
+    }
+  }
+
+  private CompletableFuture<PreparedStatement> applyAnalysis(
+      SqlStatement statement, Analysis analysis) {
+    Description description = analysis.description();
+    boolean keepsText = analysis.resolvedSql().isEmpty();
+    if (keepsText
+        && Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
       return completedFuture(new PreparedStatement(statement, description));
     }
     // The padding keeps error positions relative to the client's text.
-    String sql = " ".repeat(statement.getOffset()) + statement.getText();
+    String sql =
+        " ".repeat(statement.getOffset())
+            + (keepsText ? statement.getText() : analysis.resolvedSql());
     return parseStatement(sql, description.parameterTypeOids())
         .thenApply(typed -> new PreparedStatement(typed.getStatement(), description));
   }
@@ -231,35 +253,39 @@ final class StatementDispatcher {
     return ResultEncoder.toDescription(engine.describeSetting(statement));
   }
 
-  private CompletableFuture<Description> describe(SqlStatement statement) {
+  private CompletableFuture<Analysis> analyzeStatement(SqlStatement statement) {
     int[] declaredTypeOids = statement.getDeclaredTypeOids();
     return switch (statement.getKind()) {
-      case READ, WRITE -> describeInTransaction(statement);
-      case TRANSACTION_CONTROL -> completedFuture(new Description(declaredTypeOids, null));
+      case READ, WRITE ->
+          describeInTransaction(statement)
+              .thenApply(reply -> new Analysis(reply.getDescription(), reply.tag()));
+      case TRANSACTION_CONTROL ->
+          completedFuture(new Analysis(new Description(declaredTypeOids, null), ""));
       case SETTING ->
-          completedFuture(new Description(declaredTypeOids, describeSetting(statement).columns()));
+          completedFuture(
+              new Analysis(
+                  new Description(declaredTypeOids, describeSetting(statement).columns()), ""));
       case SESSION_CONTROL ->
-          sessionCommands.describe((SessionStatement) statement.getSyntaxTree(), declaredTypeOids);
+          sessionCommands
+              .describe((SessionStatement) statement.getSyntaxTree(), declaredTypeOids)
+              .thenApply(description -> new Analysis(description, ""));
     };
   }
 
   /** A transaction that has started may have changed the schema; otherwise this node's will do. */
-  private CompletableFuture<Description> describeInTransaction(SqlStatement statement) {
+  private CompletableFuture<Reply> describeInTransaction(SqlStatement statement) {
+    startAnalysis();
     RoutedTransaction transaction = session.transaction;
     Request request = new Request.Describe(StatementSource.of(statement));
     if (transaction.isStarted()) {
-      return session
-          .portals
-          .drainRunning()
-          .thenCompose(_ -> transaction.submit(request))
-          .thenApply(Reply::getDescription);
+      return session.portals.drainRunning().thenCompose(_ -> transaction.submit(request));
     }
     return transaction
         .submitOutsideTransaction(request)
         .thenApply(reply -> {
-          Description description = reply.getDescription();
+          reply.requireSuccess();
           hasUnconfirmedSchemaChange = false;
-          return description;
+          return reply;
         });
   }
 }

@@ -70,6 +70,7 @@ public final class Binder {
   public QueryPlan planStatement(DataStatement dataStatement) {
     Scope scope = createScope();
     statement.topLevelScope = scope;
+    scope.level.tree = dataStatement;
     With with = dataStatement.with();
     if (!(dataStatement instanceof Query)
         || (with != null
@@ -231,6 +232,16 @@ public final class Binder {
     return statement.getParameterTypes(minimumCount);
   }
 
+  /** Returns whether quoted literals in place of the inferred parameters would mean the same. */
+  public boolean bindsParametersAsLiterals() {
+    return statement.bindsParametersAsLiterals();
+  }
+
+  /** Returns the date, time and OID alias literals of {@code tree}; call it after binding that. */
+  public List<TypedLiteral> findContextualLiterals(Object tree) {
+    return statement.literals.findContextualLiterals(tree);
+  }
+
   /** Returns the length of a frame for all that has been planned so far. */
   public int getFrameSize() {
     return statement.slots.getSlotCount();
@@ -312,6 +323,7 @@ public final class Binder {
     Scope scope =
         createScope().withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
     return Simplifier.simplify(
-        new ExpressionBinder(scope, Clause.INDEX).bind(Parser.parseExpression(text)));
+        statement.literals.bindStoredText(
+            () -> new ExpressionBinder(scope, Clause.INDEX).bind(Parser.parseExpression(text))));
   }
 }

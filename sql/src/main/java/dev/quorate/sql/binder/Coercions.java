@@ -15,23 +15,13 @@ import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.ResolvedFunction;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts casts, and gives literals and parameters of unknown type the type of their context. */
 final class Coercions {
-  /** Input whose meaning depends on the clock. */
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
-
-  /** Input that ends with a time and its UTC offset, so the session's time zone is irrelevant. */
-  private static final Pattern EXPLICIT_OFFSET =
-      Pattern.compile(":\\d\\d(\\.\\d{1,9})? ?(Z|[+-]\\d\\d(:?\\d\\d)?)$");
-
   private final StatementState statement;
 
   Coercions(StatementState statement) {
@@ -60,11 +50,7 @@ final class Coercions {
       return null;
     }
     if (source.is(Types.UNKNOWN) && value instanceof Constant(_, String text)) {
-      // Evaluating it now reports invalid input at once, even if the result cannot be kept.
-      Object parsed = cast.function().call(statement.context, text);
-      if (!dependsOnSession(text, target)) {
-        return new Constant(target, parsed);
-      }
+      return statement.literals.bindLiteral(text, target, cast, context);
     }
     return cast.isIdentity()
         ? new Relabel(target, value)
@@ -153,13 +139,5 @@ final class Coercions {
               .formatted(operatorKind, key.type().getDisplayName()));
     }
     return key;
-  }
-
-  /** Returns whether a literal can mean another value in another session that shares the plan. */
-  private static boolean dependsOnSession(String text, DataType type) {
-    DataType scalarType = type.isArray() ? type.getElementType() : type;
-    return scalarType.getCategory() == TypeCategory.DATETIME
-        && (RELATIVE_TIME.matcher(text).find()
-            || (scalarType.is(Types.TIMESTAMPTZ) && !EXPLICIT_OFFSET.matcher(text).find()));
   }
 }

@@ -52,6 +52,7 @@ final class ExpressionBinder {
   /** Binds {@code expr}. A quoted literal, NULL or an untyped parameter has the unknown type. */
   Scalar bind(Expr expr) {
     try {
+      recordNames(expr, false);
       return bindNode(expr);
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
@@ -82,6 +83,7 @@ final class ExpressionBinder {
   /** Binds an element of a select list or of a row, which a star expands to several columns. */
   List<BoundColumn> bindColumns(Expr expr) {
     try {
+      recordNames(expr, true);
       return switch (expr) {
         case Expr.Star star -> scope.expandStar(star.qualifier());
         case Expr.ColumnRef reference -> List.of(scope.resolveColumn(reference.names()));
@@ -91,6 +93,12 @@ final class ExpressionBinder {
       };
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
+    }
+  }
+
+  private void recordNames(Expr expr, boolean expandsStar) {
+    if (scope.statement.resolvedNames != null) {
+      scope.statement.resolvedNames.recordExpression(expr, expandsStar, scope);
     }
   }
 
@@ -165,6 +173,10 @@ final class ExpressionBinder {
       if (scope.clause == Clause.SELECT) {
         selected.putIfAbsent(expr, bound);
       }
+    } else if (scope.statement.resolvedNames != null) {
+      var _ = binding.get();
+    } else {
+      scope.statement.literals.recordRepetition(expr, selected.keySet());
     }
     return bound;
   }

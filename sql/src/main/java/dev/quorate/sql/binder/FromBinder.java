@@ -101,13 +101,24 @@ final class FromBinder {
             BoundTable bound = new BoundTable(table, referenceName, statement.slots);
             yield new Result(new LogicalNode.TableScan(bound), Source.ofTable(bound));
           }
+          case View view when statement.resolvedNames != null ->
+              bindComputed(view, referenceName, _ -> List.of());
           case View view -> bindView(view, referenceName);
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
           case Sequence sequence ->
               bindComputed(sequence, referenceName, context -> readSequence(sequence, context));
           default -> throw new IllegalStateException("relation " + name + " has no rows");
         };
-    return new Result(result.node(), result.sources().getFirst().withAlias(item.alias()));
+    Source source =
+        result
+            .sources()
+            .getFirst()
+            .asSeenByView(scope.resolver.findViewReference(name))
+            .withAlias(item.alias());
+    if (statement.resolvedNames != null) {
+      statement.resolvedNames.recordRelation(item, source);
+    }
+    return new Result(result.node(), source);
   }
 
   private static List<Object[]> readSequence(Sequence sequence, ExecutionContext context) {
@@ -134,14 +145,16 @@ final class FromBinder {
   }
 
   private Result bindView(View view, String name) {
-    Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     Query definition = Parser.parseQuery(view.query());
+    Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     statement.viewQueries.add(definition);
-    BoundQuery query = QueryBinder.bindQuery(definition, viewScope);
+    viewScope.level.tree = definition;
+    BoundQuery query =
+        statement.literals.bindStoredText(() -> QueryBinder.bindQuery(definition, viewScope));
     List<BoundColumn> columns = new ArrayList<>();
     for (Column column : view.columns()) {
       Scalar value = query.columns().get(columns.size()).value();
-      if (!column.dropped() && !value.type().is(column.type())) {
+      if (!value.type().is(column.type())) {
         value = statement.coercions.coerce(value, column.type(), CastContext.EXPLICIT);
       }
       columns.add(BoundColumn.of(name + "." + column.name(), value));
@@ -167,7 +180,8 @@ final class FromBinder {
             records == null ? bindCalls(item, callScope) : records, scope);
     String name = ColumnNames.deriveName(item.calls().getFirst());
     boolean isScalar = rows.columns().size() == 1 && records == null;
-    Source source = new Source(name, null, rows.columns(), Lockable.NONE, false, isScalar, null);
+    Source source =
+        new Source(name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null);
     return new Result(rows.node(), source.withAlias(item.alias()));
   }
 
@@ -232,6 +246,8 @@ final class FromBinder {
     left.sources().forEach(source -> sources.add(source.asJoinMember(isLeftNullable)));
     right.sources().forEach(source -> sources.add(source.asJoinMember(isRightNullable)));
     if (join.alias() != null) {
+      // Dropping one of these columns would shift the aliases of the later ones.
+      columns.stream().limit(join.alias().columnNames().size()).forEach(scope::recordUse);
       return new Result(
           node, Source.of(null, columns, Lockable.combine(sources)).withAlias(join.alias()));
     }

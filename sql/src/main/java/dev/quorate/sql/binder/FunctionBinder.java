@@ -218,6 +218,9 @@ final class FunctionBinder {
           expr.withinGroup()
               ? arguments.size() - 1
               : expr.distinct() ? expr.arguments().indexOf(key.expression()) : -1;
+      if (expr.distinct() && argumentIndex >= 0) {
+        statement.literals.recordRepetition(key.expression(), expr.arguments());
+      }
       Scalar value =
           argumentIndex >= 0 ? arguments.get(argumentIndex) : expressions.bind(key.expression());
       if (expr.distinct() && !arguments.contains(value)) {

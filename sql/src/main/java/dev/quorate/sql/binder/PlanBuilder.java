@@ -106,7 +106,10 @@ final class PlanBuilder {
   private void requireFunctionalDependency(Slot slot, List<Scalar> keys) {
     String name = slot.name();
     for (Source source : scope.sources) {
-      if (slot.equals(source.presence()) && isPrimaryKeyGrouped(source, keys)) {
+      boolean isInWholeRow =
+          slot.equals(source.presence())
+              || BoundColumn.getValues(source.relationColumns()).contains(slot);
+      if (isInWholeRow && isPrimaryKeyGrouped(source, keys)) {
         return;
       }
       for (BoundColumn column : source.columns()) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.executor.AggregateCall;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one SELECT collects while its expressions are bound. Each aggregate, window call and
@@ -38,6 +40,9 @@ final class QueryLevel {
 
   /** A call follows those whose results it reads. */
   final Map<SetCall, Slot> setCalls = new LinkedHashMap<>();
+
+  /** At the root level of a statement or a view, its syntax tree. */
+  @Nullable DataStatement tree;
 
   static boolean readsAny(Collection<? extends Scalar> scalars, Collection<Slot> slots) {
     return !slots.isEmpty() && Scalars.getSlots(scalars).intersects(Scalars.getSlots(slots));

@@ -1,8 +1,12 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Case;
@@ -91,7 +95,7 @@ public final class Scope {
   }
 
   /** Relations of one name in different schemas do not conflict. */
-  private static boolean haveConflictingNames(Source first, Source second) {
+  private boolean haveConflictingNames(Source first, Source second) {
     Relation relation = first.relation();
     Relation other = second.relation();
     return first.name() != null
@@ -99,8 +103,13 @@ public final class Scope {
         && !(relation != null
             && other != null
             && relation.oid() != other.oid()
-            && relation.name().equals(first.name())
-            && other.name().equals(first.name()));
+            && (isInView()
+                || (relation.name().equals(first.name()) && other.name().equals(first.name()))));
+  }
+
+  /** The text of a view was valid when it was created, whatever has been renamed since. */
+  private boolean isInView() {
+    return resolver != statement.resolver || statement.resolvedNames != null;
   }
 
   @Nullable CteBinding findCte(String name) {
@@ -118,17 +127,20 @@ public final class Scope {
       }
       return column;
     }
-    for (Scope scope = this; scope != null; scope = scope.parent) {
-      BoundColumn column = scope.findLocalColumn(name);
-      if (column != null) {
-        return column;
-      }
+    BoundColumn column = findVisibleColumn(name);
+    if (column != null) {
+      return column;
     }
     Source source = findSource(names);
     if (source == null) {
       throw createUndefinedColumn(name, "\"" + name + "\"");
     }
     return BoundColumn.of(name, bindWholeRow(source));
+  }
+
+  @Nullable BoundColumn findVisibleColumn(String name) {
+    BoundColumn column = findLocalColumn(name);
+    return column != null || parent == null ? column : parent.findVisibleColumn(name);
   }
 
   /** Returns the column {@code name} of this query level, ignoring outer ones. */
@@ -167,16 +179,31 @@ public final class Scope {
 
   Scalar bindWholeRow(Source source) {
     source.columns().forEach(this::recordUse);
-    List<Scalar> values = BoundColumn.getValues(source.columns());
+    List<BoundColumn> columns =
+        hasRelationRow(source) ? source.relationColumns() : source.columns();
+    List<Scalar> values = BoundColumn.getValues(columns);
     if (source.isScalar()) {
       return values.getFirst();
     }
-    Scalar row =
-        Constructs.createRow(source.columns().stream().map(BoundColumn::name).toList(), values);
+    Scalar row = Constructs.createRow(columns.stream().map(BoundColumn::name).toList(), values);
     return source.presence() == null
         ? row
         : new Case(
             row.type(), null, List.of(source.presence(), row), new Constant(row.type(), null));
+  }
+
+  /**
+   * Returns whether the whole row of {@code source} has the present columns of its relation, as in
+   * PostgreSQL. Text that selects a field of a row needs the columns by the names that it knows.
+   */
+  boolean hasRelationRow(Source source) {
+    if (parent != null) {
+      return parent.hasRelationRow(source);
+    }
+    return source.relation() != null
+        && (source.columns().equals(source.relationColumns())
+            || level.tree == null
+            || Trees.findAll(level.tree, Expr.FieldSelect.class).isEmpty());
   }
 
   void recordUse(BoundColumn column) {
@@ -206,8 +233,17 @@ public final class Scope {
     if (qualifier.size() == 1) {
       return true;
     }
-    Schema schema = resolver.getCatalog().findSchema(qualifier.get(qualifier.size() - 2));
     Relation relation = source.relation();
+    String schemaName = qualifier.get(qualifier.size() - 2);
+    View.Reference reference =
+        resolver.findViewReference(QualifiedName.of(schemaName, qualifier.getLast()));
+    if (reference == null) {
+      reference = resolver.findViewReference(QualifiedName.of(qualifier.getLast()));
+    }
+    if (reference != null) {
+      return relation != null && relation.oid() == reference.oid();
+    }
+    Schema schema = resolver.getCatalog().findSchema(schemaName);
     return schema != null && relation != null && relation.schemaOid() == schema.oid();
   }
 

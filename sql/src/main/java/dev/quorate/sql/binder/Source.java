@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name null for a join that has no alias
  * @param relation the catalog relation, if the item is one
+ * @param relationColumns the present columns of {@code relation}. An alias or a view's text may
+ *     know them by other names, and a view's text does not see those that were added later.
  * @param isQualifiedOnly whether an enclosing join supplies the unqualified column names
  * @param isScalar whether the item is a function whose whole-row value is its only column
  * @param presence if not null, a slot that is null when an outer join found no row of the item
@@ -23,12 +26,13 @@ record Source(
     @Nullable String name,
     @Nullable Relation relation,
     List<BoundColumn> columns,
+    List<BoundColumn> relationColumns,
     Lockable lockable,
     boolean isQualifiedOnly,
     boolean isScalar,
     @Nullable Slot presence) {
   static Source of(@Nullable String name, List<BoundColumn> columns, Lockable lockable) {
-    return new Source(name, null, columns, lockable, false, false, null);
+    return new Source(name, null, columns, List.of(), lockable, false, false, null);
   }
 
   /** Returns the source of {@code relation}, which has one value for each position. */
@@ -41,12 +45,27 @@ record Source(
         columns.add(new BoundColumn(column.name(), values.get(position), relation.oid(), position));
       }
     }
-    return new Source(name, relation, columns, lockable, false, false, null);
+    return new Source(name, relation, columns, columns, lockable, false, false, null);
   }
 
   static Source ofTable(BoundTable table) {
     return ofRelation(
         table.getName(), table.getTable(), table.getColumns(), new Lockable(List.of(table), null));
+  }
+
+  /** Returns the columns as the text of the view that has {@code reference} knows them. */
+  Source asSeenByView(View.@Nullable Reference reference) {
+    if (reference == null) {
+      return this;
+    }
+    List<String> names = reference.columnNames();
+    List<BoundColumn> visible =
+        columns.stream()
+            .filter(column -> column.position() < names.size())
+            .map(column -> column.withName(names.get(column.position())))
+            .toList();
+    return new Source(
+        name, relation, visible, relationColumns, lockable, isQualifiedOnly, isScalar, presence);
   }
 
   Source withAlias(FromItem.@Nullable Alias alias) {
@@ -56,7 +75,14 @@ record Source(
     List<BoundColumn> renamed =
         BoundColumn.rename(columns, alias.columnNames(), "table \"" + alias.name() + "\"");
     return new Source(
-        alias.name(), relation, renamed, lockable, isQualifiedOnly, isScalar, presence);
+        alias.name(),
+        relation,
+        renamed,
+        relationColumns,
+        lockable,
+        isQualifiedOnly,
+        isScalar,
+        presence);
   }
 
   Source asJoinMember(boolean isNullable) {
@@ -64,6 +90,7 @@ record Source(
         name,
         relation,
         columns,
+        relationColumns,
         isNullable ? lockable.asNullable() : lockable,
         true,
         isScalar,
@@ -74,6 +101,7 @@ record Source(
   Source withPresence(Slot slot) {
     return presence != null
         ? this
-        : new Source(name, relation, columns, lockable, isQualifiedOnly, isScalar, slot);
+        : new Source(
+            name, relation, columns, relationColumns, lockable, isQualifiedOnly, isScalar, slot);
   }
 }

@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
@@ -35,6 +36,7 @@ final class StatementState {
   final ModificationPlanner modificationPlanner;
   final SlotAllocator slots = new SlotAllocator();
   final Coercions coercions = new Coercions(this);
+  final LiteralInputs literals;
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
 
@@ -47,6 +49,9 @@ final class StatementState {
   /** The statement, if it modifies rows. Its parts are then planned before all are bound. */
   @Nullable DataStatement modifyingStatement;
 
+  /** Set while the text of a view is bound only to learn what its names denote. */
+  @Nullable ResolvedNames resolvedNames;
+
   boolean locksRows;
   final List<Query> viewQueries = new ArrayList<>();
 
@@ -55,6 +60,11 @@ final class StatementState {
 
   /** Null for a parameter that is neither declared nor referenced. */
   private final List<@Nullable DataType> parameterTypes = new ArrayList<>();
+
+  private final BitSet inferredParameters = new BitSet();
+
+  /** Whether a parameter was bound in a way in which a quoted literal would not have been. */
+  private boolean hasParameterUnlikeLiteral;
 
   StatementState(
       Binder binder,
@@ -65,6 +75,7 @@ final class StatementState {
     this.binder = binder;
     this.context = context;
     this.resolver = resolver;
+    this.literals = new LiteralInputs(context);
     this.functions = context.getEnvironment().functions();
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
@@ -72,6 +83,8 @@ final class StatementState {
 
   Scalar bindParameter(int index) {
     Parameter parameter = referenceParameter(index);
+    // A literal has the unknown type each time that it is bound.
+    hasParameterUnlikeLiteral |= inferredParameters.get(index);
     return inlinesParameters
         ? new Constant(parameter.type(), context.getParameters()[index])
         : parameter;
@@ -94,8 +107,19 @@ final class StatementState {
   Parameter inferParameter(int index, DataType type) {
     if (referenceParameter(index).type().is(Types.UNKNOWN)) {
       parameterTypes.set(index, type.withoutTypmod());
+      inferredParameters.set(index);
     }
-    return referenceParameter(index);
+    Parameter parameter = referenceParameter(index);
+    hasParameterUnlikeLiteral |= !parameter.type().equals(Casts.getInputType(type));
+    return parameter;
+  }
+
+  /**
+   * Returns whether the value of each inferred parameter is parsed as the type, with the modifier,
+   * that a quoted literal in its position would be.
+   */
+  boolean bindsParametersAsLiterals() {
+    return !hasParameterUnlikeLiteral && !parameterTypes.contains(Types.UNKNOWN);
   }
 
   List<DataType> getParameterTypes(int minimumCount) {

@@ -1,9 +1,11 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -135,11 +137,11 @@ public final class NameResolver {
 
   /** Returns the relation called {@code name}, without checking its privileges. */
   public @Nullable Relation findRelation(QualifiedName name) {
-    List<String> writtenName =
-        name.schema() == null ? List.of(name.name()) : List.of(name.schema(), name.name());
-    Relation relation = lookUpRelation(name, writtenName);
+    View.Reference reference = findViewReference(name);
+    Relation relation =
+        reference == null ? lookUpRelation(name) : catalog.get(Relation.class, reference.oid());
     if (relation != null) {
-      relationsByWrittenName.put(writtenName, relation);
+      relationsByWrittenName.put(getParts(name), relation);
       if (relation instanceof Table) {
         usedTableOids.add(relation.oid());
       }
@@ -241,18 +243,37 @@ public final class NameResolver {
     }
   }
 
+  /** Returns the relation that {@code cast} names, if it is a {@code regclass} constant. */
+  public @Nullable Relation findRegclassConstant(Expr.Cast cast) {
+    boolean isRegclass = cast.type().name().name().equals("regclass") && !cast.type().isArray();
+    return isRegclass
+            && cast.operand() instanceof Expr.Literal literal
+            && literal.kind() == Expr.LiteralKind.STRING
+        ? findRelation(Identifiers.parseQualifiedName(literal.text()))
+        : null;
+  }
+
+  /** Returns what {@code name} denoted when the view that this resolves for was created. */
+  public View.@Nullable Reference findViewReference(QualifiedName name) {
+    for (View.Reference reference : viewReferences) {
+      if (reference.writtenName().equals(getParts(name))) {
+        return reference;
+      }
+    }
+    return null;
+  }
+
   /** Returns whether the unqualified name of {@code relation} resolves to it. */
   public boolean isVisible(Relation relation) {
-    Relation found = lookUpRelation(QualifiedName.of(relation.name()), List.of());
+    Relation found = lookUpRelation(QualifiedName.of(relation.name()));
     return found != null && found.oid() == relation.oid();
   }
 
-  private @Nullable Relation lookUpRelation(QualifiedName name, List<String> writtenName) {
-    for (View.Reference reference : viewReferences) {
-      if (reference.writtenName().equals(writtenName)) {
-        return restoreColumnNames(catalog.get(Relation.class, reference.oid()), reference);
-      }
-    }
+  private static List<String> getParts(QualifiedName name) {
+    return name.schema() == null ? List.of(name.name()) : List.of(name.schema(), name.name());
+  }
+
+  private @Nullable Relation lookUpRelation(QualifiedName name) {
     for (Schema schema : getCandidateSchemas(name)) {
       Relation relation = catalog.findRelation(schema.oid(), name.name());
       if (relation != null) {
@@ -260,23 +281,6 @@ public final class NameResolver {
       }
     }
     return null;
-  }
-
-  /** Gives columns the names that they had when the view was created, and hides later ones. */
-  private static Relation restoreColumnNames(Relation relation, View.Reference reference) {
-    List<Column> columns = new ArrayList<>();
-    for (Column column : relation.columns()) {
-      int position = columns.size();
-      columns.add(
-          position < reference.columnNames().size()
-              ? column.withName(reference.columnNames().get(position))
-              : column.asDropped());
-    }
-    return switch (relation) {
-      case Table table -> table.withColumns(columns);
-      case View view -> view.withColumns(columns);
-      default -> relation;
-    };
   }
 
   private List<Schema> getCandidateSchemas(QualifiedName name) {

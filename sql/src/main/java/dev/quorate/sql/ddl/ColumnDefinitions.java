@@ -15,6 +15,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
@@ -154,17 +155,21 @@ final class ColumnDefinitions {
       return table.withColumn(
           position,
           column.withGeneration(
-              Generation.NONE,
-              StoredExpressions.createNextValueText(context.getCatalog(), sequence)));
+              Generation.NONE, StoredExpressions.createNextValueText(context, sequence)));
     }
     if (definition.identity() != null) {
       return addIdentity(context, table, position, definition.identity());
     }
     if (definition.generatedAs() != null) {
+      Expr expression =
+          StoredExpressions.normalize(
+              context,
+              table,
+              definition.generatedAs(),
+              (expressions, value) ->
+                  expressions.compileDerivedValue(value, column, Clause.GENERATED));
       return table.withColumn(
-          position,
-          column.withGeneration(
-              Generation.STORED, StoredExpressions.store(context, definition.generatedAs())));
+          position, column.withGeneration(Generation.STORED, SqlPrinter.print(expression)));
     }
     return definition.defaultValue() == null
         ? table
@@ -188,20 +193,19 @@ final class ColumnDefinitions {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
     }
-    boolean isNull =
+    Column column = table.columns().get(position);
+    String text =
         value == null
-            || (value instanceof Expr.Literal literal && literal.kind() == Expr.LiteralKind.NULL);
-    Table changed =
-        table.withColumn(
-            position,
-            table
-                .columns()
-                .get(position)
-                .withGeneration(
-                    Generation.NONE,
-                    value == null || isNull ? null : StoredExpressions.store(context, value)));
-    context.createExpressions(changed).compileDefault(position);
-    return changed;
+                || (value instanceof Expr.Literal literal
+                    && literal.kind() == Expr.LiteralKind.NULL)
+            ? null
+            : SqlPrinter.print(
+                StoredExpressions.normalize(
+                    context,
+                    table,
+                    value,
+                    (expressions, written) -> expressions.compileDefault(written, column)));
+    return table.withColumn(position, column.withGeneration(Generation.NONE, text));
   }
 
   /** Compiles and checks the expression of the generated column at {@code position}. */

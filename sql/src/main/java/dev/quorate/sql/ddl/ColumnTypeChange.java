@@ -83,10 +83,12 @@ final class ColumnTypeChange {
       Expr source =
           action.using() == null
               ? new Expr.ColumnRef(List.of(column.name()), Position.NONE)
-              : StoredExpressions.normalize(context, action.using());
-      Scalar value =
-          context.createExpressions(table).compileDerivedValue(source, column, Clause.TRANSFORM);
+              : action.using();
+      StoredExpressions.requireNoParameters(source);
       ExecutionContext execution = context.createExecutionContext();
+      Scalar value =
+          TableExpressions.forUserText(execution, table)
+              .compileDerivedValue(source, column, Clause.TRANSFORM);
       StorageBuilder.rewriteTable(
           context,
           table,

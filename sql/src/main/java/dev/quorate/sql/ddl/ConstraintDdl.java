@@ -9,8 +9,10 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.ForeignKeyMapping;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -83,8 +85,10 @@ final class ConstraintDdl {
   }
 
   private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
-    String text = StoredExpressions.store(context, definition.condition());
-    context.createExpressions(table).compileCheck(text);
+    String text =
+        SqlPrinter.print(
+            StoredExpressions.normalize(
+                context, table, definition.condition(), TableExpressions::compileCondition));
     List<Integer> columns = StoredExpressions.findColumns(table, text);
     String name =
         chooseName(table, definition.name(), columns.size() == 1 ? columns : List.of(), "check");

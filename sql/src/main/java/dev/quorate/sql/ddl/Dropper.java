@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.error.SqlException;
@@ -149,6 +150,11 @@ final class Dropper {
   /** Objects go last, so that the tables that lose a part can still be read and rewritten. */
   private void apply() {
     Catalog catalog = context.getCatalog();
+    for (View view : catalog.list(View.class)) {
+      if (!isDroppedWhole(view.oid())) {
+        ViewDdl.removeColumnAliases(context, view, items);
+      }
+    }
     List<Integer> oids =
         items.stream()
             .map(Item::oid)

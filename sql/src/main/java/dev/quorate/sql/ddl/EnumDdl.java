@@ -143,7 +143,9 @@ final class EnumDdl {
     }
     for (View view : context.getCatalog().list(View.class)) {
       DmlPlanner.createBinder(
-              context.createExecutionContext(), context.createResolver().forView(view), List.of())
+              context.createExecutionContext().forStoredExpressions(),
+              context.createResolver().forView(view),
+              List.of())
           .planStatement(Parser.parseQuery(view.query()));
     }
   }

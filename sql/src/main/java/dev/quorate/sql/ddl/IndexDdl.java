@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -62,7 +63,9 @@ final class IndexDdl {
         statement.keys().stream().map(key -> defineKey(context, table, key)).toList();
     String predicate = null;
     if (statement.where() != null) {
-      Expr condition = StoredExpressions.normalize(context, statement.where());
+      Expr condition =
+          StoredExpressions.normalize(
+              context, table, statement.where(), TableExpressions::compileIndexPredicate);
       requireImmutable(
           context.createExpressions(table).compileIndexPredicate(condition), "predicate");
       predicate = SqlPrinter.print(condition);
@@ -126,7 +129,9 @@ final class IndexDdl {
   }
 
   private static Index.Key defineKey(DdlContext context, Table table, SortKey key) {
-    Expr expression = StoredExpressions.normalize(context, key.expression());
+    Expr expression =
+        StoredExpressions.normalize(
+            context, table, key.expression(), TableExpressions::compileIndexKey);
     Scalar value = context.createExpressions(table).compileIndexKey(expression);
     Expr uncollated = expression instanceof Expr.Collate collate ? collate.operand() : expression;
     if (uncollated instanceof Expr.ColumnRef reference) {

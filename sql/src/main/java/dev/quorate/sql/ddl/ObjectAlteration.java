@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -10,7 +11,6 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Database;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -22,6 +22,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.function.UnaryOperator;
 
 /** ALTER of any kind of object: its name, schema and owner, and the dispatch of other actions. */
@@ -93,21 +94,19 @@ final class ObjectAlteration {
 
   /** Runs {@code change}, and then updates the stored text that uses the old names. */
   private static void changeName(DdlContext context, Runnable change) {
-    NameResolver oldNames = NameResolver.forStoredExpressions(context.getCatalog());
+    ExecutionContext before = context.createExecutionContext().forStoredExpressions();
     change.run();
+    NameTranslator names =
+        new NameTranslator(before, context.createExecutionContext().forStoredExpressions());
     Catalog catalog = context.getCatalog();
     for (Table table : catalog.list(Table.class)) {
-      Table translated =
-          StoredExpressions.rewriteAll(
-              table, expression -> StoredExpressions.translateNames(expression, oldNames, catalog));
+      Table translated = StoredExpressions.rewriteAll(table, names::translate);
       if (!translated.equals(table)) {
         context.editor.put(translated);
       }
     }
     for (View view : catalog.list(View.class)) {
-      String query =
-          SqlPrinter.print(
-              StoredExpressions.translateNames(Parser.parseQuery(view.query()), oldNames, catalog));
+      String query = SqlPrinter.print(names.translate(Parser.parseQuery(view.query())));
       if (!query.equals(view.query())) {
         context.editor.put(view.withQuery(query));
       }

@@ -1,63 +1,69 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.Position;
-import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.binder.NameTranslator;
+import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SQL text that the catalog stores. In it, columns are unqualified, and enum types and {@code
- * regclass} constants are named for {@link Catalog#STORED_SEARCH_PATH}. The objects that an
- * expression depends on are found by resolving those names.
+ * The SQL text that the catalog stores, which means the same to every session. In it, columns are
+ * unqualified, date and time literals are resolved, and enum types and {@code regclass} constants
+ * are named for {@link Catalog#STORED_SEARCH_PATH}. The objects that an expression depends on are
+ * found by resolving those names. See journal/stored-definitions.md.
  */
 final class StoredExpressions {
-  private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
+  private StoredExpressions() {}
 
-  private final NameResolver resolver;
-  private final Catalog targetCatalog;
-  private final Set<Integer> referencedOids = new HashSet<>();
-
-  /** Names are resolved by {@code resolver}, and printed as {@code targetCatalog} has them. */
-  private StoredExpressions(NameResolver resolver, Catalog targetCatalog) {
-    this.resolver = resolver;
-    this.targetCatalog = targetCatalog;
-  }
-
-  /** Returns the stored form of an expression that the user wrote. */
-  static String store(DdlContext context, Expr expression) {
-    return SqlPrinter.print(normalize(context, expression));
-  }
-
-  static Expr normalize(DdlContext context, Expr expression) {
+  /**
+   * Returns the stored form of an expression over {@code table} that the user wrote.
+   *
+   * @param compiler compiles an expression as its later uses will, which gives literals their types
+   */
+  static Expr normalize(
+      DdlContext context,
+      Table table,
+      Expr expression,
+      BiFunction<TableExpressions, Expr, Scalar> compiler) {
     requireNoParameters(expression);
-    StoredExpressions names = new StoredExpressions(context.createResolver(), context.getCatalog());
+    ExecutionContext execution = context.createExecutionContext();
+    TableExpressions expressions = TableExpressions.forUserText(execution, table);
+    var _ = compiler.apply(expressions, expression);
     return Trees.rewrite(
-        names.rewriteNames(expression),
+        resolve(expression, expressions.findContextualLiterals(expression), execution),
         node ->
             node instanceof Expr.ColumnRef column
                 ? new Expr.ColumnRef(List.of(column.getColumnName()), column.position())
                 : node);
+  }
+
+  /** Returns {@code tree} with the values and the objects that it denotes in {@code context}. */
+  static <T> T resolve(T tree, List<TypedLiteral> literals, ExecutionContext context) {
+    return new NameTranslator(context, context.forStoredExpressions())
+        .translate(StoredLiterals.resolve(tree, literals, context));
   }
 
   static void requireNoParameters(Object tree) {
@@ -70,22 +76,29 @@ final class StoredExpressions {
     }
   }
 
-  /** Returns {@code tree} with the names that its objects have in {@code targetCatalog}. */
-  static <T> T translateNames(T tree, NameResolver resolver, Catalog targetCatalog) {
-    return new StoredExpressions(resolver, targetCatalog).rewriteNames(tree);
-  }
-
-  /** Returns the OIDs of the enum types and {@code regclass} constants in {@code tree}. */
+  /** Returns the OIDs of the types and {@code regclass} constants in {@code tree}. */
   static Set<Integer> findReferences(Object tree, NameResolver resolver) {
-    StoredExpressions names = new StoredExpressions(resolver, resolver.getCatalog());
-    names.rewriteNames(tree);
-    return names.referencedOids;
+    Set<Integer> oids = new HashSet<>();
+    for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
+      Relation relation = resolver.findRegclassConstant(cast);
+      if (relation != null) {
+        oids.add(relation.oid());
+      }
+    }
+    for (TypeName typeName : Trees.findAll(tree, TypeName.class)) {
+      DataType type = resolver.findType(typeName.name());
+      if (type != null) {
+        oids.add(type.getOid());
+      }
+    }
+    return oids;
   }
 
-  static String createNextValueText(Catalog catalog, Relation sequence) {
-    return SqlPrinter.print(
-        Expr.FunctionCall.of(
-            QualifiedName.of("nextval"), List.of(createRegclass(catalog, sequence))));
+  static String createNextValueText(DdlContext context, Relation sequence) {
+    String name =
+        Types.REGCLASS.formatText(
+            (long) sequence.oid(), context.createExecutionContext().forStoredExpressions());
+    return "nextval(" + Identifiers.quoteLiteral(name) + "::regclass)";
   }
 
   /** Returns the positions of the columns that {@code text} names, in ascending order. */
@@ -133,65 +146,5 @@ final class StoredExpressions {
 
   private static @Nullable String rewrite(@Nullable String text, UnaryOperator<Expr> rewriter) {
     return text == null ? null : SqlPrinter.print(rewriter.apply(Parser.parseExpression(text)));
-  }
-
-  private <T> T rewriteNames(T tree) {
-    // Bare sequence names get their cast first, so that each constant is translated once.
-    return Trees.rewrite(
-        Trees.rewrite(tree, StoredExpressions::addRegclassCast), this::rewriteName);
-  }
-
-  private static Object addRegclassCast(Object node) {
-    if (node instanceof Expr.FunctionCall call
-        && SEQUENCE_FUNCTIONS.contains(call.name().name())
-        && !call.arguments().isEmpty()
-        && call.arguments().getFirst() instanceof Expr.Literal literal
-        && literal.kind() == Expr.LiteralKind.STRING) {
-      List<Expr> arguments = new ArrayList<>(call.arguments());
-      arguments.set(0, new Expr.Cast(literal, TypeName.ofBuiltin("regclass"), literal.position()));
-      return Expr.FunctionCall.of(call.name(), arguments);
-    }
-    return node;
-  }
-
-  private Object rewriteName(Object node) {
-    if (node instanceof TypeName typeName) {
-      DataType type = resolver.findType(typeName.name());
-      EnumType target = type == null ? null : targetCatalog.find(EnumType.class, type.getOid());
-      if (target != null) {
-        referencedOids.add(target.oid());
-        return new TypeName(
-            qualify(targetCatalog, target.schemaOid(), target.name()),
-            typeName.modifiers(),
-            typeName.isArray());
-      }
-    } else if (node instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
-        && literal.kind() == Expr.LiteralKind.STRING
-        && type.name().name().equals("regclass")
-        && !type.isArray()) {
-      Relation relation = resolver.findRelation(Identifiers.parseQualifiedName(literal.text()));
-      if (relation != null) {
-        referencedOids.add(relation.oid());
-        return createRegclass(targetCatalog, targetCatalog.get(Relation.class, relation.oid()));
-      }
-    }
-    return node;
-  }
-
-  private static Expr createRegclass(Catalog catalog, Relation relation) {
-    QualifiedName name = qualify(catalog, relation.schemaOid(), relation.name());
-    String text =
-        (name.schema() == null ? "" : Identifiers.quote(name.schema()) + ".")
-            + Identifiers.quote(name.name());
-    return new Expr.Cast(
-        new Expr.Literal(Expr.LiteralKind.STRING, text, Position.NONE),
-        new TypeName(QualifiedName.of("regclass"), List.of(), false),
-        Position.NONE);
-  }
-
-  private static QualifiedName qualify(Catalog catalog, int schemaOid, String name) {
-    String schemaName = catalog.get(Schema.class, schemaOid).name();
-    return QualifiedName.of(
-        Catalog.STORED_SEARCH_PATH.contains(schemaName) ? null : schemaName, name);
   }
 }

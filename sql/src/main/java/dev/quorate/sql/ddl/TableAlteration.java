@@ -102,13 +102,15 @@ final class TableAlteration {
             : context.createExpressions(changed).compileDefault(position);
     ExecutionContext execution = context.createExecutionContext();
     if (column.generation() == Generation.STORED || Scalars.isVolatile(value)) {
+      ExecutionContext rowContext =
+          column.generation() == Generation.STORED ? execution.forStoredExpressions() : execution;
       StorageBuilder.rewriteTable(
           context,
           table,
           changed,
           oldRow -> {
             Object[] row = Arrays.copyOf(oldRow, position + 1);
-            row[position] = value.evaluate(row, execution);
+            row[position] = value.evaluate(row, rowContext);
             return row;
           });
     } else {

@@ -3,10 +3,12 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
@@ -14,9 +16,12 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
@@ -65,7 +70,8 @@ final class ViewDdl {
                         .boxed()
                         .toList())));
     String text =
-        SqlPrinter.print(StoredExpressions.translateNames(query, resolver, context.getCatalog()));
+        SqlPrinter.print(
+            StoredExpressions.resolve(query, binder.findContextualLiterals(query), execution));
 
     Schema schema = resolver.resolveCreationSchema(statement.name());
     String name = statement.name().name();
@@ -94,6 +100,28 @@ final class ViewDdl {
     List<Column> columns = new ArrayList<>(view.columns());
     columns.set(position, columns.get(position).withName(action.newName()));
     context.editor.put(view.withColumns(columns));
+  }
+
+  /**
+   * Column aliases are positional, so the text of {@code view} must lose those of dropped columns.
+   */
+  static void removeColumnAliases(DdlContext context, View view, Set<Item> droppedItems) {
+    boolean isAffected =
+        view.references().stream()
+            .anyMatch(
+                reference -> droppedItems.stream().anyMatch(item -> item.oid() == reference.oid()));
+    if (isAffected && hasColumnAliases(Parser.parseQuery(view.query()))) {
+      Query query =
+          new ViewDeparser(view, context.createExecutionContext())
+              .removeColumnAliases(
+                  (oid, position) -> droppedItems.contains(new Item(oid, Part.COLUMN, position)));
+      context.editor.put(view.withQuery(SqlPrinter.print(query)));
+    }
+  }
+
+  private static boolean hasColumnAliases(Query query) {
+    return Trees.findAll(query, FromItem.Relation.class).stream()
+        .anyMatch(item -> item.alias() != null && !item.alias().columnNames().isEmpty());
   }
 
   private static void checkReplacement(

@@ -98,10 +98,10 @@ public final class IndexWriter {
 
   /** Returns the entry of {@code row}, or null if it is outside a partial index. */
   public @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
-    if (predicate != null && !predicate.test(row, context)) {
+    if (predicate != null && !predicate.test(row, context.forStoredExpressions())) {
       return null;
     }
-    Object[] values = Scalars.evaluateAll(parts, row, context);
+    Object[] values = computeValues(context, row);
     byte[] key = checkLength(codec.encode(values));
     boolean isUnique = index.isUnique() && isConstrained(values);
     return new Entry(isUnique ? key : TableLayout.concatenate(key, locator), isUnique);
@@ -109,7 +109,12 @@ public final class IndexWriter {
 
   /** Returns whether uniqueness applies to {@code row}, which it does not with a distinct NULL. */
   public boolean isConstrained(ExecutionContext context, Object[] row) {
-    return isConstrained(Scalars.evaluateAll(parts, row, context));
+    return isConstrained(computeValues(context, row));
+  }
+
+  /** The session that deletes an entry must compute the key that another one inserted. */
+  private Object[] computeValues(ExecutionContext context, Object[] row) {
+    return Scalars.evaluateAll(parts, row, context.forStoredExpressions());
   }
 
   private boolean isConstrained(Object[] values) {
@@ -124,7 +129,7 @@ public final class IndexWriter {
     Transaction transaction = context.getTransaction();
     List<byte[]> prefixes = new ArrayList<>();
     for (Object[] row : rows) {
-      prefixes.add(codec.encode(Scalars.evaluateAll(parts, row, context)));
+      prefixes.add(codec.encode(computeValues(context, row)));
       transaction.getForUpdate(prefixes.getLast(), LockMode.UPDATE, ColumnMasks.NONE);
     }
     transaction.refreshSnapshot();
@@ -236,7 +241,7 @@ public final class IndexWriter {
             .map(key -> key.expression() == null ? key.name() : key.expression())
             .toList(),
         Scalars.getTypes(parts),
-        Scalars.evaluateAll(parts, row, context));
+        computeValues(context, row));
   }
 
   /** Returns the error of a build that found {@code row} to be a duplicate. */

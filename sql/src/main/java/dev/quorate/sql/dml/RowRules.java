@@ -99,7 +99,7 @@ final class RowRules {
   /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */
   boolean completeAndTest(ExecutionContext context, Object[] row) {
     for (Generated generated : generatedColumns) {
-      row[generated.position()] = generated.value().evaluate(row, context);
+      row[generated.position()] = generated.value().evaluate(row, context.forStoredExpressions());
     }
     for (int position : notNullPositions) {
       if (row[position] == null) {

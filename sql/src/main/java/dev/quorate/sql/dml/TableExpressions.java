@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -28,11 +29,25 @@ public final class TableExpressions {
   private final Scope rowScope;
 
   public TableExpressions(ExecutionContext context, Table table) {
+    this(table, context.forStoredExpressions());
+  }
+
+  private TableExpressions(Table table, ExecutionContext context) {
     this.table = table;
-    this.context = context.forStoredExpressions();
-    NameResolver resolver = this.context.createResolver();
-    binder = DmlPlanner.createBinder(this.context, resolver, List.of());
+    this.context = context;
+    NameResolver resolver = context.createResolver();
+    binder = DmlPlanner.createBinder(context, resolver, List.of());
     rowScope = binder.createScope().withTable(binder.bindTable(table, table.name()));
+  }
+
+  /** Returns a compiler of expressions that are not stored yet, with the session's settings. */
+  public static TableExpressions forUserText(ExecutionContext context, Table table) {
+    return new TableExpressions(table, context);
+  }
+
+  /** See {@link Binder#findContextualLiterals}. */
+  public List<TypedLiteral> findContextualLiterals(Expr expression) {
+    return binder.findContextualLiterals(expression);
   }
 
   public Table getTable() {
@@ -75,8 +90,11 @@ public final class TableExpressions {
     if (column.expression() == null || column.generation() == Column.Generation.STORED) {
       return new Constant(column.type(), null);
     }
-    return binder.bindAssignment(
-        Parser.parseExpression(column.expression()), binder.createScope(), Clause.DEFAULT, column);
+    return compileDefault(Parser.parseExpression(column.expression()), column);
+  }
+
+  public Scalar compileDefault(Expr expression, Column column) {
+    return binder.bindAssignment(expression, binder.createScope(), Clause.DEFAULT, column);
   }
 
   private record IdentityValue(DataType type, Sequence sequence) implements Scalar {

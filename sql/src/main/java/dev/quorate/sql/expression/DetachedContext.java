@@ -2,7 +2,9 @@ package dev.quorate.sql.expression;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A context with no session or transaction, for constant folding and for the predicates that a
@@ -44,6 +46,21 @@ public final class DetachedContext implements EvaluationContext {
   @Override
   public ZoneId getTimeZone() {
     throw createError("the time zone");
+  }
+
+  @Override
+  public int getExtraFloatDigits() {
+    throw createError("extra_float_digits");
+  }
+
+  @Override
+  public boolean hasIsoIntervalStyle() {
+    throw createError("IntervalStyle");
+  }
+
+  @Override
+  public @Nullable String findObjectName(DataType aliasType, long oid) {
+    throw createError("the search path");
   }
 
   private static SqlException createError(String requirement) {

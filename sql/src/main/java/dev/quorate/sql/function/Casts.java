@@ -22,9 +22,8 @@ public final class Casts {
       return conversion;
     }
     boolean isExplicit = context == CastContext.EXPLICIT;
-    // An interval's qualifier also gives the unit of a bare number, so it is needed while parsing.
     Implementation.Unary convert =
-        source.is(Types.UNKNOWN) && target.is(Types.INTERVAL)
+        source.is(Types.UNKNOWN) && getInputType(target).getTypmod() >= 0
             ? createTextCast(source, target).function()
             : conversion.function();
     return new Cast(
@@ -34,6 +33,14 @@ public final class Casts {
         },
         conversion.volatility(),
         false);
+  }
+
+  /**
+   * Returns the type that parses a literal of type {@code target}. An interval's qualifier gives
+   * the unit of a bare number, so it is needed while parsing; other modifiers apply afterwards.
+   */
+  public static DataType getInputType(DataType target) {
+    return target.is(Types.INTERVAL) ? target : target.withoutTypmod();
   }
 
   /** As {@link #find}, but throws 42846 if there is no such cast. */

@@ -6,42 +6,38 @@ import dev.quorate.sql.parser.Token.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces literals by parameters in one lexical pass, so that a cached plan can serve a statement
  * that is never parsed.
  *
- * <p>If the template can be prepared, it means the same as the original. A constant whose meaning
- * depends on being written as one (an ordinal in {@code ORDER BY}, {@code GROUP BY} or {@code
- * DISTINCT ON}) is kept. Any other misplaced parameter, such as a type modifier, makes the template
- * invalid, and the caller then prepares the original. Limits and {@code LIKE} patterns are kept
- * because the plan depends on them.
+ * <p>It does not know the grammar, so the result is only a candidate. A parameter where the grammar
+ * has no expression, such as a type modifier, makes the template invalid, and {@link
+ * ReplaceableLiterals} decides on the others. Limits and {@code LIKE} patterns are kept because the
+ * plan depends on them.
  */
 public final class LiteralNormalizer {
   /** Longer statements are mostly bulk inserts, which seldom repeat their shape. */
   private static final int MAX_LENGTH = 4096;
 
-  private static final int NOT_SUSPENDED = Integer.MAX_VALUE;
-
   private final String sql;
+  private final IntPredicate isReplaced;
   private final Lexer lexer;
   private final StringBuilder template;
   private final List<LiteralType> types = new ArrayList<>();
   private final List<String> values = new ArrayList<>();
   private int copiedEnd;
-  private int depth;
-
-  /** Literals are kept until the parenthesis at this depth closes. */
-  private int suspendedDepth = NOT_SUSPENDED;
+  private int candidateCount;
 
   private boolean expectsOperand;
-  private boolean followsDistinct;
 
   /** The index of a prefix minus sign that is the previous token, or -1. */
   private int signStart = -1;
 
-  private LiteralNormalizer(String sql) {
+  private LiteralNormalizer(String sql, IntPredicate isReplaced) {
+    this.isReplaced = isReplaced;
     this.sql = sql;
     this.lexer = new Lexer(sql);
     this.template = new StringBuilder(sql.length() + 16);
@@ -50,10 +46,14 @@ public final class LiteralNormalizer {
   /**
    * Returns null unless {@code sql} is one short query or DML statement with a replaceable literal
    * and no parameter.
+   *
+   * @param isReplaced selects among the candidate literals, by their zero-based index
    */
-  public static @Nullable NormalizedSql normalize(String sql) {
+  public static @Nullable NormalizedSql normalize(String sql, IntPredicate isReplaced) {
     try {
-      return sql.length() > MAX_LENGTH ? null : new LiteralNormalizer(sql).scanStatement();
+      return sql.length() > MAX_LENGTH
+          ? null
+          : new LiteralNormalizer(sql, isReplaced).scanStatement();
     } catch (SqlException e) {
       // The parser reports the first error of the text, which may precede this lexical one.
       return null;
@@ -96,7 +96,7 @@ public final class LiteralNormalizer {
 
   /** Replaces the current literal if its context allows, and returns the kind of the next token. */
   private Kind scanLiteral(Kind kind) {
-    boolean isReplaceable = expectsOperand && depth < suspendedDepth;
+    boolean isReplaceable = expectsOperand && isReplaced.test(candidateCount++);
     int start = lexer.getStart();
     int end = lexer.getEnd();
     String value = lexer.getText();
@@ -118,44 +118,15 @@ public final class LiteralNormalizer {
   }
 
   private void trackContext(Kind kind) {
-    boolean isSign = expectsOperand && isCharacter('-');
-    if (signStart >= 0) {
-      // In -(1) and - -1 the parser folds the sign too, which can change the literal's type.
-      suspendIf(isSign || isCharacter('('));
-    }
-    signStart = isSign ? lexer.getStart() : -1;
-    if (kind == Kind.WORD) {
-      suspendIf(isWord("by") || isWord("conflict"));
-      if (followsDistinct && isWord("on")) {
-        suspendedDepth = Math.min(suspendedDepth, depth + 1);
-      }
-      if (depth == 0 && isWord("do")) {
-        suspendedDepth = NOT_SUSPENDED;
-      }
-      expectsOperand =
-          isWord("and")
-              || isWord("between")
-              || isWord("then")
-              || isWord("else")
-              || isWord("select");
-    } else if (isCharacter('(')) {
-      depth++;
-      expectsOperand = true;
-    } else if (isCharacter(')')) {
-      if (--depth < suspendedDepth) {
-        suspendedDepth = NOT_SUSPENDED;
-      }
-      expectsOperand = false;
-    } else {
-      expectsOperand = kind == Kind.OPERATOR || isCharacter(',') || isCharacter('[');
-    }
-    followsDistinct = isWord("distinct");
-  }
-
-  private void suspendIf(boolean condition) {
-    if (condition) {
-      suspendedDepth = Math.min(suspendedDepth, depth);
-    }
+    signStart = expectsOperand && isCharacter('-') ? lexer.getStart() : -1;
+    expectsOperand =
+        kind == Kind.WORD
+            ? isWord("and")
+                || isWord("between")
+                || isWord("then")
+                || isWord("else")
+                || isWord("select")
+            : kind == Kind.OPERATOR || isCharacter('(') || isCharacter(',') || isCharacter('[');
   }
 
   private static LiteralType getLiteralType(Kind kind, String value) {

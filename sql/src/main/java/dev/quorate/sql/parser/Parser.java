@@ -8,6 +8,7 @@ import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The parser's entry points. Each throws {@link SqlException} for text that it refuses. */
@@ -82,6 +83,21 @@ public final class Parser {
       // The parser reports it.
     }
     return count;
+  }
+
+  /** Returns {@code sql} with new values for the quoted strings that start at the given offsets. */
+  public static String replaceStrings(String sql, Map<Integer, String> valuesByOffset) {
+    Lexer lexer = new Lexer(sql);
+    StringBuilder result = new StringBuilder();
+    int copiedEnd = 0;
+    while (lexer.advance() != Token.Kind.END) {
+      String value = valuesByOffset.get(lexer.getStart());
+      if (value != null) {
+        result.append(sql, copiedEnd, lexer.getStart()).append(Identifiers.quoteLiteral(value));
+        copiedEnd = lexer.getEnd();
+      }
+    }
+    return result.append(sql, copiedEnd, sql.length()).toString();
   }
 
   private static <T> T parseFragment(String sql, Function<TokenStream, T> rule) {

@@ -187,7 +187,9 @@ final class AccessPlanner {
             _ ->
                 BoundIndex.bindAll(
                     table, indexBinder, ExecutionContext.from(context).getCatalog()))) {
-      if (index.coversRows(conjuncts)) {
+      // The entries were computed with exact output, which the query's expression may not have.
+      if (index.coversRows(conjuncts)
+          && (context.getExtraFloatDigits() > 0 || !index.mayFormatFloats())) {
         matches.add(new IndexMatch(index, conjuncts, tableSlots));
       }
     }

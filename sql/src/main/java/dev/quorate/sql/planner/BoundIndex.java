@@ -5,18 +5,23 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.expression.ArrayCompare;
+import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Representation;
+import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +62,20 @@ record BoundIndex(
       }
     }
     return indexes;
+  }
+
+  /** Returns whether a key or the predicate can depend on {@code extra_float_digits}. */
+  boolean mayFormatFloats() {
+    return Stream.concat(OrderKey.getValues(keys).stream(), predicate.stream())
+        .anyMatch(expression -> Scalars.anyMatch(expression, BoundIndex::mayFormatFloat));
+  }
+
+  private static boolean mayFormatFloat(Scalar node) {
+    return node instanceof Call
+        && node.type().getCategory() != TypeCategory.NUMERIC
+        && node.getChildren().stream()
+            .map(child -> child.type().isArray() ? child.type().getElementType() : child.type())
+            .anyMatch(type -> type.getRepresentation() == Representation.DOUBLE);
   }
 
   private static List<OrderKey> bindKeys(

@@ -12,6 +12,7 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
@@ -47,7 +48,7 @@ public final class ExecutionContext implements QueryContext {
   /** The context that this one was derived from, which owns the temporary files. */
   private @Nullable ExecutionContext parent;
 
-  private boolean resolvesStoredNames;
+  private @Nullable ExecutionContext storedContext;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable List<Notice> notices;
 
@@ -83,11 +84,21 @@ public final class ExecutionContext implements QueryContext {
     return derived;
   }
 
-  /** Returns a context that resolves names as {@link NameResolver#forStoredExpressions} does. */
+  /**
+   * Returns a context in which text input and output are the same for every session. It has the
+   * default settings, and resolves names as {@link NameResolver#forStoredExpressions} does.
+   */
   public ExecutionContext forStoredExpressions() {
-    ExecutionContext context = withCatalog(catalog);
-    context.resolvesStoredNames = true;
-    return context;
+    if (storedContext == null) {
+      storedContext = withCatalog(catalog);
+      storedContext.reader = reader;
+      storedContext.storedContext = storedContext;
+    }
+    return storedContext;
+  }
+
+  public boolean isForStoredExpressions() {
+    return storedContext == this;
   }
 
   /** Moves the statement off the event loop. Unlike {@code forbidRerun}, it still allows reruns. */
@@ -229,7 +240,7 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns a new resolver for the current role and search path. */
   public NameResolver createResolver() {
-    if (resolvesStoredNames) {
+    if (isForStoredExpressions()) {
       return NameResolver.forStoredExpressions(catalog);
     }
     return new NameResolver(
@@ -312,7 +323,7 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public ZoneId getTimeZone() {
-    return session.getTimeZone();
+    return getTextSettings().getTimeZone();
   }
 
   @Override
@@ -322,12 +333,12 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public boolean hasIsoIntervalStyle() {
-    return session.hasIsoIntervalStyle();
+    return getTextSettings().hasIsoIntervalStyle();
   }
 
   @Override
   public int getExtraFloatDigits() {
-    return session.getExtraFloatDigits();
+    return getTextSettings().getExtraFloatDigits();
   }
 
   @Override
@@ -338,6 +349,10 @@ public final class ExecutionContext implements QueryContext {
   @Override
   public @Nullable String findObjectName(DataType aliasType, long oid) {
     return environment.objectNames().findName(this, aliasType, oid);
+  }
+
+  private TypeContext getTextSettings() {
+    return isForStoredExpressions() ? TypeContext.DEFAULT : session;
   }
 
   private Role requireRole(RoleReference reference) {

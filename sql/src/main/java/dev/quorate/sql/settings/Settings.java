@@ -37,7 +37,8 @@ public final class Settings {
       RoleReference sessionUser,
       RoleReference currentUser,
       List<String> searchPath,
-      ZoneId timeZone) {}
+      ZoneId timeZone,
+      boolean hasExactFloatOutput) {}
 
   private final Map<String, String> values;
   private final Environment environment;
@@ -63,6 +64,7 @@ public final class Settings {
             ? authenticated
             : RoleReference.decode(authorization, values.get(SESSION_USER_OID));
     String role = get("role");
+    extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
     environment =
         ENVIRONMENTS.intern(
             new Environment(
@@ -72,8 +74,8 @@ public final class Settings {
                     ? sessionUser
                     : RoleReference.decode(role, values.get(CURRENT_USER_OID)),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
-                TimeZones.parseSetting(get("TimeZone"))));
-    extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
+                TimeZones.parseSetting(get("TimeZone")),
+                extraFloatDigits > 0));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     planCacheMode = get("plan_cache_mode");
     statementTimeoutMillis = getMillis("statement_timeout");

@@ -1,26 +1,17 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.FromItem;
-import dev.quorate.sql.ast.Position;
-import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.ast.Query;
-import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.binder.NameTranslator;
+import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.NameResolver;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.type.Types;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,7 +20,7 @@ import java.util.stream.Stream;
 final class DefinitionPrinter {
   private final ExecutionContext context;
   private final Catalog catalog;
-  private final NameResolver storedNames;
+  private final NameTranslator names;
 
   /** Whether to omit the parentheses and schema names that are not needed. */
   private final boolean pretty;
@@ -37,7 +28,7 @@ final class DefinitionPrinter {
   DefinitionPrinter(ExecutionContext context, boolean pretty) {
     this.context = context;
     this.catalog = context.getCatalog();
-    this.storedNames = NameResolver.forStoredExpressions(catalog);
+    this.names = new NameTranslator(context.forStoredExpressions(), context);
     this.pretty = pretty;
   }
 
@@ -46,7 +37,7 @@ final class DefinitionPrinter {
     Expr expression = Parser.parseExpression(stored);
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
-        .map(element -> Trees.rewrite(element, this::translateName))
+        .map(names::translate)
         .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)
         .collect(Collectors.joining(", "));
   }
@@ -102,97 +93,8 @@ final class DefinitionPrinter {
     };
   }
 
-  /** Prints the query of {@code view} with the current names of the relations that it reads. */
   String printView(View view) {
-    Query query =
-        Trees.rewrite(
-            Parser.parseQuery(view.query()),
-            node ->
-                node instanceof FromItem.Relation item
-                    ? translateRelation(view, item)
-                    : translateName(node));
-    return " " + SqlPrinter.print(query) + ";";
-  }
-
-  private FromItem translateRelation(View view, FromItem.Relation item) {
-    QualifiedName written = item.name();
-    List<String> writtenName =
-        written.schema() == null
-            ? List.of(written.name())
-            : List.of(written.schema(), written.name());
-    View.Reference reference =
-        view.references().stream()
-            .filter(candidate -> candidate.writtenName().equals(writtenName))
-            .findFirst()
-            .orElse(null);
-    if (reference == null) {
-      return item;
-    }
-    Relation relation = catalog.get(Relation.class, reference.oid());
-    QualifiedName name =
-        Identifiers.parseQualifiedName(SystemObjectNames.formatRelation(context, relation));
-    List<String> currentNames = new ArrayList<>();
-    List<String> storedColumnNames = new ArrayList<>();
-    for (int position = 0; position < reference.columnNames().size(); position++) {
-      if (!relation.columns().get(position).dropped()) {
-        currentNames.add(relation.columns().get(position).name());
-        storedColumnNames.add(reference.columnNames().get(position));
-      }
-    }
-    List<String> writtenAliases = item.alias() == null ? List.of() : item.alias().columnNames();
-    FromItem.Alias alias =
-        new FromItem.Alias(
-            item.getReferenceName(),
-            currentNames.equals(storedColumnNames)
-                ? writtenAliases
-                : Stream.concat(
-                        writtenAliases.stream(),
-                        storedColumnNames.stream().skip(writtenAliases.size()))
-                    .toList());
-    if (relation.columns().size() > reference.columnNames().size() && usesUnnamedColumns(view)) {
-      String columns =
-          currentNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
-      return new FromItem.Subquery(
-          Parser.parseQuery("SELECT " + columns + " FROM " + Identifiers.quote(name)),
-          false,
-          alias);
-    }
-    return new FromItem.Relation(
-        name, alias.equals(new FromItem.Alias(relation.name(), List.of())) ? null : alias);
-  }
-
-  /** Returns whether the text of {@code view} would take in columns that were added after it. */
-  private static boolean usesUnnamedColumns(View view) {
-    Query query = Parser.parseQuery(view.query());
-    return !Trees.findAll(query, Expr.Star.class).isEmpty()
-        || Trees.findAll(query, FromItem.Join.class).stream().anyMatch(FromItem.Join::natural);
-  }
-
-  /** Rewrites the stored name of a sequence or an enum for the session's search path. */
-  private Object translateName(Object node) {
-    if (node instanceof Expr.Cast cast) {
-      Relation relation = SystemObjectNames.findRegclassConstant(storedNames, cast);
-      return relation == null
-          ? node
-          : new Expr.Cast(
-              new Expr.Literal(
-                  Expr.LiteralKind.STRING,
-                  SystemObjectNames.formatRelation(context, relation),
-                  Position.NONE),
-              cast.type(),
-              Position.NONE);
-    }
-    if (node instanceof TypeName type) {
-      EnumType enumType = storedNames.findEnum(type.name());
-      if (enumType != null && Types.findByName(enumType.name()) == null) {
-        return new TypeName(
-            Identifiers.parseQualifiedName(
-                SystemObjectNames.formatType(context, enumType.toDataType())),
-            type.modifiers(),
-            type.isArray());
-      }
-    }
-    return node;
+    return " " + SqlPrinter.print(new ViewDeparser(view, context).deparse()) + ";";
   }
 
   private String printForeignKey(Table table, Constraint.ForeignKey key) {

@@ -52,7 +52,7 @@ final class DependencyRows {
           value.table().oid(),
           List.of(value.position()));
       for (Expr.Cast cast : Trees.findAll(value.expression(), Expr.Cast.class)) {
-        Relation sequence = SystemObjectNames.findRegclassConstant(storedNames, cast);
+        Relation sequence = storedNames.findRegclassConstant(cast);
         if (sequence != null) {
           writer.addDependency(
               SystemOids.PG_ATTRDEF, value.oid(), NORMAL, PG_CLASS, sequence.oid());

@@ -1,12 +1,10 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.EnumType;
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -137,16 +135,6 @@ public final class SystemObjectNames implements ObjectNames {
     EnumType enumType = findEnum(context.getCatalog(), type);
     return enumType == null
         || enumType.equals(context.createResolver().findEnum(QualifiedName.of(enumType.name())));
-  }
-
-  /** Returns the relation that {@code cast} names, if it is a {@code regclass} constant. */
-  static @Nullable Relation findRegclassConstant(NameResolver resolver, Expr.Cast cast) {
-    boolean isRegclass = cast.type().name().name().equals("regclass") && !cast.type().isArray();
-    return isRegclass
-            && cast.operand() instanceof Expr.Literal literal
-            && literal.kind() == Expr.LiteralKind.STRING
-        ? resolver.findRelation(Identifiers.parseQualifiedName(literal.text()))
-        : null;
   }
 
   private static @Nullable EnumType findEnum(Catalog catalog, DataType type) {

@@ -36,7 +36,7 @@ class ParserFuzzTest {
           random.nextInt(3) == 0 ? corpus.mutateCharacters(random) : corpus.mutateTokens(random);
       List<ParsedStatement> statements;
       try {
-        LiteralNormalizer.normalize(sql);
+        LiteralNormalizer.normalize(sql, _ -> true);
         statements = Parser.parseScript(sql);
       } catch (SqlException e) {
         continue;

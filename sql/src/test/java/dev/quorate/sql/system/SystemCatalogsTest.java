@@ -92,7 +92,7 @@ class SystemCatalogsTest {
     session.execute(
         "CREATE VIEW everything AS SELECT * FROM child; ALTER TABLE child ADD later int");
     assertThat(session.query("SELECT pg_get_viewdef('everything')"))
-        .containsExactly(" SELECT * FROM (SELECT id, label FROM child) child;");
+        .containsExactly(" SELECT child.id, child.label FROM child;");
   }
 
   @Test

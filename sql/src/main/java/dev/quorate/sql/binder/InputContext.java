@@ -1,0 +1,53 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.type.DataType;
+import java.time.ZoneId;
+
+/** A context for the input function of a literal. It records the session state that was read. */
+final class InputContext implements FunctionContext {
+  private final FunctionContext session;
+  private boolean hasReadClock;
+  private boolean hasReadTimeZone;
+
+  InputContext(FunctionContext session) {
+    this.session = session;
+  }
+
+  boolean hasReadClock() {
+    return hasReadClock;
+  }
+
+  /** Returns whether another time zone or another transaction could give another value. */
+  boolean dependsOnSession() {
+    return hasReadClock || hasReadTimeZone;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    hasReadTimeZone = true;
+    return session.getTimeZone();
+  }
+
+  @Override
+  public long getTransactionTimestamp() {
+    hasReadClock = true;
+    return session.getTransactionTimestamp();
+  }
+
+  @Override
+  public long getStatementTimestamp() {
+    hasReadClock = true;
+    return session.getStatementTimestamp();
+  }
+
+  @Override
+  public long resolveObjectName(DataType aliasType, String name) {
+    return session.resolveObjectName(aliasType, name);
+  }
+
+  @Override
+  public void chargeWork(int units) {
+    session.chargeWork(units);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.Cast;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Converts the quoted literals of one statement to values, and records the type of each.
+ *
+ * <p>The value of a literal's unknown constant is the very {@code String} instance of its {@link
+ * Expr.Literal}, so identity tells literals with equal text apart.
+ */
+final class LiteralInputs {
+  private record Input(String text, DataType type) {}
+
+  private final List<Input> inputs = new ArrayList<>();
+  private ExecutionContext context;
+  private boolean hasContextualInputs;
+
+  LiteralInputs(ExecutionContext context) {
+    this.context = context;
+  }
+
+  /** Runs {@code binding} of text from the catalog, whose literals no session setting affects. */
+  <T> T bindStoredText(Supplier<T> binding) {
+    ExecutionContext outer = context;
+    context = outer.forStoredExpressions();
+    try {
+      return binding.get();
+    } finally {
+      context = outer;
+    }
+  }
+
+  /**
+   * Returns the value of {@code text}. Plans are specific to a time zone and a search path but
+   * outlive a transaction, so input that reads the clock is converted by each execution.
+   */
+  Scalar bindLiteral(String text, DataType type, Cast cast, CastContext castContext) {
+    InputContext input = new InputContext(context);
+    Object value = cast.function().call(input, text);
+    inputs.add(new Input(text, type));
+    hasContextualInputs |= TypedLiteral.hasContextualInput(type);
+    if (!input.hasReadClock()) {
+      return new Constant(type, value);
+    }
+    Implementation.Unary convertStored =
+        (execution, argument) ->
+            cast.function().call(ExecutionContext.from(execution).forStoredExpressions(), argument);
+    Cast deferred =
+        context.isForStoredExpressions() ? new Cast(convertStored, cast.volatility(), false) : cast;
+    return Call.create(
+        Routine.ofCast(deferred, Types.UNKNOWN, type, castContext),
+        List.of(new Constant(Types.UNKNOWN, text)));
+  }
+
+  /** Records that {@code repetition} is not bound because it equals one of {@code bound}. */
+  void recordRepetition(Expr repetition, Collection<Expr> bound) {
+    if (!hasContextualInputs) {
+      return;
+    }
+    Expr original = bound.stream().filter(repetition::equals).findFirst().orElseThrow();
+    List<Expr.Literal> originals = Trees.findAll(original, Expr.Literal.class);
+    List<Expr.Literal> repetitions = Trees.findAll(repetition, Expr.Literal.class);
+    IdentityHashMap<String, Set<DataType>> typesByText = groupTypes();
+    for (int index = 0; index < originals.size(); index++) {
+      for (DataType type : typesByText.getOrDefault(originals.get(index).text(), Set.of())) {
+        inputs.add(new Input(repetitions.get(index).text(), type));
+      }
+    }
+  }
+
+  /** Returns the literals of {@code tree} that have a type with contextual input. */
+  List<TypedLiteral> findContextualLiterals(Object tree) {
+    if (!hasContextualInputs) {
+      return List.of();
+    }
+    IdentityHashMap<String, Set<DataType>> typesByText = groupTypes();
+    List<TypedLiteral> literals = new ArrayList<>();
+    for (Expr.Literal literal : Trees.findAll(tree, Expr.Literal.class)) {
+      Set<DataType> types = typesByText.getOrDefault(literal.text(), Set.of());
+      if (types.stream().anyMatch(TypedLiteral::hasContextualInput)) {
+        literals.add(new TypedLiteral(literal, List.copyOf(types)));
+      }
+    }
+    return literals;
+  }
+
+  private IdentityHashMap<String, Set<DataType>> groupTypes() {
+    IdentityHashMap<String, Set<DataType>> typesByText = new IdentityHashMap<>();
+    for (Input input : inputs) {
+      typesByText
+          .computeIfAbsent(input.text(), _ -> new LinkedHashSet<>())
+          .add(Casts.getInputType(input.type()));
+    }
+    return typesByText;
+  }
+}

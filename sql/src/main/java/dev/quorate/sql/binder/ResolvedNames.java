@@ -1,0 +1,151 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the names in the text of a view denote, as the binder resolves them. A node is identified by
+ * its offset in that text.
+ */
+final class ResolvedNames {
+  /**
+   * A reference to a column of {@code source}, or to its whole row if {@code column} is null.
+   *
+   * @param source null for a column that has only an unqualified name, such as one of USING
+   */
+  record Name(@Nullable Source source, @Nullable String column) {}
+
+  private final Query query;
+  private final List<BoundColumn> outputs;
+  private final Map<Integer, Source> relations = new HashMap<>();
+  private final Map<Integer, Name> references = new HashMap<>();
+  private final Map<Integer, List<Name>> expansions = new HashMap<>();
+  private boolean hasPositionalColumns;
+
+  /**
+   * Binds {@code view} without checking privileges, and without binding the views that it reads.
+   */
+  ResolvedNames(View view, ExecutionContext context) {
+    query = Parser.parseQuery(view.query());
+    ExecutionContext stored = context.forStoredExpressions();
+    NameResolver resolver =
+        stored
+            .createResolver()
+            .forView(view.withAcl(view.acl().withOwner(Catalog.BOOTSTRAP_ROLE_OID)));
+    ModificationPlanner noModifications =
+        (_, _, _) -> {
+          throw new IllegalStateException("view " + view.name() + " modifies rows");
+        };
+    Scope scope = new Binder(stored, resolver, List.of(), noModifications).createScope();
+    scope.level.tree = query;
+    scope.statement.resolvedNames = this;
+    hasPositionalColumns =
+        Trees.findAll(query, FromItem.Join.class).stream()
+            .anyMatch(join -> join.alias() != null && !join.alias().columnNames().isEmpty());
+    outputs = QueryBinder.bindQuery(query, scope).columns();
+  }
+
+  Query getQuery() {
+    return query;
+  }
+
+  List<String> getOutputNames() {
+    return outputs.stream().map(BoundColumn::name).toList();
+  }
+
+  Collection<Source> getRelations() {
+    return relations.values();
+  }
+
+  /** Returns null if {@code item} names a common table expression. */
+  @Nullable Source findRelation(FromItem.Relation item) {
+    return relations.get(item.name().position().offset());
+  }
+
+  /** Returns the meaning of a qualified column or of a whole row, and null for any other node. */
+  @Nullable Name findReference(Expr expression) {
+    return references.get(expression.position().offset());
+  }
+
+  /** Returns the columns of a star in a list, or null if one of them has no unambiguous name. */
+  @Nullable List<Name> findExpansion(Expr.Star star) {
+    return expansions.get(star.position().offset());
+  }
+
+  List<String> getExpandedColumnNames() {
+    return expansions.values().stream().flatMap(List::stream).map(Name::column).toList();
+  }
+
+  /** Returns whether the text would take in added columns even with its stars expanded. */
+  boolean hasPositionalColumns() {
+    return hasPositionalColumns;
+  }
+
+  void recordRelation(FromItem.Relation item, Source source) {
+    relations.put(item.name().position().offset(), source);
+  }
+
+  void recordExpression(Expr expression, boolean expandsStar, Scope scope) {
+    int offset = expression.position().offset();
+    switch (expression) {
+      case Expr.Star star when expandsStar -> recordExpansion(star, scope);
+      case Expr.Star star -> recordWholeRow(offset, scope.resolveSource(star.qualifier()), scope);
+      case Expr.ColumnRef(List<String> names, _) when names.size() > 1 ->
+          references.put(
+              offset,
+              new Name(scope.resolveSource(names.subList(0, names.size() - 1)), names.getLast()));
+      case Expr.ColumnRef(List<String> names, _)
+          when scope.findVisibleColumn(names.getLast()) == null ->
+          recordWholeRow(offset, scope.resolveSource(names), scope);
+      default -> {}
+    }
+  }
+
+  private void recordWholeRow(int offset, Source source, Scope scope) {
+    references.put(offset, new Name(source, null));
+    hasPositionalColumns |= !scope.hasRelationRow(source);
+  }
+
+  private void recordExpansion(Expr.Star star, Scope scope) {
+    List<Source> sources = scope.sources;
+    if (!star.qualifier().isEmpty()) {
+      sources = List.of(scope.resolveSource(star.qualifier()));
+      references.put(star.position().offset(), new Name(sources.getFirst(), null));
+    }
+    List<BoundColumn> columns = scope.expandStar(star.qualifier());
+    List<Name> names = new ArrayList<>();
+    for (BoundColumn column : columns) {
+      Source owner =
+          sources.stream()
+              .filter(source -> source.name() != null && hasUniqueName(source.columns(), column))
+              .findFirst()
+              .orElse(null);
+      if (owner == null && !(star.qualifier().isEmpty() && hasUniqueName(columns, column))) {
+        hasPositionalColumns = true;
+        return;
+      }
+      names.add(new Name(owner, column.name()));
+    }
+    expansions.put(star.position().offset(), names);
+  }
+
+  private static boolean hasUniqueName(List<BoundColumn> columns, BoundColumn column) {
+    return columns.stream()
+        .filter(candidate -> candidate.name().equals(column.name()))
+        .toList()
+        .equals(List.of(column));
+  }
+}

@@ -1,0 +1,276 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.With;
+import dev.quorate.sql.binder.ResolvedNames.Name;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.Texts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the stored text of a view into a query that means the same in the present catalog.
+ *
+ * <p>The text keeps the names that it was written with. Each relation gets aliases that restore
+ * those names, so every name resolves as it did. Stars are expanded, and a column that was added
+ * later gets an alias that nothing uses.
+ */
+public final class ViewDeparser {
+  private record RelationName(@Nullable String referenceName, int oid) {}
+
+  private final View view;
+  private final ExecutionContext context;
+  private final ResolvedNames names;
+
+  /** Every name that an alias of an added column must differ from. */
+  private final Set<String> usedNames = new HashSet<>();
+
+  private final Map<RelationName, String> newReferenceNames = new HashMap<>();
+  private final boolean hasNaturalJoin;
+
+  public ViewDeparser(View view, ExecutionContext context) {
+    this.view = view;
+    this.context = context;
+    names = new ResolvedNames(view, context);
+    List<FromItem.Join> joins = Trees.findAll(names.getQuery(), FromItem.Join.class);
+    hasNaturalJoin = joins.stream().anyMatch(FromItem.Join::natural);
+    joins.forEach(join -> usedNames.addAll(join.using()));
+    Trees.findAll(names.getQuery(), Expr.ColumnRef.class)
+        .forEach(reference -> usedNames.addAll(reference.names()));
+    usedNames.addAll(names.getExpandedColumnNames());
+    for (Source source : names.getRelations()) {
+      source.columns().forEach(column -> usedNames.add(column.name()));
+    }
+    // Relations of one name in different schemas can share a FROM clause, but not an alias.
+    Map<String, Integer> firstOidsByName = new HashMap<>();
+    for (View.Reference reference : view.references()) {
+      String name = reference.writtenName().getLast();
+      if (firstOidsByName.computeIfAbsent(name, _ -> reference.oid()) != reference.oid()) {
+        newReferenceNames.put(new RelationName(name, reference.oid()), createUnusedName(name));
+      }
+    }
+  }
+
+  /** Returns the query for the search path of the session, with the view's column names. */
+  public Query deparse() {
+    Query query = Trees.rewrite(names.getQuery(), this::rewriteNode);
+    return renameOutputs(
+        new NameTranslator(context.forStoredExpressions(), context).translate(query));
+  }
+
+  /**
+   * Returns the stored query without the aliases of the columns that are about to be dropped.
+   *
+   * @param isDropped tests the OID of a relation and the position of one of its columns
+   */
+  public Query removeColumnAliases(BiPredicate<Integer, Integer> isDropped) {
+    return Trees.rewrite(
+        names.getQuery(),
+        node ->
+            node instanceof FromItem.Relation item ? removeColumnAliases(item, isDropped) : node);
+  }
+
+  private FromItem removeColumnAliases(
+      FromItem.Relation item, BiPredicate<Integer, Integer> isDropped) {
+    Source source = names.findRelation(item);
+    FromItem.Alias alias = item.alias();
+    if (source == null || alias == null) {
+      return item;
+    }
+    List<String> aliases =
+        source.columns().stream()
+            .limit(alias.columnNames().size())
+            .filter(column -> !isDropped.test(column.relationOid(), column.position()))
+            .map(BoundColumn::name)
+            .toList();
+    return new FromItem.Relation(item.name(), new FromItem.Alias(alias.name(), aliases));
+  }
+
+  private Object rewriteNode(Object node) {
+    return switch (node) {
+      case FromItem.Relation item -> rewriteRelation(item);
+      case Expr.ColumnRef column ->
+          new Expr.ColumnRef(requalify(column, column.names()), column.position());
+      case Expr.Star star -> new Expr.Star(requalify(star, star.qualifier()), star.position());
+      case Expr.Row row ->
+          new Expr.Row(row.fields().stream().flatMap(this::expandStar).toList(), row.position());
+      case Query.Select select ->
+          replaceItems(
+              select,
+              select.items().stream()
+                  .flatMap(item ->
+                      item.expression() instanceof Expr.Star star
+                          ? expandStar(star).map(column -> new SelectItem(column, null))
+                          : Stream.of(item))
+                  .toList());
+      default -> node;
+    };
+  }
+
+  private List<String> requalify(Expr reference, List<String> writtenParts) {
+    Name name = names.findReference(reference);
+    return name == null ? writtenParts : getParts(name);
+  }
+
+  private Stream<Expr> expandStar(Expr expression) {
+    List<Name> columns = expression instanceof Expr.Star star ? names.findExpansion(star) : null;
+    return columns == null
+        ? Stream.of(expression)
+        : columns.stream().map(name -> new Expr.ColumnRef(getParts(name), Position.NONE));
+  }
+
+  private List<String> getParts(Name name) {
+    return Stream.of(name.source() == null ? null : getReferenceName(name.source()), name.column())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private String getReferenceName(Source source) {
+    int oid = source.relation() == null ? 0 : source.relation().oid();
+    return newReferenceNames.getOrDefault(
+        new RelationName(source.name(), oid), Objects.requireNonNull(source.name()));
+  }
+
+  private FromItem rewriteRelation(FromItem.Relation item) {
+    Source source = names.findRelation(item);
+    if (source == null || source.relation() == null) {
+      return item;
+    }
+    QualifiedName name = getPresentName(source.relation());
+    List<String> presentNames = source.relationColumns().stream().map(BoundColumn::name).toList();
+    List<String> aliases =
+        new ArrayList<>(source.columns().stream().map(BoundColumn::name).toList());
+    if (names.hasPositionalColumns() && aliases.size() < presentNames.size()) {
+      return new FromItem.Subquery(
+          selectColumns(presentNames.subList(0, aliases.size()), new FromItem.Relation(name, null)),
+          false,
+          new FromItem.Alias(getReferenceName(source), aliases));
+    }
+    for (String added : presentNames.subList(aliases.size(), presentNames.size())) {
+      aliases.add(hasNaturalJoin || usedNames.contains(added) ? createUnusedName(added) : added);
+    }
+    while (!aliases.isEmpty() && aliases.getLast().equals(presentNames.get(aliases.size() - 1))) {
+      aliases.removeLast();
+    }
+    String referenceName = getReferenceName(source);
+    return new FromItem.Relation(
+        name,
+        aliases.isEmpty() && referenceName.equals(name.name())
+            ? null
+            : new FromItem.Alias(referenceName, aliases));
+  }
+
+  /** Qualifies the name unless the search path finds it and no WITH query can hide it. */
+  private QualifiedName getPresentName(Relation relation) {
+    boolean isVisible =
+        context.createResolver().isVisible(relation)
+            && Trees.findAll(names.getQuery(), With.Cte.class).stream()
+                .noneMatch(cte -> cte.name().equals(relation.name()));
+    return QualifiedName.of(
+        isVisible ? null : context.getCatalog().get(Schema.class, relation.schemaOid()).name(),
+        relation.name());
+  }
+
+  private String createUnusedName(String base) {
+    for (int number = 1; ; number++) {
+      // The prefix survives the truncation of a long name.
+      String name = Texts.truncateName("_" + number + "_" + base);
+      boolean isPresentName =
+          names.getRelations().stream()
+              .flatMap(source -> source.relationColumns().stream())
+              .anyMatch(column -> column.name().equals(name));
+      if (!isPresentName && !view.query().contains(name) && usedNames.add(name)) {
+        return name;
+      }
+    }
+  }
+
+  /** A dump has no column list, so the query must give the view's columns their names. */
+  private Query renameOutputs(Query query) {
+    List<String> viewNames = view.columns().stream().map(Column::name).toList();
+    List<String> outputNames = names.getOutputNames();
+    if (outputNames.equals(viewNames)) {
+      return query;
+    }
+    if (!(query.body() instanceof Query.Select select)
+        || !canRenameItems(query, select, viewNames)) {
+      return selectColumns(
+          viewNames,
+          new FromItem.Subquery(query, false, new FromItem.Alias(view.name(), viewNames)));
+    }
+    List<SelectItem> items = new ArrayList<>(select.items());
+    for (int index = 0; index < items.size(); index++) {
+      if (!outputNames.get(index).equals(viewNames.get(index))) {
+        items.set(index, new SelectItem(items.get(index).expression(), viewNames.get(index)));
+      }
+    }
+    return new Query(
+        query.with(),
+        replaceItems(select, items),
+        query.orderBy(),
+        query.limit(),
+        query.offset(),
+        query.withTies(),
+        query.locking());
+  }
+
+  /** Returns whether each item is one column, and no key can refer to a name that changes. */
+  private boolean canRenameItems(Query query, Query.Select select, List<String> viewNames) {
+    Set<String> changedNames = new HashSet<>();
+    for (int index = 0; index < viewNames.size(); index++) {
+      if (!names.getOutputNames().get(index).equals(viewNames.get(index))) {
+        changedNames.addAll(List.of(names.getOutputNames().get(index), viewNames.get(index)));
+      }
+    }
+    return select.items().stream()
+            .map(SelectItem::expression)
+            .noneMatch(item ->
+                item instanceof Expr.Star
+                    || (item instanceof Expr.FieldSelect fields && fields.field() == null))
+        && Trees.findAll(
+                List.of(query.orderBy(), select.groupBy(), select.distinctOn()),
+                Expr.ColumnRef.class)
+            .stream()
+            .noneMatch(
+                key -> key.names().size() == 1 && changedNames.contains(key.getColumnName()));
+  }
+
+  private static Query selectColumns(List<String> columnNames, FromItem from) {
+    List<SelectItem> items =
+        columnNames.stream()
+            .map(name -> new SelectItem(new Expr.ColumnRef(List.of(name), Position.NONE), null))
+            .toList();
+    return Query.of(
+        new Query.Select(false, List.of(), items, List.of(from), null, List.of(), null, List.of()));
+  }
+
+  private static Query.Select replaceItems(Query.Select select, List<SelectItem> items) {
+    return new Query.Select(
+        select.distinct(),
+        select.distinctOn(),
+        items,
+        select.from(),
+        select.where(),
+        select.groupBy(),
+        select.having(),
+        select.windows());
+  }
+}

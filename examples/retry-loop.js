@@ -3,6 +3,7 @@
 //   npm install pg && node retry-loop.js HOST:PORT,HOST:PORT,... COUNT
 //
 // It needs CREATE TABLE visit (client text), and reads the password from PGPASSWORD.
+// A node on another host requires TLS: set PGSSLMODE=verify-full, or no-verify for a self-signed certificate.
 const { Client, DatabaseError } = require('pg');
 const { setTimeout: sleep } = require('node:timers/promises');
 

@@ -19,6 +19,8 @@ class ClusterVersionTest {
         "CREATE VIEW address AS SELECT name::inet FROM host",
         "CREATE INDEX ON host ((name::inet))",
         "ALTER TABLE host ADD UNIQUE (name) DEFERRABLE",
+        "ALTER TABLE host ENABLE ROW LEVEL SECURITY",
+        "REVOKE DELETE ON host FROM quorate",
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC"
       })
   void refusesWhatAnOlderMemberCannotReadUntilTheVersionIsRaised(String statement) {

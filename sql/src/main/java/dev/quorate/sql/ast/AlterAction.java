@@ -11,6 +11,12 @@ public sealed interface AlterAction {
 
   record SetOwner(String role) implements AlterAction {}
 
+  /** {@code ENABLE} or {@code DISABLE ROW LEVEL SECURITY}. */
+  record EnableRowSecurity(boolean enabled) implements AlterAction {}
+
+  /** {@code [NO] FORCE ROW LEVEL SECURITY}. */
+  record ForceRowSecurity(boolean forced) implements AlterAction {}
+
   /** {@code SET (...)}, or {@code RESET (...)}, whose options have no values. */
   record SetStorageOptions(List<Option> options, boolean reset) implements AlterAction {}
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -16,7 +17,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Idempotency keys: at most one transaction commits with a given key during the retention period.
+ * Idempotency keys: at most one transaction of a role commits with a given key during the retention
+ * period.
  *
  * <p>A key is an ordinary write of its transaction, so it is present exactly if that transaction
  * committed. Keys are stored under an epoch of the cluster's uptime, never of a clock, and expire a
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every use of a key first locks it under epoch 0, where nothing is stored, and only then reads
  * the epoch. So no earlier holder has written under a later epoch.
+ *
+ * <p>At {@link ClusterVersion#V1} a key is stored without its role, where a coordinator of an older
+ * release looks for it. Such a key counts for every role until it expires.
  */
 public final class IdempotencyKeys implements Extension {
   /** Seven days, and a day for the transaction that writes a key to commit. */
@@ -32,6 +37,12 @@ public final class IdempotencyKeys implements Extension {
   private static final int LOCK_EPOCH = 0;
   private static final int FIRST_EPOCH = 3;
   private static final int MAX_KEY_BYTES = 255;
+
+  /** No UTF-8 text starts with this byte, so a role's key never equals a shared one. */
+  private static final byte ROLE_MARKER = (byte) 0xFF;
+
+  /** The two stored forms of a key: with the OID of the current role, and without. */
+  private record Key(byte[] ofRole, byte[] shared) {}
 
   private volatile int purgedEpoch = FIRST_EPOCH;
 
@@ -47,14 +58,16 @@ public final class IdempotencyKeys implements Extension {
         .define("quorate_idempotency_status(text) text")
         .markVolatile()
         .asUnary((context, key) ->
-            getStatus(ExecutionContext.from(context).getTransaction(), encodeKey((String) key)));
+            getStatus(
+                ExecutionContext.from(context).getTransaction(),
+                encodeKey(ExecutionContext.from(context), (String) key)));
     builder
         .define("quorate_idempotency_xact_id(text) xid8")
         .markVolatile()
         .asUnary((context, key) ->
             waitForOwner(
                 ExecutionContext.from(context).getTransaction(),
-                encodeKey((String) key),
+                encodeKey(ExecutionContext.from(context), (String) key),
                 LockMode.SHARE));
   }
 
@@ -68,7 +81,12 @@ public final class IdempotencyKeys implements Extension {
   private long claimKey(ExecutionContext context, @Nullable String text) {
     context.requireWritable("quorate_set_idempotency_key()");
     Transaction transaction = context.getTransaction();
-    byte[] key = encodeKey(text);
+    Key key = encodeKey(context, text);
+    boolean isShared = !context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V2);
+    if (isShared) {
+      transaction.getForUpdate(
+          toStoredKey(LOCK_EPOCH, key.shared()), LockMode.UPDATE, ColumnMasks.NONE);
+    }
     Long ownerId = waitForOwner(transaction, key, LockMode.UPDATE);
     int epoch = getEpoch(transaction);
     long transactionId = transaction.revealId();
@@ -80,7 +98,7 @@ public final class IdempotencyKeys implements Extension {
           .with(SqlException.Field.CONSTRAINT, "quorate_idempotency_key");
     }
     transaction.put(
-        toStoredKey(epoch, key),
+        toStoredKey(epoch, isShared ? key.shared() : key.ofRole()),
         ByteBuffer.allocate(Long.BYTES).putLong(transactionId).array(),
         ColumnMasks.ALL);
     if (purgedEpoch < epoch) {
@@ -94,9 +112,9 @@ public final class IdempotencyKeys implements Extension {
     return transactionId;
   }
 
-  private static String getStatus(Transaction transaction, byte[] key) {
+  private static String getStatus(Transaction transaction, Key key) {
     // The holder of the lock may be a duplicate of a transaction that has committed.
-    boolean isFree = transaction.tryLock(toStoredKey(LOCK_EPOCH, key), LockMode.SHARE);
+    boolean isFree = transaction.tryLock(toStoredKey(LOCK_EPOCH, key.ofRole()), LockMode.SHARE);
     Long ownerId = findOwner(transaction, key);
     if (ownerId == null) {
       return isFree ? "not committed" : "in progress";
@@ -106,13 +124,18 @@ public final class IdempotencyKeys implements Extension {
         : "committed";
   }
 
-  private static @Nullable Long waitForOwner(Transaction transaction, byte[] key, LockMode mode) {
-    transaction.getForUpdate(toStoredKey(LOCK_EPOCH, key), mode, ColumnMasks.NONE);
+  private static @Nullable Long waitForOwner(Transaction transaction, Key key, LockMode mode) {
+    transaction.getForUpdate(toStoredKey(LOCK_EPOCH, key.ofRole()), mode, ColumnMasks.NONE);
     return findOwner(transaction, key);
   }
 
   /** Returns the ID of the transaction that wrote {@code key}, whatever the snapshot, or null. */
-  private static @Nullable Long findOwner(Transaction transaction, byte[] key) {
+  private static @Nullable Long findOwner(Transaction transaction, Key key) {
+    Long ownerId = readOwner(transaction, key.ofRole());
+    return ownerId != null ? ownerId : readOwner(transaction, key.shared());
+  }
+
+  private static @Nullable Long readOwner(Transaction transaction, byte[] key) {
     int epoch = getEpoch(transaction);
     for (int candidate = epoch - 1; candidate <= epoch; candidate++) {
       byte[] value =
@@ -133,7 +156,7 @@ public final class IdempotencyKeys implements Extension {
     return TableLayout.concatenate(KeySpace.IDEMPOTENCY.getPrefix(epoch), key);
   }
 
-  private static byte[] encodeKey(@Nullable String text) {
+  private static Key encodeKey(ExecutionContext context, @Nullable String text) {
     if (text == null) {
       throw new SqlException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "an idempotency key must not be null");
@@ -144,6 +167,8 @@ public final class IdempotencyKeys implements Extension {
           SqlState.INVALID_PARAMETER_VALUE,
           "an idempotency key must have 1 to " + MAX_KEY_BYTES + " bytes, not " + key.length);
     }
-    return key;
+    ByteBuffer ofRole = ByteBuffer.allocate(1 + Integer.BYTES + key.length);
+    return new Key(
+        ofRole.put(ROLE_MARKER).putInt(context.getCurrentRole().oid()).put(key).array(), key);
   }
 }

@@ -1,17 +1,38 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An object's owner, who holds every privilege, and the privileges granted to other roles.
+ * Who may access an object. Its owner holds every privilege that has not been revoked from it. The
+ * last two components are not stored if empty, so that releases that lack them read the record.
  *
  * @param grants privileges by role OID, or by {@link #PUBLIC}
+ * @param revokedFromOwner never overlaps the owner's entry in {@code grants}
+ * @param rowSecurity empty except for a table
  */
-public record Acl(int ownerOid, Map<Integer, Set<Privilege>> grants) {
+public record Acl(
+    int ownerOid,
+    Map<Integer, Set<Privilege>> grants,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Set<Privilege> revokedFromOwner,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Set<RowSecurity> rowSecurity) {
+
+  /** The flags of row-level security. No policy can exist, so it denies every row. */
+  public enum RowSecurity {
+    ENABLED,
+    /** If it is enabled, it applies to the owner too. */
+    FORCED
+  }
+
   /** The grantee that stands for every role. */
   public static final int PUBLIC = 0;
 
@@ -20,11 +41,55 @@ public record Acl(int ownerOid, Map<Integer, Set<Privilege>> grants) {
       ownedBy(Catalog.BOOTSTRAP_ROLE_OID).grant(PUBLIC, Set.of(Privilege.SELECT));
 
   public static Acl ownedBy(int ownerOid) {
-    return new Acl(ownerOid, Map.of());
+    return new Acl(ownerOid, Map.of(), Set.of(), Set.of());
   }
 
+  /** Returns the owner and the grantees of {@code object}, or null if it has no owner. */
+  public static @Nullable Acl findFor(CatalogObject object) {
+    return switch (object) {
+      case Relation relation -> relation.acl();
+      case Schema schema -> schema.acl();
+      case Database database -> database.acl();
+      case DefaultPrivileges defaults -> defaults.acl();
+      case EnumType type -> ownedBy(type.ownerOid());
+      default -> null;
+    };
+  }
+
+  /** Returns whether nothing has been granted or revoked. */
+  public boolean hasDefaultPrivileges() {
+    return grants.isEmpty() && revokedFromOwner.isEmpty();
+  }
+
+  /** Returns whether {@code granteeOid} itself holds {@code privilege}, memberships aside. */
+  public boolean isHeldBy(int granteeOid, Privilege privilege) {
+    return (granteeOid == ownerOid && !revokedFromOwner.contains(privilege))
+        || getGranted(granteeOid).contains(privilege);
+  }
+
+  public Set<Privilege> getGranted(int granteeOid) {
+    return grants.getOrDefault(granteeOid, Set.of());
+  }
+
+  /** The new owner keeps its privileges, and takes those of the old owner from it. */
   public Acl withOwner(int newOwnerOid) {
-    return new Acl(newOwnerOid, grants);
+    if (newOwnerOid == ownerOid) {
+      return this;
+    }
+    return new Acl(newOwnerOid, grants, revokedFromOwner, rowSecurity)
+        .grant(newOwnerOid, getGranted(newOwnerOid))
+        .withoutGrantees(Set.of(ownerOid));
+  }
+
+  public Acl withRowSecurity(RowSecurity flag, boolean isSet) {
+    Set<RowSecurity> flags = EnumSet.noneOf(RowSecurity.class);
+    flags.addAll(rowSecurity);
+    if (isSet) {
+      flags.add(flag);
+    } else {
+      flags.remove(flag);
+    }
+    return new Acl(ownerOid, grants, revokedFromOwner, Collections.unmodifiableSet(flags));
   }
 
   public Acl grant(int granteeOid, Set<Privilege> privileges) {
@@ -38,20 +103,36 @@ public record Acl(int ownerOid, Map<Integer, Set<Privilege>> grants) {
   public Acl withoutGrantees(Set<Integer> granteeOids) {
     Map<Integer, Set<Privilege>> kept = new TreeMap<>(grants);
     kept.keySet().removeAll(granteeOids);
-    return new Acl(ownerOid, Collections.unmodifiableMap(kept));
+    return new Acl(ownerOid, Collections.unmodifiableMap(kept), revokedFromOwner, rowSecurity);
+  }
+
+  public Acl withRevokedFromOwner(Set<Privilege> privileges) {
+    return new Acl(ownerOid, grants, privileges, rowSecurity);
   }
 
   private Acl change(int granteeOid, Set<Privilege> added, Set<Privilege> removed) {
-    Set<Privilege> held = EnumSet.noneOf(Privilege.class);
-    held.addAll(grants.getOrDefault(granteeOid, Set.of()));
-    held.addAll(added);
-    held.removeAll(removed);
+    Set<Privilege> held = combine(getGranted(granteeOid), added, removed);
     Map<Integer, Set<Privilege>> changed = new TreeMap<>(grants);
     if (held.isEmpty()) {
       changed.remove(granteeOid);
     } else {
-      changed.put(granteeOid, Collections.unmodifiableSet(held));
+      changed.put(granteeOid, held);
     }
-    return new Acl(ownerOid, Collections.unmodifiableMap(changed));
+    return new Acl(
+        ownerOid,
+        Collections.unmodifiableMap(changed),
+        granteeOid == ownerOid
+            ? combine(revokedFromOwner, /* added= */ removed, /* removed= */ added)
+            : revokedFromOwner,
+        rowSecurity);
+  }
+
+  private static Set<Privilege> combine(
+      Set<Privilege> old, Set<Privilege> added, Set<Privilege> removed) {
+    Set<Privilege> result = EnumSet.noneOf(Privilege.class);
+    result.addAll(old);
+    result.addAll(added);
+    result.removeAll(removed);
+    return Collections.unmodifiableSet(result);
   }
 }

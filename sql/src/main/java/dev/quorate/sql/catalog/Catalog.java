@@ -168,6 +168,7 @@ public final class Catalog {
     for (int scope : new int[] {DefaultPrivileges.ANY_SCHEMA, schemaOid}) {
       DefaultPrivileges defaults = findDefaultPrivileges(ownerOid, scope, target);
       if (defaults != null) {
+        acl = acl.revoke(ownerOid, defaults.acl().revokedFromOwner());
         for (Map.Entry<Integer, Set<Privilege>> grant : defaults.acl().grants().entrySet()) {
           acl = acl.grant(grant.getKey(), grant.getValue());
         }
@@ -240,10 +241,16 @@ public final class Catalog {
           case USAGE -> readsAll || writesAll;
           case TRUNCATE, REFERENCES, TRIGGER, CREATE -> false;
         };
-    return predefined
-        || grantees.contains(acl.ownerOid())
-        || grantees.stream()
-            .anyMatch(oid -> acl.grants().getOrDefault(oid, Set.of()).contains(privilege));
+    return predefined || grantees.stream().anyMatch(oid -> acl.isHeldBy(oid, privilege));
+  }
+
+  /**
+   * Returns whether row-level security denies {@code role} the rows of the table with {@code acl}.
+   */
+  public boolean isSubjectToRowSecurity(Role role, Acl acl) {
+    return acl.rowSecurity().contains(Acl.RowSecurity.ENABLED)
+        && !role.superuser()
+        && (acl.rowSecurity().contains(Acl.RowSecurity.FORCED) || !isMember(role, acl.ownerOid()));
   }
 
   /** Returns this catalog with {@code object} under {@code oid}, or with nothing if it is null. */

@@ -68,7 +68,7 @@ final class CatalogCodec {
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     output.write(
-        record instanceof UpgradeState
+        record instanceof UpgradeState || findVersionedFeature(record) != null
             ? VERSIONED_FORMAT_VERSION
             : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
     output.write(KINDS.indexOf(record.getClass()));
@@ -78,6 +78,15 @@ final class CatalogCodec {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
+  }
+
+  /** Returns the feature of {@code record} that needs {@link ClusterVersion#V2}, if it has one. */
+  static @Nullable String findVersionedFeature(Object record) {
+    Acl acl = record instanceof CatalogObject object ? Acl.findFor(object) : null;
+    if (acl != null && !acl.rowSecurity().isEmpty()) {
+      return "row-level security";
+    }
+    return acl == null || acl.revokedFromOwner().isEmpty() ? null : "REVOKE from an owner";
   }
 
   /** Returns the feature of {@code record} that release 0.1.0 cannot decode, if it has one. */

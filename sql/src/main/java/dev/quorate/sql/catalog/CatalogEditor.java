@@ -138,6 +138,10 @@ public final class CatalogEditor {
    * that it could not read.
    */
   private void requireReadableByAllMembers(CatalogObject object) {
+    String versionedFeature = CatalogCodec.findVersionedFeature(object);
+    if (versionedFeature != null) {
+      permanent.requireClusterVersion(ClusterVersion.V2, versionedFeature);
+    }
     String feature = CatalogCodec.findExtendedFeature(object);
     if (feature != null
         && permanent.getClusterVersion() == ClusterVersion.V1

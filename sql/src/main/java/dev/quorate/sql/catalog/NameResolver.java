@@ -181,7 +181,22 @@ public final class NameResolver {
     throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a table");
   }
 
+  /** Checks {@code privilege} for a statement that reads or writes rows of {@code relation}. */
   public void requirePrivilege(Relation relation, Privilege privilege) {
+    requireTablePrivilege(relation, privilege);
+    if (catalog.isSubjectToRowSecurity(role, relation.acl())) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied by row-level security for table " + relation.name())
+          .with(
+              SqlException.Field.HINT,
+              "Policies are not supported, so no row is accessible. The owner can use ALTER TABLE"
+                  + " ... DISABLE ROW LEVEL SECURITY, which exposes every row to the table's grantees.");
+    }
+  }
+
+  /** Checks {@code privilege} for an operation on the whole table, which ignores row security. */
+  public void requireTablePrivilege(Relation relation, Privilege privilege) {
     requirePermission(
         catalog.hasPrivilege(role, relation.acl(), privilege),
         getKindName(relation),

@@ -259,7 +259,7 @@ final class ConstraintDdl {
       DdlContext context, Table table, TableConstraint.ForeignKey definition) {
     NameResolver resolver = context.createResolver();
     Table parent = resolver.resolveTable(definition.referencedTable());
-    resolver.requirePrivilege(parent, Privilege.REFERENCES);
+    resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
     context.transaction.lockTable(parent.oid(), TableLockMode.SHARE);
     String role = "referenced in foreign key constraint";

@@ -98,7 +98,11 @@ final class Grants {
             context.getCatalog().findDefaultPrivileges(owner.oid(), schemaOid, target);
         Acl oldAcl = old == null ? Acl.ownedBy(owner.oid()) : old.acl();
         Acl acl = changeAcl(oldAcl, grant.revoke(), granteeOids, privileges);
-        if (!acl.grants().isEmpty()) {
+        if (schemaOid != DefaultPrivileges.ANY_SCHEMA) {
+          // The entry of a schema only adds to the global one.
+          acl = acl.withRevokedFromOwner(Set.of());
+        }
+        if (!acl.hasDefaultPrivileges()) {
           int oid = old == null ? context.editor.allocateId() : old.oid();
           context.editor.put(new DefaultPrivileges(oid, schemaOid, target, acl));
         } else if (old != null) {

@@ -66,7 +66,7 @@ public final class Maintenance {
     Transaction transaction = context.getTransaction();
     for (QualifiedName name : statement.tables()) {
       Table table = resolver.resolveTable(name);
-      resolver.requirePrivilege(
+      resolver.requireTablePrivilege(
           table, statement.level() == LockLevel.ACCESS_SHARE ? Privilege.SELECT : Privilege.UPDATE);
       TableLockMode mode =
           switch (statement.level()) {

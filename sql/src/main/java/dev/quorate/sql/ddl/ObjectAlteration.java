@@ -48,6 +48,11 @@ final class ObjectAlteration {
             changeName(context, () -> move(context, object, move.schema()));
         case AlterAction.SetOwner owner ->
             setOwner(context, object, context.resolveOwnerOrGrantee(owner.role()));
+        case AlterAction.EnableRowSecurity(boolean enabled) when object instanceof Table ->
+            changeAcl(
+                context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.ENABLED, enabled));
+        case AlterAction.ForceRowSecurity(boolean forced) when object instanceof Table ->
+            changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
         case AlterAction.Tune(String column) when object instanceof Table table -> {

@@ -5,40 +5,24 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Database;
 import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.EnumType;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** REASSIGN OWNED and DROP OWNED, which remove what keeps a role from being dropped. */
 final class OwnedObjects {
   private OwnedObjects() {}
-
-  /** Returns the owner and the grantees of {@code object}, or null if it has no owner. */
-  static @Nullable Acl findAcl(CatalogObject object) {
-    return switch (object) {
-      case Relation relation -> relation.acl();
-      case Schema schema -> schema.acl();
-      case Database database -> database.acl();
-      case DefaultPrivileges defaults -> defaults.acl();
-      case EnumType type -> Acl.ownedBy(type.ownerOid());
-      default -> null;
-    };
-  }
 
   static void reassign(DdlContext context, DdlStatement.ReassignOwned statement) {
     Set<Integer> roleOids = resolveRoles(context, statement.roles());
     Role newOwner = context.resolveOwnerOrGrantee(statement.newOwner());
     context.requireMember(newOwner);
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
-      Acl acl = findAcl(object);
+      Acl acl = Acl.findFor(object);
       if (acl != null
           && roleOids.contains(acl.ownerOid())
           && !(object instanceof DefaultPrivileges)) {
@@ -51,7 +35,7 @@ final class OwnedObjects {
     Set<Integer> roleOids = resolveRoles(context, statement.roles());
     List<Item> targets = new ArrayList<>();
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
-      Acl acl = findAcl(object);
+      Acl acl = Acl.findFor(object);
       if (acl == null) {
         continue;
       }
@@ -67,7 +51,7 @@ final class OwnedObjects {
   private static void replaceAcl(DdlContext context, CatalogObject object, Acl acl) {
     if (!(object instanceof DefaultPrivileges defaults)) {
       ObjectAlteration.changeAcl(context, object, _ -> acl);
-    } else if (acl.grants().isEmpty()) {
+    } else if (acl.hasDefaultPrivileges()) {
       context.editor.remove(defaults.oid());
     } else {
       context.editor.put(

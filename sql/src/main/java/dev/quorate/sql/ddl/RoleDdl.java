@@ -56,7 +56,7 @@ final class RoleDdl {
   static void drop(DdlContext context, Role role) {
     requireRemovable(context, role);
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
-      Acl acl = OwnedObjects.findAcl(object);
+      Acl acl = Acl.findFor(object);
       if (acl != null && (acl.ownerOid() == role.oid() || acl.grants().containsKey(role.oid()))) {
         throw new SqlException(
                 SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

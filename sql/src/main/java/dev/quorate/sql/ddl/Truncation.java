@@ -24,7 +24,7 @@ final class Truncation {
             statement.tables().stream().map(resolver::resolveTable).distinct().toList());
     for (int index = 0; index < tables.size(); index++) {
       Table table = tables.get(index);
-      resolver.requirePrivilege(table, Privilege.TRUNCATE);
+      resolver.requireTablePrivilege(table, Privilege.TRUNCATE);
       for (Catalog.Referrer referrer : catalog.getReferrers(table.oid())) {
         Table child = referrer.table();
         if (tables.stream().noneMatch(listed -> listed.oid() == child.oid())) {

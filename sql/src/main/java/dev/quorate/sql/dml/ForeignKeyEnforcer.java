@@ -1,11 +1,16 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Constraint.Action;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DeferredChecks.Suspect;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
@@ -130,7 +135,10 @@ final class ForeignKeyEnforcer {
 
   private void applyActions(ExecutionContext context, List<Removal> removals) {
     IdentityHashMap<Reference, Removal> byReference = new IdentityHashMap<>();
-    removals.forEach(removal -> byReference.put(removal.reference(), removal));
+    for (Removal removal : removals) {
+      checkOwnerPrivilege(context.getCatalog(), removal.newParentRow());
+      byReference.put(removal.reference(), removal);
+    }
     prepareChildScan(context.getTransaction());
     mapping.visitChildren(
         context,
@@ -169,6 +177,21 @@ final class ForeignKeyEnforcer {
     if (isSameKey(removal.reference(), mapping.fromChildRow(context, childRow))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
       context.addEndAction(suspectAction, new Suspect(removal.reference().values(), false));
+    }
+  }
+
+  /** An action runs with the privileges of the child's owner, so it cannot bypass a REVOKE. */
+  private void checkOwnerPrivilege(Catalog catalog, Object @Nullable [] newParentRow) {
+    Acl acl = mapping.child.acl();
+    Action action = getAction(newParentRow);
+    if (acl.revokedFromOwner().isEmpty() || action == Action.RESTRICT) {
+      return;
+    }
+    Privilege privilege =
+        action == Action.CASCADE && newParentRow == null ? Privilege.DELETE : Privilege.UPDATE;
+    if (!catalog.hasPrivilege(catalog.get(Role.class, acl.ownerOid()), acl, privilege)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + mapping.child.name());
     }
   }
 

@@ -32,6 +32,7 @@ public final class Violations {
                 context.getCatalog().get(Schema.class, table.schemaOid()).name())
             .with(SqlException.Field.TABLE, table.name());
     if (detail != null
+        && !context.getCatalog().isSubjectToRowSecurity(context.getCurrentRole(), table.acl())
         && context
             .getCatalog()
             .hasPrivilege(context.getCurrentRole(), table.acl(), Privilege.SELECT)) {

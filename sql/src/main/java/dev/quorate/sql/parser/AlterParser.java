@@ -26,7 +26,6 @@ final class AlterParser {
           "disable",
           "drop",
           "enable",
-          "force",
           "inherit",
           "no",
           "not",
@@ -132,6 +131,16 @@ final class AlterParser {
       return isConstraint
           ? new AlterAction.DropConstraint(name, ifExists, cascade)
           : new AlterAction.DropColumn(name, ifExists, cascade);
+    }
+    if (tokens.isAt("enable", "row") || tokens.isAt("disable", "row")) {
+      boolean enabled = tokens.expectEither("enable", "disable");
+      tokens.expect("row", "level", "security");
+      return new AlterAction.EnableRowSecurity(enabled);
+    }
+    if (tokens.isAt("force") || tokens.isAt("no", "force")) {
+      boolean forced = !tokens.accept("no");
+      tokens.expect("force", "row", "level", "security");
+      return new AlterAction.ForceRowSecurity(forced);
     }
     if (tokens.accept("validate", "constraint")) {
       return new AlterAction.ValidateConstraint(tokens.parseName());

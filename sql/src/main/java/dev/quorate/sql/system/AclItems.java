@@ -2,15 +2,18 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ArrayValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of access privileges: {@code grantee=privileges/grantor}. */
@@ -33,31 +36,40 @@ final class AclItems {
   private AclItems() {}
 
   /**
-   * Returns the items of {@code acl}, or null, which stands for the default, if it grants nothing.
+   * Returns the items of {@code acl}, or null, which stands for the default, if it has no change.
    */
   static @Nullable ArrayValue formatAcl(Catalog catalog, Acl acl, String ownerPrivileges) {
-    if (acl.grants().isEmpty()) {
+    if (acl.hasDefaultPrivileges()) {
       return null;
     }
     String owner = catalog.get(Role.class, acl.ownerOid()).name();
     List<String> items = new ArrayList<>();
-    if (!ownerPrivileges.isEmpty()) {
-      items.add(new Item(owner, ownerPrivileges, owner).toString());
+    String ownerCodes =
+        formatCodes(
+            Arrays.stream(Privilege.values())
+                .filter(privilege ->
+                    ownerPrivileges.indexOf(privilege.getCode()) >= 0
+                        ? acl.isHeldBy(acl.ownerOid(), privilege)
+                        : acl.getGranted(acl.ownerOid()).contains(privilege)));
+    if (!ownerCodes.isEmpty()) {
+      items.add(new Item(owner, ownerCodes, owner).toString());
     }
     acl.grants()
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {
             String grantee =
                 granteeOid == Acl.PUBLIC ? "" : catalog.get(Role.class, granteeOid).name();
-            String codes =
-                privileges.stream()
-                    .sorted()
-                    .map(privilege -> String.valueOf(privilege.getCode()))
-                    .collect(Collectors.joining());
-            items.add(new Item(grantee, codes, owner).toString());
+            items.add(new Item(grantee, formatCodes(privileges.stream()), owner).toString());
           }
         });
     return ArrayValue.of(items);
+  }
+
+  private static String formatCodes(Stream<Privilege> privileges) {
+    return privileges
+        .sorted()
+        .map(privilege -> String.valueOf(privilege.getCode()))
+        .collect(Collectors.joining());
   }
 
   static Item parseItem(String text) {

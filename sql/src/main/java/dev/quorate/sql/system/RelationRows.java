@@ -58,6 +58,8 @@ final class RelationRows {
                 || !catalog.getReferrers(table.oid()).isEmpty();
         rows.set("relfilenode", table.storageId())
             .set("reltuples", (double) (float) table.estimatedRowCount())
+            .set("relrowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.ENABLED))
+            .set("relforcerowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.FORCED))
             .set("relreplident", "d")
             .set("relhasindex", !table.indexes().isEmpty())
             .set("relhastriggers", hasForeignKeys)

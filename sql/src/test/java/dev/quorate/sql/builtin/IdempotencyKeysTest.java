@@ -3,10 +3,15 @@ package dev.quorate.sql.builtin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.table.KeySpace;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class IdempotencyKeysTest extends DatabaseTest {
   private static final String CLAIM = "SELECT quorate_set_idempotency_key('order-1')";
@@ -24,6 +29,39 @@ class IdempotencyKeysTest extends DatabaseTest {
     assertThat(other.query(STATUS + ", quorate_idempotency_xact_id('order-1')"))
         .containsExactly("committed|" + transactionId);
     assertThat(other.getSqlState(CLAIM)).isEqualTo("23505");
+  }
+
+  @Test
+  void eachRoleHasItsOwnKeys() {
+    session.execute("CREATE ROLE shop; CREATE ROLE billing; SET ROLE shop");
+    other.execute("SET ROLE billing");
+    session.execute("BEGIN;" + CLAIM);
+    assertThat(other.query(STATUS)).containsExactly("not committed");
+    session.execute("COMMIT");
+    assertThat(other.query(STATUS + ", quorate_idempotency_xact_id('order-1') IS NULL"))
+        .containsExactly("not committed|t");
+
+    assertThat(other.getSqlState(CLAIM)).isEqualTo("00000");
+    assertThat(other.getSqlState(CLAIM)).isEqualTo("23505");
+    session.execute("RESET ROLE; ALTER ROLE shop RENAME TO store; SET ROLE store");
+    assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
+  }
+
+  @Test
+  void keyFromBeforeTheUpgradeCountsForEveryRole(@TempDir Path oldDirectory) {
+    try (TestDatabase old = new TestDatabase(oldDirectory, ClusterVersion.V1);
+        TestSession first = old.connect();
+        TestSession second = old.connect()) {
+      first.execute("CREATE ROLE shop");
+      first.execute("BEGIN;" + CLAIM);
+      old.raiseClusterVersion();
+      assertThat(second.query(STATUS)).containsExactly("in progress");
+      first.execute("COMMIT");
+
+      assertThat(second.getSqlState(CLAIM)).isEqualTo("23505");
+      second.execute("SET ROLE shop");
+      assertThat(second.query(STATUS)).containsExactly("committed");
+    }
   }
 
   @Test

@@ -162,7 +162,7 @@ final class ExpressionBinder {
   }
 
   /**
-   * A bound subquery equals only itself, so GROUP BY and ORDER BY reuse that of the select list.
+   * A bound subquery equals only itself, so a key reuses that of the select list or of another key.
    */
   private Scalar bindSubquery(Expr expr, Supplier<Scalar> binding) {
     Map<Expr, Scalar> selected = scope.level.selectedSubqueries;
@@ -170,7 +170,7 @@ final class ExpressionBinder {
     Scalar bound = isKey ? selected.get(expr) : null;
     if (bound == null) {
       bound = binding.get();
-      if (scope.clause == Clause.SELECT) {
+      if (isKey || scope.clause == Clause.SELECT) {
         selected.putIfAbsent(expr, bound);
       }
     } else if (scope.statement.resolvedNames != null) {

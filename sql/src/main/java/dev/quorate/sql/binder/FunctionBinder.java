@@ -238,7 +238,7 @@ final class FunctionBinder {
     Scalar filter =
         expr.filter() == null ? Constant.TRUE : expressions.bindCondition(expr.filter(), "FILTER");
     AggregateCall call = new AggregateCall(routine, arguments, expr.distinct(), order, filter);
-    Scope owner = findOwner(call);
+    Scope owner = findOwner(call.getInputs());
     checkAggregate(call, owner);
     Slot result = owner.level.reusableAggregates.get(call);
     if (result == null || call.getInputs().stream().anyMatch(Scalars::isVolatile)) {
@@ -250,22 +250,23 @@ final class FunctionBinder {
   }
 
   Scalar bindGrouping(Expr.Grouping grouping) {
-    if (!scope.clause.allowsAggregates()) {
+    List<Scalar> keys = expressions.bindAll(grouping.arguments());
+    Scope owner = findOwner(keys);
+    if (!owner.clause.allowsAggregates()) {
       throw new SqlException(
-          SqlState.GROUPING_ERROR, "grouping operations are not allowed in " + scope.clause);
+          SqlState.GROUPING_ERROR, "grouping operations are not allowed in " + owner.clause);
     }
     if (grouping.arguments().size() >= Integer.SIZE) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "GROUPING must have fewer than 32 arguments");
     }
-    return scope.level.groupingCalls.computeIfAbsent(
-        expressions.bindAll(grouping.arguments()),
-        _ -> statement.slots.allocate(Types.INT4, "GROUPING"));
+    return owner.level.groupingCalls.computeIfAbsent(
+        keys, _ -> statement.slots.allocate(Types.INT4, "GROUPING"));
   }
 
-  /** An aggregate belongs to the innermost query whose columns it reads. */
-  private Scope findOwner(AggregateCall call) {
-    BitSet slots = Scalars.getSlots(call.getInputs());
+  /** An aggregate or GROUPING belongs to the innermost query whose columns it reads. */
+  private Scope findOwner(List<Scalar> inputs) {
+    BitSet slots = Scalars.getSlots(inputs);
     for (Scope owner = scope; owner != null; owner = owner.parent) {
       for (Source source : owner.sources) {
         if (slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns())))) {

@@ -15,10 +15,12 @@ import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.RowLock;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,18 +75,40 @@ final class PlanBuilder {
   /**
    * Groups by {@code sets}, and checks that {@code consumers} and the pending calls read only what
    * a group has. Returns the mapping of an expression over the input rows to one over the groups.
+   *
+   * @param keyCopies the values of those keys that are copies
    */
-  UnaryOperator<Scalar> addAggregate(GroupingSets sets, List<Scalar> consumers) {
+  UnaryOperator<Scalar> addAggregate(
+      GroupingSets sets, Map<Slot, Scalar> keyCopies, List<Scalar> consumers) {
     List<Scalar> keys = sets.getKeys();
-    addSetCallsReadBy(keys);
+    Map<SetCall, Slot> keyCalls =
+        findPendingCalls(
+            Scalars.mapAll(keys, key -> keyCopies.getOrDefault(key, key)),
+            UnaryOperator.identity());
+    addSetCalls(new LinkedHashMap<>(keyCalls), UnaryOperator.identity());
+    node =
+        LogicalNode.createProject(
+            node, List.copyOf(keyCopies.keySet()), List.copyOf(keyCopies.values()));
     BitSet inputSlots = node.getProducedSlots();
     Map<Scalar, Slot> keySlots = addProject(keys);
-    UnaryOperator<Scalar> toGrouped = value -> Scalars.substitute(value, keySlots);
+    // A call that is only part of a key runs again over the groups, if another expression has it.
+    Map<Scalar, Slot> replacements = new HashMap<>(keySlots);
+    Map<SetCall, Slot> repeatedCalls = new LinkedHashMap<>();
+    keyCalls.forEach((call, slot) -> {
+      if (!keySlots.containsKey(slot)) {
+        repeatedCalls.put(call, scope.statement.slots.allocate(slot.type(), slot.name()));
+        replacements.put(slot, repeatedCalls.get(call));
+      }
+    });
+    UnaryOperator<Scalar> toGrouped = value -> Scalars.substitute(value, replacements);
     List<Scalar> laterInputs = new ArrayList<>(consumers);
     for (QueryLevel.WindowUse use : level.windows.keySet()) {
-      laterInputs.addAll(getInputs(use));
+      laterInputs.addAll(use.getInputs());
     }
-    pendingSetCalls.keySet().forEach(call -> laterInputs.addAll(call.arguments()));
+    pendingSetCalls.putAll(repeatedCalls);
+    Set<SetCall> laterCalls = findPendingCalls(laterInputs, toGrouped).keySet();
+    pendingSetCalls.keySet().retainAll(laterCalls);
+    laterCalls.forEach(call -> laterInputs.addAll(call.arguments()));
     BitSet ungroupedSlots = Scalars.getSlots(Scalars.mapAll(laterInputs, toGrouped));
     ungroupedSlots.and(inputSlots);
     ungroupedSlots.andNot(Scalars.getSlots(keySlots.values()));
@@ -141,13 +165,6 @@ final class PlanBuilder {
     return primaryKey.keys().stream().allMatch(key -> groupedPositions.get(key.position()));
   }
 
-  private static List<Scalar> getInputs(QueryLevel.WindowUse use) {
-    List<Scalar> inputs = new ArrayList<>(use.partitionKeys());
-    inputs.addAll(OrderKey.getValues(use.order()));
-    inputs.addAll(use.call().getInputs());
-    return inputs;
-  }
-
   /** Adds one node for each distinct window. */
   void addWindows(UnaryOperator<Scalar> toGrouped) {
     Map<List<?>, Map<QueryLevel.WindowUse, Slot>> usesByWindow = new LinkedHashMap<>();
@@ -156,8 +173,9 @@ final class PlanBuilder {
       usesByWindow
           .computeIfAbsent(List.of(use.partitionKeys(), use.order()), _ -> new LinkedHashMap<>())
           .put(use, result);
-      inputs.addAll(getInputs(use));
+      inputs.addAll(use.getInputs());
     });
+    addSetCalls(findPendingCalls(inputs, toGrouped), toGrouped);
     Map<Scalar, Slot> slots = addProject(Scalars.mapAll(inputs, toGrouped));
     UnaryOperator<Scalar> toSlot =
         value -> Objects.requireNonNull(slots.get(toGrouped.apply(value)));
@@ -182,23 +200,32 @@ final class PlanBuilder {
     addSetCalls(new LinkedHashMap<>(pendingSetCalls), toGrouped);
   }
 
-  private void addSetCallsReadBy(List<Scalar> values) {
-    BitSet neededSlots = Scalars.getSlots(values);
+  /** Returns the pending calls that {@code values} read, directly or through other calls. */
+  private Map<SetCall, Slot> findPendingCalls(
+      List<Scalar> values, UnaryOperator<Scalar> toGrouped) {
     Map<SetCall, Slot> calls = new LinkedHashMap<>();
-    for (Map.Entry<SetCall, Slot> entry : List.copyOf(pendingSetCalls.entrySet()).reversed()) {
-      if (neededSlots.get(entry.getValue().index())) {
-        calls.put(entry.getKey(), entry.getValue());
-        neededSlots.or(Scalars.getSlots(entry.getKey().arguments()));
-      }
+    List<Scalar> readers = values;
+    while (!readers.isEmpty() && !pendingSetCalls.isEmpty()) {
+      BitSet readSlots = Scalars.getSlots(Scalars.mapAll(readers, toGrouped));
+      List<Scalar> arguments = new ArrayList<>();
+      pendingSetCalls.forEach((call, slot) -> {
+        if (readSlots.get(slot.index()) && calls.putIfAbsent(call, slot) == null) {
+          arguments.addAll(call.arguments());
+        }
+      });
+      readers = arguments;
     }
-    addSetCalls(calls, UnaryOperator.identity());
+    return calls;
   }
 
   private void addSetCalls(Map<SetCall, Slot> calls, UnaryOperator<Scalar> toGrouped) {
     pendingSetCalls.keySet().removeAll(calls.keySet());
     while (!calls.isEmpty()) {
       Map<SetCall, Slot> ready = new LinkedHashMap<>(calls);
-      ready.keySet().removeIf(call -> QueryLevel.readsAny(call.arguments(), calls.values()));
+      ready
+          .keySet()
+          .removeIf(call ->
+              QueryLevel.readsAny(call.mapArguments(toGrouped).arguments(), calls.values()));
       calls.keySet().removeAll(ready.keySet());
       List<SetCall> mapped =
           ready.keySet().stream().map(call -> call.mapArguments(toGrouped)).toList();

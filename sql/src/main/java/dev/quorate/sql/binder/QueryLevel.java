@@ -10,6 +10,7 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryLevel {
   /** A window call with the window that it ranges over. */
-  record WindowUse(List<Scalar> partitionKeys, List<OrderKey> order, WindowCall call) {}
+  record WindowUse(List<Scalar> partitionKeys, List<OrderKey> order, WindowCall call) {
+    List<Scalar> getInputs() {
+      List<Scalar> inputs = new ArrayList<>(partitionKeys);
+      inputs.addAll(OrderKey.getValues(order));
+      inputs.addAll(call.getInputs());
+      return inputs;
+    }
+  }
 
   final Map<String, CteBinding> ctes = new HashMap<>();
   final Map<String, Window> namedWindows = new HashMap<>();
@@ -33,7 +41,7 @@ final class QueryLevel {
   /** The calls of GROUPING, by their arguments. */
   final Map<List<Scalar>, Slot> groupingCalls = new LinkedHashMap<>();
 
-  /** The subqueries of the select list, which later clauses may repeat. */
+  /** The subqueries of the select list and of keys, which later clauses may repeat. */
   final Map<Expr, Scalar> selectedSubqueries = new HashMap<>();
 
   final Map<WindowUse, Slot> windows = new LinkedHashMap<>();

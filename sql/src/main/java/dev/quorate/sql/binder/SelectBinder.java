@@ -16,16 +16,20 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the clauses of one SELECT and stacks their logical nodes in evaluation order: FROM, WHERE,
- * grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, locking and LIMIT.
+ * grouping, HAVING, windows, DISTINCT, ORDER BY, locking and LIMIT. Set-returning functions run
+ * where PostgreSQL runs them, which decides the rows that GROUP BY and DISTINCT ON see.
  */
 final class SelectBinder {
   private static final int MAX_OUTPUT_COLUMNS = 1664;
@@ -35,6 +39,10 @@ final class SelectBinder {
   private final Coercions coercions;
   private final PlanBuilder plan;
   private List<BoundColumn> outputs = List.of();
+
+  /** The values of the outputs that {@link #bindGroupKey} has replaced by copies. */
+  private final Map<Slot, Scalar> keyCopies = new LinkedHashMap<>();
+
   private List<OrderKey> order = new ArrayList<>();
   private List<Scalar> distinctKeys = new ArrayList<>();
 
@@ -94,11 +102,13 @@ final class SelectBinder {
     outputs = bindItems(select.items(), scope.withClause(Clause.SELECT));
     plan.addFilter(bindCondition(select.where(), Clause.WHERE));
     Scalar having = bindCondition(select.having(), Clause.HAVING);
-    bindOrderBy();
     GroupingSets groupKeys = bindGroupBy(select.groupBy());
+    bindOrderBy();
     for (Expr key : select.distinctOn()) {
       distinctKeys.add(bindKey(key, Clause.ORDER_BY, "DISTINCT ON"));
     }
+    boolean expandsAfterSort = expandsSetsAfterSort(select, groupKeys);
+    boolean hasSetCalls = !scope.level.setCalls.isEmpty();
     Lockable lockable = Lockable.combine(scope.sources);
     UnaryOperator<Scalar> toGrouped = UnaryOperator.identity();
     if (!select.groupBy().isEmpty() || select.having() != null || scope.level.hasAggregates()) {
@@ -109,8 +119,10 @@ final class SelectBinder {
       plan.addWindows(toGrouped);
       lockable = Lockable.forbid("window functions");
     }
-    if (!scope.level.setCalls.isEmpty()) {
+    if (!expandsAfterSort) {
       plan.addSetCalls(toGrouped);
+    }
+    if (hasSetCalls) {
       lockable = Lockable.forbid("set-returning functions in the target list");
     }
     if (select.distinct()) {
@@ -125,7 +137,22 @@ final class SelectBinder {
       materializeOrder();
       plan.addSort(order);
     }
+    if (expandsAfterSort) {
+      plan.addSetCalls(toGrouped);
+    }
     return finishQuery(lockable);
+  }
+
+  /** Set-returning calls follow ORDER BY and DISTINCT ON, unless a key of any clause has one. */
+  private boolean expandsSetsAfterSort(Query.Select select, GroupingSets groupKeys) {
+    if (order.isEmpty() || (select.distinct() && distinctKeys.isEmpty())) {
+      return false;
+    }
+    List<Scalar> keys = new ArrayList<>(OrderKey.getValues(order));
+    keys.addAll(distinctKeys);
+    keys.addAll(Scalars.mapAll(groupKeys.getKeys(), this::getOriginal));
+    scope.level.windows.keySet().forEach(use -> keys.addAll(use.getInputs()));
+    return !QueryLevel.readsAny(keys, scope.level.setCalls.values());
   }
 
   private Scalar bindCondition(@Nullable Expr expr, Clause clause) {
@@ -142,8 +169,16 @@ final class SelectBinder {
   }
 
   private GroupingSets bindGroupBy(List<Expr> groupBy) {
-    GroupingSets sets = new GroupingSets(groupBy, key -> bindKey(key, Clause.GROUP_BY, "GROUP BY"));
-    List<Scalar> keys = sets.getKeys();
+    Map<Scalar, Integer> outputIndexes = new HashMap<>();
+    boolean hasSets = groupBy.stream().anyMatch(Expr.GroupingSet.class::isInstance);
+    GroupingSets sets =
+        new GroupingSets(
+            groupBy,
+            key ->
+                hasSets
+                    ? bindGroupKey(key, outputIndexes)
+                    : bindKey(key, Clause.GROUP_BY, "GROUP BY"));
+    List<Scalar> keys = Scalars.mapAll(sets.getKeys(), this::getOriginal);
     if (scope.level.readsAggregate(keys)) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
@@ -155,18 +190,54 @@ final class SelectBinder {
     return sets;
   }
 
+  /**
+   * Binds a key of grouping sets. Two outputs with equal values are two keys, each of which is null
+   * in the sets that lack it, so the second one becomes a copy. So does a constant, which must not
+   * make the equal constants of other expressions null.
+   *
+   * @param outputIndexes for each key so far, the index of its output, or -1
+   */
+  private Scalar bindGroupKey(Expr expr, Map<Scalar, Integer> outputIndexes) {
+    Scalar key = bindKey(expr, Clause.GROUP_BY, "GROUP BY");
+    int index = findOutput(expr, Clause.GROUP_BY, "GROUP BY");
+    index = index >= 0 ? index : BoundColumn.getValues(outputs).indexOf(key);
+    outputIndexes.putIfAbsent(key, index);
+    if (Objects.equals(outputIndexes.get(key), index) && !(key instanceof Constant)) {
+      return key;
+    }
+    Slot copy = scope.statement.slots.allocate(key.type(), key.toString());
+    keyCopies.put(copy, key);
+    if (index >= 0) {
+      setOutput(index, copy);
+    }
+    return copy;
+  }
+
+  private Scalar getOriginal(Scalar value) {
+    return keyCopies.getOrDefault(value, value);
+  }
+
+  private void setOutput(int index, Scalar value) {
+    outputs = new ArrayList<>(outputs);
+    outputs.set(index, outputs.get(index).withValue(value));
+  }
+
   /** Binds a key that may be the name or the ordinal of an output column. */
   private Scalar bindKey(Expr expr, Clause clause, String construct) {
     try {
       String operatorKind = construct.equals("ORDER BY") ? "ordering" : "equality";
       int outputIndex = findOutput(expr, clause, construct);
       if (outputIndex < 0) {
-        return coercions.resolveKey(new ExpressionBinder(scope, clause).bind(expr), operatorKind);
+        Scalar key =
+            coercions.resolveKey(new ExpressionBinder(scope, clause).bind(expr), operatorKind);
+        // An expression denotes the first output that equals it.
+        return BoundColumn.getValues(outputs).stream()
+            .filter(value -> getOriginal(value).equals(key))
+            .findFirst()
+            .orElse(key);
       }
-      BoundColumn output = outputs.get(outputIndex);
-      Scalar key = coercions.resolveKey(output.value(), operatorKind);
-      outputs = new ArrayList<>(outputs);
-      outputs.set(outputIndex, output.withValue(key));
+      Scalar key = coercions.resolveKey(outputs.get(outputIndex).value(), operatorKind);
+      setOutput(outputIndex, key);
       return key;
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
@@ -197,7 +268,9 @@ final class SelectBinder {
     int found = -1;
     for (int i = outputs.size() - 1; i >= 0; i--) {
       if (outputs.get(i).name().equals(name)) {
-        if (found >= 0 && !outputs.get(found).value().equals(outputs.get(i).value())) {
+        if (found >= 0
+            && !getOriginal(outputs.get(found).value())
+                .equals(getOriginal(outputs.get(i).value()))) {
           throw new SqlException(
               SqlState.AMBIGUOUS_COLUMN, construct + " \"" + name + "\" is ambiguous");
         }
@@ -213,7 +286,7 @@ final class SelectBinder {
     consumers.add(having);
     consumers.addAll(OrderKey.getValues(order));
     consumers.addAll(distinctKeys);
-    UnaryOperator<Scalar> toGrouped = plan.addAggregate(groupKeys, consumers);
+    UnaryOperator<Scalar> toGrouped = plan.addAggregate(groupKeys, keyCopies, consumers);
     plan.addFilter(toGrouped.apply(having));
     mapExpressions(toGrouped);
     return toGrouped;

@@ -1,11 +1,12 @@
 package dev.quorate.sql.function;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the template of {@code to_char}, {@code to_date} or {@code to_timestamp} into tokens. */
@@ -82,14 +83,23 @@ final class DateTimeTemplate {
    * A pattern, or one literal character if {@code code} is null.
    *
    * @param text as written; its case selects the case of a name
+   * @param prefix "FM", "TM" or empty
    * @param ordinalSuffix "TH", "th" or empty
+   * @param isQuoted whether a literal character was in double quotes
    */
-  record Token(@Nullable Code code, String text, boolean isFillMode, String ordinalSuffix) {}
+  record Token(
+      @Nullable Code code, String text, String prefix, String ordinalSuffix, boolean isQuoted) {
+    boolean isFillMode() {
+      return prefix.equals("FM");
+    }
+  }
 
-  private static final int MAX_LENGTH = 10_000;
-  private static final List<Code> CODES = List.of(Code.values());
-  private static final Set<String> CAPITALIZED = Set.of("Day", "Dy", "Month", "Mon");
-
+  private static final List<String> CAPITALIZED = List.of("Day", "Dy", "Month", "Mon");
+  private static final Map<String, Code> CODES =
+      Stream.of(Code.values()).collect(Collectors.toMap(code -> code.spelling, code -> code));
+  private static final List<String> PATTERNS =
+      Stream.concat(CAPITALIZED.stream(), Stream.of(Code.values()).map(code -> code.spelling))
+          .toList();
   private static final PatternCache<String, List<Token>> CACHE =
       new PatternCache<>(DateTimeTemplate::tokenize);
 
@@ -100,47 +110,24 @@ final class DateTimeTemplate {
   }
 
   private static List<Token> tokenize(String template) {
-    checkLength(template);
+    TemplateScanner scanner = new TemplateScanner(template);
     List<Token> tokens = new ArrayList<>();
-    boolean isQuoted = false;
-    int position = 0;
-    while (position < template.length()) {
-      boolean isFillMode =
-          !isQuoted
-              && (startsWithWord(template, position, "FM")
-                  || startsWithWord(template, position, "TM"));
-      position += isFillMode ? 2 : 0;
-      Code code = isQuoted ? null : findCode(template, position);
-      if (code != null) {
-        int end = position + code.spelling.length();
-        String suffix = startsWithWord(template, end, "TH") ? template.substring(end, end + 2) : "";
-        tokens.add(new Token(code, template.substring(position, end), isFillMode, suffix));
-        position = end + suffix.length();
-      } else if (template.startsWith("\"", position)) {
-        isQuoted = !isQuoted;
-        position++;
-      } else if (position < template.length()) {
-        position +=
-            template.startsWith("\\\"", position)
-                    || (isQuoted
-                        && template.charAt(position) == '\\'
-                        && position + 1 < template.length())
-                ? 1
-                : 0;
-        String literal = Character.toString(template.codePointAt(position));
-        tokens.add(new Token(null, literal, false, ""));
-        position += literal.length();
+    while (scanner.hasNext()) {
+      String prefix = Objects.requireNonNullElse(scanner.acceptAny(List.of("FM", "TM")), "");
+      String pattern = scanner.acceptAny(PATTERNS);
+      if (pattern != null) {
+        String suffix = Objects.requireNonNullElse(scanner.acceptAny(List.of("TH")), "");
+        if (suffix.isEmpty()) {
+          scanner.skipText("SP");
+        }
+        Code code = CODES.get(pattern.toUpperCase(Locale.ROOT));
+        tokens.add(new Token(code, pattern, prefix.toUpperCase(Locale.ROOT), suffix, false));
+      } else if (scanner.hasNext()) {
+        boolean isQuoted = scanner.isAtQuote();
+        scanner.readLiterals().forEach(text -> tokens.add(new Token(null, text, "", "", isQuoted)));
       }
     }
     return tokens;
-  }
-
-  static void checkLength(String template) {
-    if (template.length() > MAX_LENGTH) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "format template is longer than " + MAX_LENGTH + " characters");
-    }
   }
 
   /** Returns "st", "nd", "rd" or "th" in the case of {@code pattern}, or nothing if it is empty. */
@@ -164,27 +151,5 @@ final class DateTimeTemplate {
     return CAPITALIZED.contains(pattern)
         ? name.charAt(0) + name.substring(1).toLowerCase(Locale.ROOT)
         : name;
-  }
-
-  private static @Nullable Code findCode(String template, int position) {
-    for (Code code : CODES) {
-      if (startsWithWord(template, position, code.spelling)) {
-        return code;
-      }
-    }
-    return null;
-  }
-
-  /** Patterns are in upper or in lower case; only the names of days and months may be mixed. */
-  private static boolean startsWithWord(String template, int position, String word) {
-    if (position >= template.length()
-        || (template.charAt(position) & ~0x20) != word.charAt(0)
-        || !template.regionMatches(true, position, word, 0, word.length())) {
-      return false;
-    }
-    String text = template.substring(position, position + word.length());
-    return text.equals(word)
-        || text.equals(word.toLowerCase(Locale.ROOT))
-        || CAPITALIZED.contains(text);
   }
 }

@@ -16,10 +16,16 @@ import dev.quorate.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code to_char} for one timestamp or interval. */
 final class DateTimeWriter {
+
+  /** PostgreSQL computes these by reading an interval's fields as a date. */
+  private static final Set<Code> UNDEFINED_FOR_INTERVALS =
+      EnumSet.of(Code.IDDD, Code.IW, Code.IYYY, Code.IYY, Code.IY, Code.I, Code.J);
 
   /** Null for an interval. */
   private final @Nullable ZonedDateTime dateTime;
@@ -78,20 +84,35 @@ final class DateTimeWriter {
       case MI -> formatNumber(token, time / MICROSECONDS_PER_MINUTE % 60, 2);
       case SS -> formatNumber(token, time / MICROSECONDS_PER_SECOND % 60, 2);
       case SSSS, SSSSS -> formatNumber(token, time / MICROSECONDS_PER_SECOND, 0);
-      case MS -> formatFraction(3);
-      case US -> formatFraction(6);
-      case FF1, FF2, FF3, FF4, FF5, FF6 -> formatFraction(code.ordinal() - Code.FF1.ordinal() + 1);
-      case DD -> formatNumber(token, fields.days(), fields.days() < 0 ? 1 : 2);
+      case MS -> formatFraction(token, 3);
+      case US -> formatFraction(token, 6);
+      case FF1, FF2, FF3, FF4, FF5, FF6 ->
+          formatFraction(token, code.ordinal() - Code.FF1.ordinal() + 1);
+      case DD -> formatSigned(token, fields.days(), 2);
       case MM -> formatNumber(token, month, 2);
       case YYYY -> formatNumber(token, year, 4);
       case YYY, YY, Y -> formatLastDigits(token, year);
-      case Y_YYY -> year / 1000 + "," + Texts.appendPadded(new StringBuilder(), year % 1000, 3);
+      case Y_YYY ->
+          year / 1000 + "," + pad(year % 1000, year % 1000 < 0 ? 2 : 3) + getSuffix(token, year);
+      case CC ->
+          formatNumber(token, dateTime == null ? year / 100 : getDateField(TimeField.CENTURY), 2);
+      case Q -> month == 0 ? "" : formatNumber(token, (month - 1) / 3 + 1, 1);
+      case RM ->
+          month == 0 && year == 0
+              ? ""
+              : formatName(token, NumberWriter.formatRoman(getRomanMonth()), 4);
+      case DDD -> formatSigned(token, getDayOfYear(), 3);
+      case WW -> formatSigned(token, (getDayOfYear() - 1) / 7 + 1, 2);
+      case W -> formatNumber(token, (fields.days() - 1) / 7 + 1, 1);
       case FX -> "";
       default -> formatCalendarField(code, token);
     };
   }
 
   private String formatCalendarField(Code code, Token token) {
+    if (dateTime == null && UNDEFINED_FOR_INTERVALS.contains(code)) {
+      throw SqlException.unsupported("template pattern " + code + " for an interval");
+    }
     ZonedDateTime value = requireDateTime();
     int offsetSeconds = value.getOffset().getTotalSeconds();
     return switch (code) {
@@ -101,9 +122,7 @@ final class DateTimeWriter {
       case MON -> formatName(token, value.getMonth().name().substring(0, 3), 0);
       case DAY -> formatName(token, value.getDayOfWeek().name(), 9);
       case DY -> formatName(token, value.getDayOfWeek().name().substring(0, 3), 0);
-      case RM -> formatName(token, NumberTemplate.formatRoman(month), 4);
-      case CC -> formatNumber(token, getDateField(TimeField.CENTURY), 2);
-      case DDD -> formatNumber(token, value.getDayOfYear(), 3);
+
       case D -> formatNumber(token, getDateField(TimeField.DAY_OF_WEEK) + 1, 1);
       case ID -> formatNumber(token, getDateField(TimeField.ISO_DAY_OF_WEEK), 1);
       case IDDD ->
@@ -115,11 +134,12 @@ final class DateTimeWriter {
       case IYYY -> formatNumber(token, Math.abs(getDateField(TimeField.ISO_YEAR)), 4);
       case IYY, IY, I -> formatLastDigits(token, Math.abs(getDateField(TimeField.ISO_YEAR)));
       case J -> formatNumber(token, getDateField(TimeField.JULIAN_DAY), 1);
-      case Q -> formatNumber(token, getDateField(TimeField.QUARTER), 1);
-      case WW -> formatNumber(token, (value.getDayOfYear() + 6) / 7, 2);
-      case W -> formatNumber(token, (value.getDayOfMonth() + 6) / 7, 1);
-      case OF ->
-          TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false).toString();
+      case OF -> {
+        StringBuilder offset =
+            TimeZones.appendOffset(new StringBuilder(), offsetSeconds / 60 * 60, false);
+        yield (token.isFillMode() && offset.charAt(1) == '0' ? offset.deleteCharAt(1) : offset)
+            .toString();
+      }
       case TZH -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, false).substring(0, 3);
       case TZM -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, true).substring(4, 6);
       case TZ -> formatName(token, hasZone ? TimeZones.formatAbbreviation(value) : "", 0);
@@ -140,27 +160,49 @@ final class DateTimeWriter {
         field, DateTimes.fromLocalDate(requireDateTime().toLocalDate()));
   }
 
-  private String formatFraction(int digitCount) {
-    return Texts.appendPadded(
-            new StringBuilder(), Math.abs(fields.microseconds() % MICROSECONDS_PER_SECOND), 6)
-        .substring(0, digitCount);
+  /** An interval's months count as 30 days. */
+  private long getDayOfYear() {
+    return dateTime == null ? 30L * fields.months() + fields.days() : dateTime.getDayOfYear();
+  }
+
+  /** A negative interval counts back from December. */
+  private int getRomanMonth() {
+    return month > 0 ? month : month < 0 ? 13 + month : year < 0 ? 1 : 12;
+  }
+
+  private String formatFraction(Token token, int digitCount) {
+    long fraction =
+        fields.microseconds() % MICROSECONDS_PER_SECOND / Math.powExact(10, 6 - digitCount);
+    return pad(fraction, fraction < 0 ? digitCount - 1 : digitCount) + getSuffix(token, fraction);
   }
 
   private static String formatLastDigits(Token token, long value) {
-    return formatNumber(
-        token, value % Math.powExact(10, token.text().length()), token.text().length());
+    int width = token.text().length();
+    long digits = value % Math.powExact(10, width);
+    return formatNumber(token, digits, value < 0 && digits == 0 && width > 1 ? width + 1 : width);
+  }
+
+  /** As {@link #formatNumber}, but a minus sign counts toward {@code width}. */
+  private static String formatSigned(Token token, long value, int width) {
+    return formatNumber(token, value, value < 0 ? width - 1 : width);
   }
 
   private static String formatNumber(Token token, long value, int width) {
-    return Texts.appendPadded(
-            new StringBuilder(value < 0 ? "-" : ""),
-            Math.abs(value),
-            token.isFillMode() ? 0 : width)
-        + DateTimeTemplate.getOrdinalSuffix(value, token.ordinalSuffix());
+    return pad(value, token.isFillMode() ? 0 : width) + getSuffix(token, value);
+  }
+
+  private static String pad(long value, int digitCount) {
+    return Texts.appendPadded(new StringBuilder(value < 0 ? "-" : ""), Math.abs(value), digitCount)
+        .toString();
+  }
+
+  private static String getSuffix(Token token, long value) {
+    return DateTimeTemplate.getOrdinalSuffix(value, token.ordinalSuffix());
   }
 
   private static String formatName(Token token, String name, int width) {
+    boolean isPadded = token.code() == Code.RM ? !token.isFillMode() : token.prefix().isEmpty();
     return DateTimeTemplate.matchCase(name, token.text())
-        + " ".repeat(token.isFillMode() ? 0 : Math.max(0, width - name.length()));
+        + " ".repeat(isPadded ? Math.max(0, width - name.length()) : 0);
   }
 }

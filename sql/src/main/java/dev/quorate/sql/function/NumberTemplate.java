@@ -2,214 +2,131 @@ package dev.quorate.sql.function;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.type.Numerics;
-import dev.quorate.sql.type.Texts;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** The template of {@code to_char} and {@code to_number} for numbers, in the C locale. */
+/** A parsed template of {@code to_char} and {@code to_number} for numbers. */
 final class NumberTemplate {
-  private static final Pattern TOKEN =
-      Pattern.compile("(?s)\"([^\"]*)\"?|EEEE|eeee|FM|fm|MI|mi|PL|pl|PR|pr|RN|rn|SG|sg|TH|th|.");
-  private static final List<String> ROMAN_SYMBOLS =
-      List.of("M", "CM", "D", "CD", "C", "XC", "L", "XL", "X", "IX", "V", "IV", "I");
-  private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
+  enum Code {
+    DIGIT,
+    ZERO,
+    POINT,
+    COMMA,
+    CURRENCY,
+    MINUS,
+    PLUS,
+    SIGN,
+    ROMAN,
+    ORDINAL,
+    LITERAL
+  }
 
-  /** An upper-case pattern, or the empty string for a literal, and the text as written. */
-  private record Token(String code, String text) {}
+  /** {@code text} is the pattern as written, or one literal character. */
+  record Token(Code code, String text) {}
 
-  private final List<Token> tokens = new ArrayList<>();
-  private final Set<String> codes = new HashSet<>();
-  private int integerDigits;
-  private int fractionDigits;
+  /** A pattern precedes those that it starts with. */
+  private static final List<String> PATTERNS =
+      List.of(
+          "9", "0", ".", ",", "B", "C", "D", "EEEE", "FM", "G", "L", "MI", "PL", "PR", "RN", "SG",
+          "SP", "S", "TH", "V");
 
-  /** Among the digit positions, the first that prints a leading zero and the last 0 pattern. */
-  private int firstZero = Integer.MAX_VALUE;
+  final List<Token> tokens = new ArrayList<>();
+  int integerDigits;
+  int fractionDigits;
 
-  private int lastZero = -1;
-  private boolean isSignLeading;
-  private boolean isFillMode;
+  /** The index of the first digit position that prints a leading zero, or -1. */
+  int firstZero = -1;
+
+  /** The number of digit positions up to the last 0 pattern. */
+  int zeroEnd;
+
+  /** The number of digit positions before an S that precedes the decimal point, or -1. */
+  int digitsBeforeSign = -1;
+
+  boolean hasPoint;
+  boolean hasAnchoredSign;
+  boolean hasMinus;
+  boolean hasPlus;
+  boolean hasBrackets;
+  boolean isRoman;
+  boolean isFillMode;
 
   NumberTemplate(String template) {
-    DateTimeTemplate.checkLength(template);
-    for (Matcher matcher = TOKEN.matcher(template); matcher.find(); ) {
-      String text = matcher.group(1) != null ? matcher.group(1) : matcher.group();
-      String code =
-          matcher.group(1) != null
-              ? ""
-              : text.toUpperCase(Locale.ROOT)
-                  .replace('D', '.')
-                  .replace('G', ',')
-                  .replace("S,", "SG");
-      switch (code) {
-        case "0", "9" -> addDigit(code.equals("0"));
-        case "S" -> isSignLeading = integerDigits == 0 && !codes.contains(".");
-        case "FM" -> isFillMode = true;
-        case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + code);
-        default -> {}
+    TemplateScanner scanner = new TemplateScanner(template);
+    while (scanner.hasNext()) {
+      String pattern = scanner.acceptAny(PATTERNS);
+      if (pattern != null) {
+        addPattern(pattern);
+      } else {
+        scanner.readLiterals().forEach(text -> tokens.add(new Token(Code.LITERAL, text)));
       }
-      if (!codes.add(code) && (code.equals(".") || code.equals("S"))) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR, "cannot use \"" + text + "\" twice in a number template");
-      }
+    }
+  }
+
+  private void addPattern(String text) {
+    String pattern = text.toUpperCase(Locale.ROOT);
+    Code code =
+        switch (pattern) {
+          case "9", "0" -> addDigit(pattern.equals("0"));
+          case ".", "D" -> {
+            require(!hasPoint, "multiple decimal points");
+            hasPoint = true;
+            yield Code.POINT;
+          }
+          case ",", "G" -> Code.COMMA;
+          case "L" -> Code.CURRENCY;
+          case "TH" -> Code.ORDINAL;
+          case "RN" -> Code.ROMAN;
+          case "MI" -> Code.MINUS;
+          case "PL" -> Code.PLUS;
+          case "SG" -> Code.SIGN;
+          case "EEEE", "V" -> throw SqlException.unsupported("number template pattern " + pattern);
+          default -> null;
+        };
+    if (Set.of("S", "MI", "PL", "SG", "PR").contains(pattern)) {
+      addSign(pattern);
+    }
+    isFillMode |= pattern.equals("FM");
+    isRoman |= code == Code.ROMAN;
+    if (code != null) {
       tokens.add(new Token(code, text));
     }
   }
 
-  /** Returns the Roman numeral of {@code number}, which is from 1 to 3999. */
-  static String formatRoman(int number) {
-    StringBuilder output = new StringBuilder();
-    int remainder = number;
-    for (int index = 0; index < ROMAN_VALUES.length; index++) {
-      output.repeat(ROMAN_SYMBOLS.get(index), remainder / ROMAN_VALUES[index]);
-      remainder %= ROMAN_VALUES[index];
+  private Code addDigit(boolean isZero) {
+    require(!hasBrackets, "digits must precede \"PR\"");
+    if (isZero && firstZero < 0 && !hasPoint) {
+      firstZero = integerDigits;
     }
-    return output.toString();
-  }
-
-  String format(Object value) {
-    if (!(value instanceof BigDecimal number)) {
-      throw SqlException.unsupported("to_char of a number that is not finite");
-    }
-    BigDecimal rounded = number.setScale(fractionDigits, RoundingMode.HALF_UP);
-    boolean isNegative = rounded.signum() < 0;
-    String digits = getDigits(rounded);
-    int firstDigit = findFirstDigit(digits);
-    int digitEnd = digits.length();
-    while (isFillMode
-        && digitEnd > Math.max(integerDigits, lastZero + 1)
-        && digits.charAt(digitEnd - 1) == '0') {
-      digitEnd--;
-    }
-    StringBuilder output = new StringBuilder();
-    int position = 0;
-    for (Token token : tokens) {
-      switch (token.code()) {
-        case "0", "9" -> {
-          output.append(
-              position == firstDigit && position < integerDigits ? getLeadingSign(isNegative) : "");
-          output.append(
-              position < firstDigit
-                  ? getBlank()
-                  : position < digitEnd ? digits.substring(position, position + 1) : "");
-          output.append(++position == digits.length() ? getTrailingSign(isNegative) : "");
-        }
-        case "." ->
-            output
-                .append(firstDigit == integerDigits ? getLeadingSign(isNegative) : "")
-                .append('.');
-        case "," -> output.append(position > firstDigit ? "," : getBlank());
-        default -> output.append(formatSymbol(token, rounded, digits));
-      }
-    }
-    return output.toString();
-  }
-
-  /** Reads the digits, the decimal point and the sign from {@code text}, ignoring the rest. */
-  Object parse(String text) {
-    StringBuilder number =
-        new StringBuilder(
-            text.contains("-") || (codes.contains("PR") && text.contains("<")) ? "-" : "");
-    int remaining = integerDigits;
-    for (int index = 0; index < text.length(); index++) {
-      char next = text.charAt(index);
-      if (next == '.' && codes.contains(".") && number.indexOf(".") < 0) {
-        number.append(next);
-        remaining = fractionDigits;
-      } else if (Texts.isDigit(next) && remaining-- > 0) {
-        number.append(next);
-      } else if (Texts.isDigit(next) && codes.contains(".") && number.indexOf(".") < 0) {
-        throw FunctionErrors.createOutOfRange("numeric field overflow");
-      }
-    }
-    return Numerics.parse(number.toString());
-  }
-
-  private void addDigit(boolean isZero) {
-    if (isZero) {
-      lastZero = integerDigits + fractionDigits;
-      firstZero = codes.contains(".") ? firstZero : Math.min(firstZero, lastZero);
-    }
-    if (codes.contains(".")) {
+    if (hasPoint) {
       fractionDigits++;
     } else {
       integerDigits++;
     }
+    zeroEnd = isZero ? integerDigits + fractionDigits : zeroEnd;
+    return isZero ? Code.ZERO : Code.DIGIT;
   }
 
-  /** Returns one character for each digit position: all # if the number does not fit. */
-  private String getDigits(BigDecimal rounded) {
-    String digits = rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString();
-    int width = integerDigits + fractionDigits;
-    return digits.length() > width
-        ? "#".repeat(width)
-        : "0".repeat(width - digits.length()) + digits;
+  private void addSign(String pattern) {
+    boolean isCompatible =
+        switch (pattern) {
+          case "S" -> !hasPlus && !hasMinus && !hasBrackets;
+          case "PR" -> !hasPlus && !hasMinus;
+          default -> true;
+        };
+    require(isCompatible && !hasAnchoredSign, "\"" + pattern + "\" follows another sign pattern");
+    hasAnchoredSign = pattern.equals("S");
+    digitsBeforeSign = hasAnchoredSign && !hasPoint ? integerDigits : -1;
+    hasBrackets |= pattern.equals("PR");
+    hasMinus |= pattern.equals("MI") || pattern.equals("SG");
+    hasPlus |= pattern.equals("PL") || pattern.equals("SG");
   }
 
-  /**
-   * A number below 1 has no leading zero before a decimal point, unless FM leaves no other digit.
-   */
-  private int findFirstDigit(String digits) {
-    int first = 0;
-    while (first < Math.min(integerDigits, firstZero) && digits.charAt(first) == '0') {
-      first++;
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "invalid number template: " + problem);
     }
-    boolean hasFraction =
-        fractionDigits > 0
-            && (!isFillMode
-                || lastZero >= integerDigits
-                || digits.chars().anyMatch(digit -> digit != '0'));
-    return first == integerDigits && !hasFraction ? Math.max(first - 1, 0) : first;
-  }
-
-  private String getLeadingSign(boolean isNegative) {
-    if (codes.contains("S")) {
-      return !isSignLeading ? "" : isNegative ? "-" : "+";
-    }
-    return codes.contains("MI") || codes.contains("SG")
-        ? ""
-        : !isNegative ? getBlank() : codes.contains("PR") ? "<" : "-";
-  }
-
-  private String getTrailingSign(boolean isNegative) {
-    if (codes.contains("S")) {
-      return isSignLeading ? "" : isNegative ? "-" : "+";
-    }
-    return !codes.contains("PR") ? "" : isNegative ? ">" : getBlank();
-  }
-
-  private String formatSymbol(Token token, BigDecimal rounded, String digits) {
-    boolean isNegative = rounded.signum() < 0;
-    return switch (token.code()) {
-      case "FM", "S", "PR" -> "";
-      case "L" -> " ";
-      case "MI" -> isNegative ? "-" : getBlank();
-      case "PL" -> isNegative ? getBlank() : "+";
-      case "SG" -> isNegative ? "-" : "+";
-      case "TH" ->
-          isNegative || digits.startsWith("#") || codes.contains(".")
-              ? ""
-              : DateTimeTemplate.getOrdinalSuffix(
-                  Integer.parseInt("0" + digits.substring(Math.max(0, digits.length() - 2))),
-                  token.text());
-      case "RN" -> {
-        long number = IntegerWidth.INT4.fromNumeric(rounded);
-        String numeral = number > 0 && number < 4000 ? formatRoman((int) number) : "#".repeat(15);
-        yield getBlank().repeat(15 - numeral.length())
-            + DateTimeTemplate.matchCase(numeral, token.text());
-      }
-      default -> token.text();
-    };
-  }
-
-  private String getBlank() {
-    return isFillMode ? "" : " ";
   }
 }

@@ -140,7 +140,7 @@ public final class DateTimes {
   }
 
   /** Rounds {@code microseconds} half away from zero to {@code precision} fractional digits. */
-  static long roundToPrecision(long microseconds, int precision) {
+  public static long roundToPrecision(long microseconds, int precision) {
     long unit = Math.powExact(10L, MAX_PRECISION - precision);
     long remainder = microseconds % unit;
     return microseconds

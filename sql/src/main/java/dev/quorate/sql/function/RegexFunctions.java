@@ -1,6 +1,9 @@
 package dev.quorate.sql.function;
 
-import com.google.re2j.Matcher;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.regex.Regex;
+import dev.quorate.sql.regex.RegexMatcher;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
@@ -13,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
-  private static final int STEPS_PER_WORK_UNIT = 256;
-  private static final int MAX_UNINTERRUPTED_STEPS = 1 << 20;
+  private static final PatternCache<List<String>, Regex> PATTERNS =
+      new PatternCache<>(key -> Regex.compile(key.getFirst(), key.getLast()));
 
   private RegexFunctions() {}
 
@@ -26,19 +29,19 @@ final class RegexFunctions {
         registry
             .define(symbol + "(" + type + ", text) bool")
             .asBinary((context, text, pattern) ->
-                createMatcher(context, text, pattern, options).find() != isNegated);
+                createMatcher(context, text, pattern, options).findNext() != isNegated);
       }
     }
     for (String options : List.of("", ", text")) {
       String parameters = "(text, text" + options + ")";
       registry
           .define("regexp_like" + parameters + "bool")
-          .asNary((context, arguments) -> createMatcher(context, arguments).find());
+          .asNary((context, arguments) -> createMatcher(context, arguments).findNext());
       registry
           .define("regexp_match" + parameters + "text[]")
           .asNary((context, arguments) -> {
-            Matcher matcher = createMatcher(context, arguments);
-            return matcher.find() ? getGroups(matcher) : null;
+            RegexMatcher matcher = createMatcher(context, arguments);
+            return matcher.findNext() ? getGroups(matcher) : null;
           });
       registry
           .define("regexp_matches" + parameters + "text[]")
@@ -64,7 +67,7 @@ final class RegexFunctions {
         .asNary((context, arguments) -> {
           long matchNumber = checkMinimum("n", arguments[4], 0);
           String options = (String) arguments[5];
-          Stream<Matcher> matches =
+          Stream<RegexMatcher> matches =
               streamMatchesFrom(
                   context,
                   new Object[] {arguments[0], arguments[1], arguments[3]},
@@ -98,8 +101,8 @@ final class RegexFunctions {
             streamMatchesFrom(context, arguments, (String) arguments[3]).count());
     registry
         .define("regexp_substr" + parameters + "int4 = 1, text = , int4 = 0) text")
-        .asNary(
-            (context, arguments) -> findGroup(context, arguments, 4, Matcher::group).orElse(null));
+        .asNary((context, arguments) ->
+            findGroup(context, arguments, 4, RegexMatcher::getGroup).orElse(null));
     registry
         .define("regexp_instr" + parameters + "int4 = 1, int4 = 0, text = , int4 = 0) int4")
         .asNary((context, arguments) -> {
@@ -112,7 +115,8 @@ final class RegexFunctions {
                   context,
                   arguments,
                   5,
-                  (matcher, group) -> endOption == 0 ? matcher.start(group) : matcher.end(group))
+                  (matcher, group) ->
+                      endOption == 0 ? matcher.getStart(group) : matcher.getEnd(group))
               .filter(offset -> offset >= 0)
               .map(offset -> ((String) arguments[0]).codePointCount(0, offset) + 1L)
               .orElse(0L);
@@ -124,26 +128,27 @@ final class RegexFunctions {
       FunctionContext context,
       Object[] arguments,
       int optionsIndex,
-      BiFunction<Matcher, Integer, T> reader) {
+      BiFunction<RegexMatcher, Integer, T> reader) {
     int group = (int) checkMinimum("subexpr", arguments[optionsIndex + 1], 0);
     long matchNumber = checkMinimum("n", arguments[3], 1);
     return streamMatchesFrom(context, arguments, (String) arguments[optionsIndex])
         .skip(matchNumber - 1)
         .findFirst()
-        .filter(matcher -> group <= Math.max(1, matcher.groupCount()))
-        .map(matcher -> reader.apply(matcher, Math.min(group, matcher.groupCount())));
+        .filter(matcher -> group <= Math.max(1, matcher.getGroupCount()))
+        .map(matcher -> reader.apply(matcher, Math.min(group, matcher.getGroupCount())));
   }
 
   /** Streams the matches from the one-based position {@code arguments[2]}. */
-  private static Stream<Matcher> streamMatchesFrom(
+  private static Stream<RegexMatcher> streamMatchesFrom(
       FunctionContext context, Object[] arguments, String options) {
     String text = (String) arguments[0];
     long skippedCount = checkMinimum("start", arguments[2], 1) - 1;
-    Matcher matcher = createMatcher(context, text, arguments[1], options);
-    return skippedCount <= Texts.countCharacters(text)
-            && matcher.find(Texts.findOffset(text, skippedCount))
-        ? Stream.concat(Stream.of(matcher), streamMatches(context, matcher, text))
-        : Stream.empty();
+    RegexMatcher matcher = createMatcher(context, text, arguments[1], options);
+    if (skippedCount > Texts.countCharacters(text)) {
+      return Stream.empty();
+    }
+    matcher.skipTo(Texts.findOffset(text, skippedCount));
+    return streamMatches(context, matcher);
   }
 
   private static long checkMinimum(String parameter, Object value, long minimum) {
@@ -154,20 +159,15 @@ final class RegexFunctions {
     return (Long) value;
   }
 
-  private static Matcher createMatcher(FunctionContext context, Object[] arguments) {
+  private static RegexMatcher createMatcher(FunctionContext context, Object[] arguments) {
     return createMatcher(context, arguments[0], arguments[1], getOptions(arguments, 2));
   }
 
-  private static Matcher createMatcher(
+  private static RegexMatcher createMatcher(
       FunctionContext context, Object text, Object pattern, String options) {
-    RegexCompiler.Regex regex = RegexCompiler.compile((String) pattern, options);
-    String subject = (String) text;
-    long stepCount = (long) subject.length() * regex.size();
-    if (stepCount > MAX_UNINTERRUPTED_STEPS) {
-      return regex.pattern().matcher(new MeteredText(subject, context, regex.size()));
-    }
-    context.chargeWork((int) stepCount / STEPS_PER_WORK_UNIT);
-    return regex.pattern().matcher(subject);
+    return PATTERNS
+        .get(List.of((String) pattern, options))
+        .createMatcher((String) text, context::chargeWork);
   }
 
   private static String getOptions(Object[] arguments, int index) {
@@ -175,44 +175,39 @@ final class RegexFunctions {
   }
 
   /** Returns {@code matcher} positioned at each match in turn. */
-  private static Stream<Matcher> streamMatches(
-      FunctionContext context, Matcher matcher, String text) {
-    return Stream.generate(() -> matcher).takeWhile(_ -> findNext(context, matcher, text));
+  private static Stream<RegexMatcher> streamMatches(FunctionContext context, RegexMatcher matcher) {
+    return Stream.generate(() -> matcher).takeWhile(_ -> findNext(context, matcher));
   }
 
-  /** After an empty match RE2/J advances by one UTF-16 unit, which may split a character. */
-  private static boolean findNext(FunctionContext context, Matcher matcher, String text) {
+  private static boolean findNext(FunctionContext context, RegexMatcher matcher) {
     context.chargeWork(1);
-    return matcher.find()
-        && (matcher.start() == text.length()
-            || !Character.isLowSurrogate(text.charAt(matcher.start()))
-            || matcher.find(matcher.start() + 1));
+    return matcher.findNext();
   }
 
-  private static ArrayValue getGroups(Matcher matcher) {
+  private static ArrayValue getGroups(RegexMatcher matcher) {
     return ArrayValue.of(
-        IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-            .mapToObj(matcher::group)
+        IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+            .mapToObj(matcher::getGroup)
             .toArray());
   }
 
   private static @Nullable String findFirstGroup(
       FunctionContext context, Object text, Object pattern) {
-    Matcher matcher = createMatcher(context, text, pattern, "");
-    return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+    RegexMatcher matcher = createMatcher(context, text, pattern, "");
+    return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
   }
 
   /** An empty match at either end of the text, or directly after a match, does not split it. */
   private static List<String> split(FunctionContext context, Object[] arguments) {
     String text = (String) arguments[0];
-    Matcher matcher = createMatcher(context, arguments);
+    RegexMatcher matcher = createMatcher(context, arguments);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    while (findNext(context, matcher, text)) {
-      if (matcher.start() < text.length() && matcher.end() > start) {
-        parts.add(text.substring(start, matcher.start()));
+    while (findNext(context, matcher)) {
+      if (matcher.getStart(0) < text.length() && matcher.getEnd(0) > start) {
+        parts.add(text.substring(start, matcher.getStart(0)));
         ArrayValue.checkElementCount(parts.size());
-        start = matcher.end();
+        start = matcher.getEnd(0);
       }
     }
     parts.add(text.substring(start));
@@ -220,27 +215,28 @@ final class RegexFunctions {
   }
 
   /** Replaces each of {@code matches} in {@code arguments[0]} by {@code arguments[2]}. */
-  private static String replace(Object[] arguments, Stream<Matcher> matches) {
+  private static String replace(Object[] arguments, Stream<RegexMatcher> matches) {
     String text = (String) arguments[0];
     StringBuilder output = new StringBuilder();
     int[] copiedEnd = {0};
     matches.forEach(matcher -> {
       appendReplacement(
-          output.append(text, copiedEnd[0], matcher.start()), (String) arguments[2], matcher);
-      copiedEnd[0] = matcher.end();
+          output.append(text, copiedEnd[0], matcher.getStart(0)), (String) arguments[2], matcher);
+      copiedEnd[0] = matcher.getEnd(0);
     });
     return output.append(text, copiedEnd[0], text.length()).toString();
   }
 
   /** Streams every match if {@code options} has g, and otherwise the first. */
-  private static Stream<Matcher> streamFirstOrAll(
+  private static Stream<RegexMatcher> streamFirstOrAll(
       FunctionContext context, Object[] arguments, String options) {
-    Matcher matcher = createMatcher(context, arguments[0], arguments[1], options.replace("g", ""));
-    return streamMatches(context, matcher, (String) arguments[0])
-        .limit(options.contains("g") ? Long.MAX_VALUE : 1);
+    RegexMatcher matcher =
+        createMatcher(context, arguments[0], arguments[1], options.replace("g", ""));
+    return streamMatches(context, matcher).limit(options.contains("g") ? Long.MAX_VALUE : 1);
   }
 
-  private static void appendReplacement(StringBuilder output, String replacement, Matcher matcher) {
+  private static void appendReplacement(
+      StringBuilder output, String replacement, RegexMatcher matcher) {
     int index = 0;
     while (index < replacement.length()) {
       char next = replacement.charAt(index++);
@@ -250,8 +246,8 @@ final class RegexFunctions {
               : -1;
       if (group >= 0) {
         output.append(
-            group <= matcher.groupCount() && matcher.group(group) != null
-                ? matcher.group(group)
+            group <= matcher.getGroupCount() && matcher.getGroup(group) != null
+                ? matcher.getGroup(group)
                 : "");
         index++;
       } else {
@@ -269,10 +265,15 @@ final class RegexFunctions {
     boolean isEscaped = false;
     int bracketDepth = 0;
     int bracketStart = 0;
-    boolean hasQuote = pattern.contains(escapeText + '"');
+
     int quoteCount = 0;
     for (int next : pattern.codePoints().toArray()) {
       if (isEscaped) {
+        if (next == '"' && bracketDepth == 0 && quoteCount == 2) {
+          throw new SqlException(
+              SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
+              "SQL regular expression may not contain more than two escape-double-quote separators");
+        }
         output.append(
             next != '"' || bracketDepth > 0
                 ? "\\" + Character.toString(next)
@@ -288,7 +289,7 @@ final class RegexFunctions {
         bracketStart = output.length() + 1;
         output.append(
             switch (next) {
-              case '%' -> quoteCount == 0 && hasQuote ? ".*?" : ".*";
+              case '%' -> ".*";
               case '_' -> ".";
               case '(' -> "(?:";
               case '\\', '.', '^', '$' -> "\\" + Character.toString(next);
@@ -310,32 +311,5 @@ final class RegexFunctions {
       return length == 0 || (length == 1 && previous == '^') ? 0 : -1;
     }
     return depth == 1 && length > 0 && previous == '[' && next == ':' ? 1 : 0;
-  }
-
-  /** Charges work as a match reads {@code text}, so that a long match can be canceled. */
-  private record MeteredText(String text, FunctionContext context, int stepsPerCharacter)
-      implements CharSequence {
-    @Override
-    public char charAt(int index) {
-      if (index % STEPS_PER_WORK_UNIT == 0) {
-        context.chargeWork(stepsPerCharacter);
-      }
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

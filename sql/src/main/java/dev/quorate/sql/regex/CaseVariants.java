@@ -1,12 +1,9 @@
-package dev.quorate.sql.function;
+package dev.quorate.sql.regex;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * The other cases of the characters of a regular expression. RE2/J's own case folding is not used,
- * because it never ends on the letters that are newer than its tables, such as U+1C80.
- */
+/** The other cases of the characters of a regular expression. */
 final class CaseVariants {
   /** No later plane has letters with case. */
   private static final int LAST_CASED_CODE_POINT = 0x1ffff;

@@ -16,6 +16,8 @@ sealed interface Node {
   }
 
   /**
+   * What decides how an expression shares the text with its neighbors.
+   *
    * @param isMixed whether it has both greedy and non-greedy parts
    */
   record Traits(Preference preference, boolean isMixed, boolean hasGroups) {

@@ -7,7 +7,7 @@ public interface KeyWriter {
 
   /**
    * Locks {@code key}, present or not, and returns its newest value, which includes the writes of
-   * the running statement. The snapshot advances to include that value.
+   * the running statement. A SERIALIZABLE snapshot advances to include that value.
    *
    * @param revealedMask the columns on which the statement's reply depends if it succeeds: those of
    *     WHERE and RETURNING, but not those left to {@link #dependOnPendingChanges}. The reply waits
@@ -21,12 +21,6 @@ public interface KeyWriter {
    */
   byte @Nullable [] lockAndReread(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask);
-
-  /**
-   * Is {@link #getForUpdate} for the target of a statement, rather than for a constraint: at READ
-   * COMMITTED, a key that the snapshot lacks is neither locked nor waited for.
-   */
-  byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask);
 
   /**
    * Makes replies wait for the undurable commits that changed {@code columnMask} of the locked

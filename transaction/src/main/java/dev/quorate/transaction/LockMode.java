@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
 
-/** Row lock modes, weakest first, with the conflicts of PostgreSQL's. */
+/** The lock modes of a key. The first four are PostgreSQL's row locks, weakest first. */
 public enum LockMode {
   /** FOR KEY SHARE, and a foreign key's check of the referenced key. */
   KEY_SHARE,
@@ -9,5 +9,8 @@ public enum LockMode {
   /** FOR NO KEY UPDATE, an insertion, and an update that keeps the referenced keys. */
   UPDATE,
   /** FOR UPDATE, a deletion, and an update of a referenced key. */
-  EXCLUSIVE
+  EXCLUSIVE,
+
+  /** For a key that is no row: shared, and queued behind a waiting {@link #EXCLUSIVE} request. */
+  FAIR_SHARE
 }

@@ -12,8 +12,8 @@ public interface StatementOperations {
    * its writes are undone and the transaction stays usable.
    *
    * <p>An attempt that met a newer conflicting version is discarded and run again on a newer
-   * snapshot, keeping its locks. So {@code attempt} must reset its output, and look up the schema
-   * version, each time it starts.
+   * snapshot, keeping its locks until the statement ends. So {@code attempt} must reset its output,
+   * and look up the schema version, each time it starts.
    *
    * @throws WouldBlockException in non-blocking mode; call this method again as it directs
    */
@@ -60,13 +60,14 @@ public interface StatementOperations {
 
   /**
    * Starts the next part of a compound statement, which treats the writes so far as those of
-   * earlier statements. Returns a position for {@link #undoSubstatements}.
+   * earlier statements, and at READ COMMITTED has a new snapshot. Returns a position for {@link
+   * #undoSubstatements}.
    */
   int startSubstatement();
 
   /** Undoes the running attempt's writes since {@code position}. Their locks and reads are kept. */
   void undoSubstatements(int position);
 
-  /** Moves the snapshot to the newest commit, for a constraint check that scans under a lock. */
+  /** Moves the snapshot to the newest commit. The attempt is rerun if that changes what it read. */
   void refreshSnapshot();
 }

@@ -12,8 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * throw other unchecked exceptions to abandon an attempt, which callers must let pass. Every
  * transaction must end with {@link #commit} or {@link #rollback}.
  */
-public interface Transaction
-    extends StatementOperations, KeyReader, KeyWriter, SchemaOperations, SequenceOperations {
+public interface Transaction extends ConflictOperations, SchemaOperations, SequenceOperations {
   // Identity and outcome
 
   /** Returns the ID for a client, so the transaction logs its end even if it has no writes. */

@@ -50,7 +50,7 @@ public final class AdvisoryLockFunctions implements Extension {
   public void defineFunctions(FunctionRegistry.Builder builder) {
     variantsByName.forEach((name, variant) -> {
       define(builder, name, variant, LockMode.EXCLUSIVE);
-      define(builder, name + SHARED_SUFFIX, variant, LockMode.SHARE);
+      define(builder, name + SHARED_SUFFIX, variant, LockMode.FAIR_SHARE);
     });
     builder
         .define(UNLOCK_ALL + "() void")

@@ -78,7 +78,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
     }
     if (isWaiting) {
       // The caller is about to read what the previous holder wrote.
-      transaction.refreshSnapshot();
+      transaction.refreshSerializableSnapshot();
     }
     if (transactionKeys.add(request.key())) {
       context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));
@@ -112,7 +112,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
   boolean unlock(ExecutionContext context, Request request) {
     context.getTransaction().forbidRerun();
     if (!holdCounts.containsKey(request)) {
-      String modeName = request.mode() == LockMode.SHARE ? "ShareLock" : "ExclusiveLock";
+      String modeName = request.mode() == LockMode.FAIR_SHARE ? "ShareLock" : "ExclusiveLock";
       context.addNotice(
           new Notice(
               Notice.Severity.WARNING,
@@ -146,7 +146,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
   }
 
   private void releaseIfUnused(Key key) {
-    if (!holdCounts.containsKey(new Request(key, LockMode.SHARE))
+    if (!holdCounts.containsKey(new Request(key, LockMode.FAIR_SHARE))
         && !holdCounts.containsKey(new Request(key, LockMode.EXCLUSIVE))) {
       Transaction holder = holders.remove(key);
       if (holder != null) {

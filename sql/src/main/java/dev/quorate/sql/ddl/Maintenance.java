@@ -70,10 +70,16 @@ public final class Maintenance {
           table, statement.level() == LockLevel.ACCESS_SHARE ? Privilege.SELECT : Privilege.UPDATE);
       TableLockMode mode =
           switch (statement.level()) {
-            case ACCESS_SHARE -> TableLockMode.READ;
-            case ROW_SHARE, ROW_EXCLUSIVE, SHARE_UPDATE_EXCLUSIVE -> TableLockMode.WRITE;
+            // A read-only transaction takes no locks. Its snapshot keeps the table as it was.
+            case ACCESS_SHARE ->
+                transaction.isReadOnly() ? TableLockMode.READ : TableLockMode.ACCESS_SHARE;
+            case ROW_SHARE -> TableLockMode.ROW_SHARE;
+            case ROW_EXCLUSIVE -> TableLockMode.WRITE;
+            case SHARE_UPDATE_EXCLUSIVE -> TableLockMode.SHARE_UPDATE_EXCLUSIVE;
             case SHARE -> TableLockMode.SHARE;
-            case SHARE_ROW_EXCLUSIVE, EXCLUSIVE, ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
+            case SHARE_ROW_EXCLUSIVE -> TableLockMode.SHARE_ROW_EXCLUSIVE;
+            case EXCLUSIVE -> TableLockMode.ROW_ACCESS_EXCLUSIVE;
+            case ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
           };
       if (statement.nowait()) {
         transaction.setLockTimeout(1);

@@ -9,6 +9,7 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,51 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
       int firstExcludedSlot,
       long revealedMask) {}
 
+  /** What became of a proposed row. */
+  enum Resolution {
+    /** It has no conflict, and its keys are locked for the insertion. */
+    INSERT,
+    SKIPPED,
+    /** The conflicting row was updated, and is in the frame. */
+    UPDATED
+  }
+
+  Resolution resolve(ExecutionContext context, Object[] row, Object[] frame) {
+    while (true) {
+      byte[] key = findConflict(context, row);
+      if (key == null) {
+        return Resolution.INSERT;
+      }
+      if (update == null) {
+        return Resolution.SKIPPED;
+      }
+      byte[] value = lockConflictingRow(context.getTransaction(), key, update.revealedMask());
+      // The row may have been deleted, or have lost its unique key, before it was locked.
+      if (value != null) {
+        Object[] existingRow = layout.getRowCodec().decode(value);
+        if (hasSameKey(context, existingRow, row)) {
+          System.arraycopy(existingRow, 0, frame, update.firstSlot(), row.length);
+          System.arraycopy(row, 0, frame, update.firstExcludedSlot(), row.length);
+          if (update.condition() != null && !update.condition().test(frame, context)) {
+            return Resolution.SKIPPED;
+          }
+          update.updater().updateInFrame(context, key, value, frame, update.firstSlot());
+          return Resolution.UPDATED;
+        }
+      }
+      // With the row locked, a second conflict on it would mean that its index entry is wrong.
+      if (Arrays.equals(key, findConflict(context, row))) {
+        throw new SqlException(
+            SqlState.INTERNAL_ERROR,
+            "an ON CONFLICT index has an entry that does not match its row");
+      }
+    }
+  }
+
   /**
    * Returns the key of a row that conflicts with {@code row}, or locks its keys and returns null.
    */
-  byte @Nullable [] findConflict(ExecutionContext context, Object[] row) {
+  private byte @Nullable [] findConflict(ExecutionContext context, Object[] row) {
     Transaction transaction = context.getTransaction();
     for (IndexWriter arbiter : arbiters) {
       IndexWriter.Entry entry = arbiter.computeEntry(context, row, NO_LOCATOR);
@@ -52,13 +94,14 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
         continue;
       }
       boolean isRowKey = arbiter.getIndex().isPrimary();
-      // An existing entry is read without a lock: DO NOTHING needs none, and other writers lock a
-      // row before its index entries. A concurrent change to the entry reruns the statement.
-      boolean locksAtOnce =
-          (isRowKey && update != null) || transaction.isWrittenByStatement(entry.key());
-      byte[] value = locksAtOnce ? null : transaction.get(entry.key(), ColumnMasks.NONE);
-      if (value == null) {
+      byte[] value;
+      if ((isRowKey && update != null) || transaction.isWrittenByStatement(entry.key())) {
         value = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
+      } else {
+        // An existing entry is read without a lock: DO NOTHING needs none, and other writers lock a
+        // row before its index entries.
+        value = transaction.findConflictingValue(entry.key());
+        value = value == null ? transaction.lockIfAbsent(entry.key()) : value;
       }
       if (value != null) {
         return isRowKey ? entry.key() : layout.toRowKey(value);
@@ -67,13 +110,8 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
     return null;
   }
 
-  /** Returns whether the row {@code key} was updated, in which case {@code frame} holds it. */
-  boolean resolveConflict(
-      ExecutionContext context, byte[] key, Object[] excludedRow, Object[] frame) {
-    if (update == null) {
-      return false;
-    }
-    Transaction transaction = context.getTransaction();
+  private static byte @Nullable [] lockConflictingRow(
+      Transaction transaction, byte[] key, long revealedMask) {
     if (transaction.isWrittenByStatement(key)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
@@ -82,19 +120,24 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
               SqlException.Field.HINT,
               "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
-    byte[] value = transaction.getForUpdate(key, LockMode.UPDATE, update.revealedMask());
-    if (value == null) {
-      // The row was deleted after its index entry was read, so this attempt is discarded.
-      return false;
+    return transaction.getForUpdate(key, LockMode.UPDATE, revealedMask);
+  }
+
+  private boolean hasSameKey(ExecutionContext context, Object[] existingRow, Object[] row) {
+    if (arbiters.size() == 1 && arbiters.getFirst().getIndex().isPrimary()) {
+      return true;
     }
-    System.arraycopy(
-        layout.getRowCodec().decode(value), 0, frame, update.firstSlot(), excludedRow.length);
-    System.arraycopy(excludedRow, 0, frame, update.firstExcludedSlot(), excludedRow.length);
-    if (update.condition() != null && !update.condition().test(frame, context)) {
-      return false;
+    for (IndexWriter arbiter : arbiters) {
+      IndexWriter.Entry existing = arbiter.computeEntry(context, existingRow, NO_LOCATOR);
+      IndexWriter.Entry proposed = arbiter.computeEntry(context, row, NO_LOCATOR);
+      if (existing != null
+          && proposed != null
+          && proposed.isUnique()
+          && Arrays.equals(existing.key(), proposed.key())) {
+        return true;
+      }
     }
-    update.updater().updateInFrame(context, key, value, frame, update.firstSlot());
-    return true;
+    return false;
   }
 
   Description addDetails(Description description) {

@@ -231,7 +231,7 @@ final class ForeignKeyEnforcer {
 
   private void prepareChildScan(Transaction transaction) {
     transaction.lockTable(mapping.child.oid(), TableLockMode.WRITE);
-    transaction.refreshSnapshot();
+    transaction.refreshSerializableSnapshot();
     transaction.exposeWrites();
   }
 

@@ -124,8 +124,8 @@ public final class ForeignKeyMapping {
   }
 
   /**
-   * Passes {@code visitor} the key of each child row that has one of {@code references} in the
-   * snapshot. Without a suitable index, this is one scan for all of them.
+   * Passes {@code visitor} the key of each child row that has one of {@code references} at the
+   * newest commit. Without a suitable index, this is one scan for all of them.
    */
   void visitChildren(
       ExecutionContext context,
@@ -138,7 +138,7 @@ public final class ForeignKeyMapping {
         byte[] prefix =
             codec.encode(reorder(reference.values(), childIndex), childPositions.length);
         try (KeyCursor cursor =
-            transaction.scanWithoutValidation(prefix, KeyCodec.getSuccessor(prefix), false)) {
+            transaction.scanForConstraint(prefix, KeyCodec.getSuccessor(prefix))) {
           while (cursor.next()) {
             visitor.accept(
                 reference,
@@ -151,8 +151,7 @@ public final class ForeignKeyMapping {
     Map<Key, Reference> byKey = new HashMap<>();
     references.forEach(reference -> byKey.put(new Key(reference.key()), reference));
     try (KeyCursor cursor =
-        transaction.scanWithoutValidation(
-            childLayout.getStartKey(), childLayout.getEndKey(), false)) {
+        transaction.scanForConstraint(childLayout.getStartKey(), childLayout.getEndKey())) {
       while (cursor.next()) {
         Reference actual = fromStoredChild(context, cursor.getValue());
         Reference match = actual == null ? null : byKey.get(new Key(actual.key()));

@@ -132,7 +132,7 @@ public final class IndexWriter {
       prefixes.add(codec.encode(computeValues(context, row)));
       transaction.getForUpdate(prefixes.getLast(), LockMode.UPDATE, ColumnMasks.NONE);
     }
-    transaction.refreshSnapshot();
+    transaction.refreshSerializableSnapshot();
     transaction.exposeWrites();
     for (int number = 0; number < rows.size(); number++) {
       if (hasTwoEntries(transaction, prefixes.get(number))) {
@@ -143,8 +143,7 @@ public final class IndexWriter {
 
   private static boolean hasTwoEntries(Transaction transaction, byte[] prefix) {
     int entryCount = 0;
-    try (KeyCursor cursor =
-        transaction.scanWithoutValidation(prefix, KeyCodec.getSuccessor(prefix), false)) {
+    try (KeyCursor cursor = transaction.scanForConstraint(prefix, KeyCodec.getSuccessor(prefix))) {
       while (entryCount < 2 && cursor.next()) {
         // This waits for a transaction that is deleting the entry.
         if (transaction.getForUpdate(cursor.getKey(), LockMode.KEY_SHARE, ColumnMasks.NONE)
@@ -271,7 +270,7 @@ public final class IndexWriter {
     if (entry.isUnique()) {
       byte[] duplicate =
           untrusted == null
-              ? transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE)
+              ? transaction.lockIfAbsent(entry.key())
               : untrusted.findDuplicate(context, entry.key(), locator);
       if (duplicate != null) {
         throw createViolation(context, row);

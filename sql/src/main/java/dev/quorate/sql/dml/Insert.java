@@ -67,10 +67,10 @@ record Insert(
   private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
     Object[] row = inserter.prepare(context, values, frame);
     if (conflictHandler != null) {
-      byte[] conflictingKey = conflictHandler.findConflict(context, row);
-      if (conflictingKey != null) {
+      ConflictHandler.Resolution resolution = conflictHandler.resolve(context, row, frame);
+      if (resolution != ConflictHandler.Resolution.INSERT) {
         setXmax(frame, 1);
-        return conflictHandler.resolveConflict(context, conflictingKey, row, frame);
+        return resolution == ConflictHandler.Resolution.UPDATED;
       }
     }
     inserter.insert(context, row);

@@ -13,6 +13,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +76,7 @@ record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<
         return switch (clause.action()) {
           case DoNothing _ -> false;
           case InsertRow insert -> {
-            insert
-                .inserter()
-                .insert(context, insert.inserter().prepare(context, insert.values(), frame));
+            insertRow(insert, frame, context);
             yield true;
           }
           case ModifyRow modify -> modifyRow(modify, frame, context);
@@ -85,6 +84,17 @@ record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<
       }
     }
     return false;
+  }
+
+  private static void insertRow(InsertRow action, Object[] frame, ExecutionContext context) {
+    try {
+      action.inserter().insert(context, action.inserter().prepare(context, action.values(), frame));
+    } catch (SqlException e) {
+      if (e.getState() == SqlState.UNIQUE_VIOLATION) {
+        context.getTransaction().refreshSnapshot();
+      }
+      throw e;
+    }
   }
 
   private boolean modifyRow(ModifyRow action, Object[] frame, ExecutionContext context) {
@@ -97,11 +107,14 @@ record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<
               SqlException.Field.HINT,
               "Ensure that not more than one source row matches any one target row.");
     }
-    byte[] value =
-        transaction.lockAndReread(key, (byte[]) frame[valueSlot], action.mode(), ColumnMasks.NONE);
+    byte[] joinedValue = (byte[]) frame[valueSlot];
+    byte[] value = transaction.lockAndReread(key, joinedValue, action.mode(), ColumnMasks.NONE);
     if (value == null) {
-      // The row was deleted after the join read it, so this attempt is discarded.
+      transaction.requestRerun();
       return false;
+    }
+    if (!Arrays.equals(value, joinedValue)) {
+      transaction.refreshSnapshot();
     }
     action.modification().apply(context, key, value, frame);
     return true;

@@ -4,8 +4,6 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
-import dev.quorate.transaction.ColumnMasks;
-import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.SequenceRange;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +33,7 @@ public final class RowKeys {
 
   /** Locks the {@code key} of a new row, and throws 23505 if another row has it. */
   void claimKey(ExecutionContext context, byte[] key, Object[] row) {
-    if (primaryKey != null
-        && context.getTransaction().getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE) != null) {
+    if (primaryKey != null && context.getTransaction().lockIfAbsent(key) != null) {
       throw primaryKey.createViolation(context, row);
     }
   }

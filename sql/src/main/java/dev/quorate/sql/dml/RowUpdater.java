@@ -174,7 +174,7 @@ final class RowUpdater {
     if (keys != null) {
       byte[] newKey = keys.createKey(context, row);
       if (!Arrays.equals(newKey, oldKey)) {
-        transaction.delete(oldKey);
+        transaction.deleteForMove(oldKey);
         keys.claimKey(context, newKey, row);
         transaction.put(newKey, value, ColumnMasks.ALL);
         return newKey;

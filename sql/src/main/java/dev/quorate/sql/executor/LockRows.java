@@ -5,13 +5,10 @@ import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Locks the current row of one table for each input row, and decodes its newest version. Rows that
@@ -31,10 +28,10 @@ public record LockRows(Operator input, Lock lock, TableReader reader, Recheck re
    * What a row that changed since it was scanned must still satisfy.
    *
    * @param reader decodes the columns of {@code condition}
-   * @param fixedColumns the columns of conditions that cannot be evaluated again; they must be
-   *     unchanged
+   * @param fixedPositions the columns that the input has used in a way that cannot be repeated for
+   *     one row; if one has changed, the statement is rerun
    */
-  public record Recheck(Scalar condition, TableReader reader, List<Slot> fixedColumns) {}
+  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions) {}
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -62,7 +59,7 @@ public record LockRows(Operator input, Lock lock, TableReader reader, Recheck re
     byte[] value =
         lock.waitPolicy == Query.WaitPolicy.SKIP_LOCKED
             ? transaction.getForUpdate(key, lock.mode, lock.revealedMask)
-            : transaction.lockAndReread(key, scannedValue, lock.mode, lock.revealedMask);
+            : transaction.lockTarget(key, scannedValue, lock.mode, lock.revealedMask);
     if (value == null) {
       return false;
     }
@@ -71,15 +68,11 @@ public record LockRows(Operator input, Lock lock, TableReader reader, Recheck re
       return true;
     }
     RowCodec codec = reader.layout().getRowCodec();
-    for (Slot column : recheck.fixedColumns) {
-      int position = column.index() - reader.firstSlot();
-      if (Values.compareNullsLast(
-              column.type(),
-              codec.decodeColumn(value, position),
-              codec.decodeColumn(scannedValue, position))
-          != 0) {
-        return false;
-      }
+    if (recheck.fixedPositions.length > 0
+        && !codec.hasIdenticalColumns(
+            codec.decode(value), codec.decode(scannedValue), recheck.fixedPositions)) {
+      transaction.requestRerun();
+      return false;
     }
     recheck.reader.loadRow(key, value, frame);
     return recheck.condition.test(frame, context);

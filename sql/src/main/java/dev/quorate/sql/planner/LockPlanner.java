@@ -23,6 +23,9 @@ final class LockPlanner {
 
   private final Planner planner;
 
+  /** The slots of the tables whose rows the statement locks. */
+  private final BitSet lockedSlots = new BitSet();
+
   LockPlanner(Planner planner) {
     this.planner = planner;
   }
@@ -31,7 +34,9 @@ final class LockPlanner {
     RowLock rowLock = node.lock();
     BoundTable table = rowLock.table();
     List<Scalar> conditions = new ArrayList<>(request.conjuncts());
-    collectConditions(node.input(), conditions);
+    BitSet fixedSlots = new BitSet();
+    collectConditions(node.input(), conditions, fixedSlots);
+    lockedSlots.or(Scalars.getSlots(table.getColumns()));
     BitSet conditionSlots = Scalars.getSlots(conditions);
     BitSet inputSlots = SlotSets.unite(request.requiredSlots(), conditionSlots);
     inputSlots.clear(table.getFirstSlot(), table.getKeySlot());
@@ -64,44 +69,62 @@ final class LockPlanner {
       return input.extend(lookup.withLock(lock, reader), 1);
     }
     return input.extend(
-        new LockRows(input.operator(), lock, reader, createRecheck(table, conditions)), 1);
+        new LockRows(input.operator(), lock, reader, createRecheck(table, conditions, fixedSlots)),
+        1);
   }
 
-  /** A subquery that may be running as a member of the join cannot run a second time. */
-  private LockRows.Recheck createRecheck(BoundTable table, List<Scalar> conditions) {
+  /**
+   * A subquery that may be running as a member of the join cannot run a second time, and a
+   * condition on two locked tables must not see the new row of only one.
+   */
+  private LockRows.Recheck createRecheck(
+      BoundTable table, List<Scalar> conditions, BitSet fixedSlots) {
+    BitSet ownSlots = Scalars.getSlots(table.getColumns());
+    BitSet otherLockedSlots = SlotSets.subtract(lockedSlots, ownSlots);
     List<Scalar> repeatable = new ArrayList<>();
-    BitSet fixedSlots = new BitSet();
     for (Scalar condition : conditions) {
-      if (condition instanceof Subquery || Scalars.isVolatile(condition)) {
+      if (condition instanceof Subquery
+          || Scalars.isVolatile(condition)
+          || Scalars.getSlots(condition).intersects(otherLockedSlots)) {
         condition.collectSlots(fixedSlots);
       } else {
         repeatable.add(condition);
       }
     }
-    fixedSlots.and(Scalars.getSlots(table.getColumns()));
+    fixedSlots.and(ownSlots);
     return new LockRows.Recheck(
         planner.compiler.compileConjuncts(repeatable),
         table.createReader(Scalars.getSlots(repeatable)),
-        planner.slots.getSlots(fixedSlots));
+        fixedSlots.stream().map(slot -> slot - table.getFirstSlot()).toArray());
   }
 
-  /** Collects the conditions that every row of {@code node} satisfies. */
-  private static void collectConditions(LogicalNode node, List<Scalar> conditions) {
+  /**
+   * Collects the conditions that every row of {@code node} satisfies, and in {@code fixedSlots},
+   * the slots that it uses in any other way than to sort.
+   */
+  private static void collectConditions(
+      LogicalNode node, List<Scalar> conditions, BitSet fixedSlots) {
     switch (node) {
       case LogicalNode.Filter filter -> {
         addConjuncts(filter.condition(), conditions);
-        collectConditions(filter.input(), conditions);
+        collectConditions(filter.input(), conditions, fixedSlots);
       }
       case LogicalNode.Join join -> {
-        collectConditions(join.left(), conditions);
+        collectConditions(join.left(), conditions, fixedSlots);
         if (join.type() == FromItem.JoinType.INNER) {
           addConjuncts(join.condition(), conditions);
-          collectConditions(join.right(), conditions);
+          collectConditions(join.right(), conditions, fixedSlots);
+        } else {
+          join.condition().collectSlots(fixedSlots);
         }
+        fixedSlots.or(join.right().getFreeSlots());
       }
-      case LogicalNode.Sort _, LogicalNode.Project _, LogicalNode.Lock _, LogicalNode.Limit _ ->
-          collectConditions(node.getInputs().getFirst(), conditions);
-      default -> {}
+      case LogicalNode.Sort _, LogicalNode.Project _, LogicalNode.Lock _, LogicalNode.Limit _ -> {
+        fixedSlots.or(Scalars.getSlots(node.getExpressions()));
+        collectConditions(node.getInputs().getFirst(), conditions, fixedSlots);
+      }
+      case LogicalNode.TableScan _ -> {}
+      default -> fixedSlots.or(node.getProducedSlots());
     }
   }
 

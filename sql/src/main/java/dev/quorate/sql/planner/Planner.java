@@ -63,6 +63,7 @@ public final class Planner {
   final SlotAllocator slots;
   final ScalarCompiler compiler = new ScalarCompiler(this);
   final AccessPlanner access;
+  private final LockPlanner lockPlanner = new LockPlanner(this);
   final ParallelPlanner parallel = new ParallelPlanner(this);
   final FunctionRegistry functions;
   private final QueryContext context;
@@ -144,7 +145,7 @@ public final class Planner {
               new AggregatePlanner(this).plan(aggregate, request);
           case LogicalNode.Sort sort ->
               new SortPlanner(this).planSort(sort.input(), sort.order(), request);
-          case LogicalNode.Lock lock -> new LockPlanner(this).plan(lock, request);
+          case LogicalNode.Lock lock -> lockPlanner.plan(lock, request);
           case LogicalNode.Append append -> new AppendPlanner(this).plan(append, request);
           case LogicalNode.CommonTableScan(CommonTable table, List<Slot> columns)
               when table.isInlined() ->

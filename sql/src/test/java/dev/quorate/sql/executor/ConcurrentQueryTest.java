@@ -158,8 +158,7 @@ class ConcurrentQueryTest {
           UPDATE job SET attempts = 1                               | 00000 | 10
           SELECT * FROM job FOR SHARE                               | 00000 | 10
           DELETE FROM job                                           | 55P03 | 0
-          UPDATE job SET attempts = 1; DELETE FROM job              | 55P03 | 0
-          UPDATE job SET attempts = 1; SELECT * FROM job FOR UPDATE | 55P03 | 0
+          SELECT * FROM job FOR UPDATE; UPDATE job SET attempts = 1 | 55P03 | 0
           """)
   void keyShareHonorsNowaitAndSkipLocked(String holderSql, String nowaitState, int rowCount) {
     session.execute("BEGIN; " + holderSql);

@@ -95,7 +95,9 @@ public final class Coordinator implements AutoCloseable {
   /** Begins a transaction with a reserved ID, which no other transaction may have used. */
   public Transaction begin(long transactionId, Isolation isolation, LockGroup lockGroup) {
     checkTerm(transactionId);
-    return new ReadWriteTransaction(this, transactionId, isolation, lockGroup);
+    return isolation == Isolation.READ_COMMITTED
+        ? new ReadCommittedTransaction(this, transactionId, lockGroup)
+        : new ReadWriteTransaction(this, transactionId, isolation, lockGroup);
   }
 
   /**

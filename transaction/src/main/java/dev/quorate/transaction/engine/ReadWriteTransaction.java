@@ -23,6 +23,7 @@ import dev.quorate.transaction.control.MemoryAccount;
 import dev.quorate.transaction.cursors.MergingCursor;
 import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.cursors.RangeReader;
+import dev.quorate.transaction.locks.HeldLocks;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.locks.LockModes;
 import dev.quorate.transaction.locks.LockOwner;
@@ -43,21 +44,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction on the coordinator: snapshot reads, locked writes, and validation at commit. */
-final class ReadWriteTransaction extends BaseTransaction {
-  private record Savepoint(int writeCount, int lockCount) {}
+sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedTransaction {
+  private record Savepoint(int writeCount, HeldLocks.Position lockPosition) {}
 
   /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
   private static final int MAX_INLINE_RELEASE_COUNT = 8_192;
 
   final LockOwner locks;
 
-  private final Coordinator coordinator;
+  final Coordinator coordinator;
   private final long id;
   private final Isolation isolation;
   private final MemoryAccount memory;
-  private final WriteSet writes;
+  final WriteSet writes;
   private final SchemaAccess schema;
-  private final StatementRunner statements;
+  final StatementRunner statements;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
 
@@ -142,7 +143,16 @@ final class ReadWriteTransaction extends BaseTransaction {
   @Override
   KeyCursor openCursor(
       byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
-    Snapshot current = statements.startOperation();
+    return openCursor(statements.startOperation(), from, to, reverse, read, owner);
+  }
+
+  final KeyCursor openCursor(
+      Snapshot current,
+      byte[] from,
+      byte[] to,
+      boolean reverse,
+      @Nullable RangeRead read,
+      OpenCursors owner) {
     Overlay recentCommits =
         current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
     Overlay ownWrites = writes.createOverlay(from, to, reverse);
@@ -185,6 +195,11 @@ final class ReadWriteTransaction extends BaseTransaction {
   }
 
   @Override
+  public void requestRerun() {
+    statements.getSnapshot().markStale();
+  }
+
+  @Override
   public byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask) {
     return lockAndReread(key, RowEntry.UNKNOWN, mode, revealedMask);
   }
@@ -203,20 +218,11 @@ final class ReadWriteTransaction extends BaseTransaction {
       return newest.value();
     }
     byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
-    if (mode == LockMode.KEY_SHARE) {
+    if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
       current.recordKey(entry.key, revealedMask);
     }
     return value;
-  }
-
-  @Override
-  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
-    if (isolation == Isolation.SERIALIZABLE) {
-      return getForUpdate(key, mode, revealedMask);
-    }
-    byte[] value = get(key, ColumnMasks.NONE);
-    return value == null ? null : lockAndReread(key, value, mode, revealedMask);
   }
 
   @Override
@@ -243,6 +249,12 @@ final class ReadWriteTransaction extends BaseTransaction {
     statements.startOperation();
     writes.write(
         coordinator.rows.acquire(locks, new Key(key), LockModes.EXCLUSIVE), ColumnMasks.ALL, null);
+  }
+
+  @Override
+  public void deleteForMove(byte[] key) {
+    delete(key);
+    writes.markLastAsMove();
   }
 
   @Override
@@ -357,7 +369,7 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public int createSavepoint() {
-    Savepoint savepoint = new Savepoint(writes.size(), locks.getLockCount());
+    Savepoint savepoint = new Savepoint(writes.size(), locks.held.getPosition());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
       savepoints.add(savepoint);
     }
@@ -366,12 +378,13 @@ final class ReadWriteTransaction extends BaseTransaction {
 
   @Override
   public void rollbackToSavepoint(int savepoint) {
-    Savepoint target = savepoint == 0 ? new Savepoint(0, 0) : savepoints.get(savepoint - 1);
+    Savepoint target =
+        savepoint == 0 ? new Savepoint(0, HeldLocks.Position.START) : savepoints.get(savepoint - 1);
     savepoints.subList(savepoint, savepoints.size()).clear();
     undoTo(target.writeCount());
     // What was read under a lock needs validation once the lock is gone.
-    locks.releaseRowLocksFrom(
-        target.lockCount(), key -> statements.getSnapshot().recordKey(key, ColumnMasks.ALL));
+    locks.held.rollBackTo(
+        target.lockPosition(), key -> statements.getSnapshot().recordKey(key, ColumnMasks.ALL));
     statements.keepReads();
   }
 
@@ -433,7 +446,7 @@ final class ReadWriteTransaction extends BaseTransaction {
    */
   private CompletableFuture<?> end(boolean undoesWrites, CompletableFuture<?> outcome) {
     ended = true;
-    if (locks.getLockCount() <= MAX_INLINE_RELEASE_COUNT) {
+    if (locks.held.getLockCount() <= MAX_INLINE_RELEASE_COUNT) {
       release(undoesWrites);
       return outcome;
     }

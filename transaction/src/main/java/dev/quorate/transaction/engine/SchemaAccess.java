@@ -63,16 +63,22 @@ final class SchemaAccess {
         if (!locks.lockTableForWrite(tableId)) {
           return false;
         }
+        if (locks.pollTableWait()) {
+          // As in PostgreSQL, a statement sees the writes of the table lock's previous holder.
+          snapshot.advanceIfReadCommitted();
+        }
         snapshot.advanceIfSchemaChanged();
       }
-      case SHARE -> {
-        locks.lockTableStrongly(tableId, LockModes.SHARE);
-        snapshot.advance();
-      }
+      case ACCESS_SHARE -> lockWeakly(snapshot, tableId, LockModes.ACCESS_SHARE);
+      case ROW_SHARE -> lockWeakly(snapshot, tableId, LockModes.ROW_SHARE);
+      case SHARE_UPDATE_EXCLUSIVE ->
+          lockWeakly(snapshot, tableId, LockModes.SHARE_UPDATE_EXCLUSIVE);
+      case SHARE -> lockStrongly(snapshot, tableId, LockModes.FAIR_SHARE);
+      case SHARE_ROW_EXCLUSIVE -> lockStrongly(snapshot, tableId, LockModes.SHARE_ROW_EXCLUSIVE);
+      case ROW_ACCESS_EXCLUSIVE -> lockStrongly(snapshot, tableId, LockModes.ROW_ACCESS_EXCLUSIVE);
       case EXCLUSIVE -> {
-        locks.lockTableStrongly(tableId, LockModes.EXCLUSIVE);
+        lockStrongly(snapshot, tableId, LockModes.EXCLUSIVE);
         alteredTableIds.add(tableId);
-        snapshot.advance();
       }
     }
     return true;
@@ -95,5 +101,15 @@ final class SchemaAccess {
       privateVersion =
           writes.hasWritten(rows.find(SCHEMA_KEY)) ? LAST_PRIVATE_VERSION.decrementAndGet() : 0;
     }
+  }
+
+  private void lockWeakly(Snapshot snapshot, long tableId, int mode) {
+    locks.lockTableWeakly(tableId, mode);
+    snapshot.advanceIfSchemaChanged();
+  }
+
+  private void lockStrongly(Snapshot snapshot, long tableId, int mode) {
+    locks.lockTableStrongly(tableId, mode);
+    snapshot.advance();
   }
 }

@@ -34,6 +34,9 @@ final class StatementRunner {
     }
   }
 
+  /** A rerun that gains no lock is as likely to become stale as the attempt before it. */
+  private static final int MAX_RERUNS_WITHOUT_NEW_LOCKS = 8;
+
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
 
   /** A transaction this large waits for the log's backlog before each statement. */
@@ -58,6 +61,10 @@ final class StatementRunner {
   private int substatementStart;
   private int operationCount;
   private boolean rerunForbidden;
+  private int rerunsWithoutNewLocks;
+
+  /** Whether the running statement has had an attempt that ended in a wait. */
+  private boolean isSuspended;
 
   StatementRunner(
       Coordinator coordinator,
@@ -79,6 +86,7 @@ final class StatementRunner {
     while (true) {
       long firstCursor = cursors.getNextNumber();
       int statementStart = writes.size();
+      int lockCount = locks.held.getLockCount();
       substatementStart = statementStart;
       rerunForbidden = false;
       try {
@@ -95,10 +103,16 @@ final class StatementRunner {
         // An error of a stale attempt may come from its inconsistent reads.
         boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
         if (e instanceof WouldBlockException) {
+          isSuspended = true;
           discardAttempt();
           throw e;
         } else if (rerun && !(e instanceof TransactionException)) {
           locks.cancelRequest();
+          if (locks.held.getLockCount() == lockCount
+              && ++rerunsWithoutNewLocks > MAX_RERUNS_WITHOUT_NEW_LOCKS) {
+            failStatement();
+            throw Snapshot.createSerializationFailure();
+          }
           discardAttempt();
         } else {
           failStatement();
@@ -110,7 +124,7 @@ final class StatementRunner {
 
   private void startAttempt() {
     if (snapshot != null) {
-      snapshot.startAttempt(!cursors.isEmpty());
+      snapshot.startAttempt(!cursors.isEmpty(), isSuspended);
     }
     control.startAttempt();
     coordinator.checkOpen();
@@ -121,7 +135,7 @@ final class StatementRunner {
     if (snapshot == null) {
       coordinator.admit(writes.commit.transactionId, transaction);
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
-      snapshot.startAttempt(false);
+      snapshot.startAttempt(false, false);
     }
     awaitCleanup(snapshot);
     if (isolation == Isolation.READ_COMMITTED) {
@@ -173,6 +187,9 @@ final class StatementRunner {
 
   private void endStatement() {
     keepReads();
+    locks.held.endStatement();
+    isSuspended = false;
+    rerunsWithoutNewLocks = 0;
     draws.clear();
     writes.expose();
     control.endStatement();
@@ -191,6 +208,7 @@ final class StatementRunner {
       snapshot.endAttempt(false);
     }
     draws.discardAttempt();
+    locks.held.discardAttempt();
   }
 
   void checkNotStale() {
@@ -236,6 +254,10 @@ final class StatementRunner {
   int startSubstatement() {
     control.countWork(1);
     checkNotStale();
+    if (isolation == Isolation.READ_COMMITTED) {
+      getSnapshot().endAttempt(true);
+      getSnapshot().startAttempt(!cursors.isEmpty(), false);
+    }
     writes.expose();
     substatementStart = writes.size();
     return substatementStart;

@@ -67,14 +67,28 @@ public abstract class Lock {
     return hasData() || firstHolder != null || otherHolders != null || queue != null;
   }
 
-  /** Grants {@code mode} unless a holder, or a waiter that it would overtake, conflicts. */
+  /** Returns whether a transaction that is still open has written the key. */
+  public abstract boolean hasUncommittedWrite();
+
+  /**
+   * Returns whether a request for {@code mode} waits even with NOWAIT or SKIP LOCKED. In
+   * PostgreSQL, KEY SHARE passes an update that keeps the key, and then waits for a conflict on its
+   * new version.
+   */
+  @GuardedBy("this")
+  final boolean alwaysWaits(int mode) {
+    return mode == LockModes.KEY_SHARE && isExclusiveAfterUpdate();
+  }
+
+  /** Grants {@code mode} unless a holder conflicts, or a waiter that it may not overtake. */
   @GuardedBy("this")
   final boolean tryGrant(LockOwner owner, int mode) {
     int heldModes = getHeldModes(owner);
     if (LockModes.cover(heldModes, mode)) {
       return true;
     }
-    if (conflictsWithHolder(owner, mode) || (heldModes == 0 && conflictsWithWaiter(mode))) {
+    if (conflictsWithHolder(owner, mode)
+        || (heldModes == 0 && LockModes.isFair(mode) && conflictsWithWaiter(mode))) {
       return false;
     }
     grant(owner, mode);
@@ -83,6 +97,22 @@ public abstract class Lock {
 
   @GuardedBy("this")
   final void grant(LockOwner owner, int mode) {
+    boolean followsUpdate = mode == LockModes.EXCLUSIVE && hasUncommittedWrite();
+    addModes(owner, followsUpdate ? mode | LockModes.AFTER_UPDATE : mode);
+  }
+
+  /** Takes from {@code owner} all but {@code keptModes}. */
+  @GuardedBy("this")
+  final void retainModes(LockOwner owner, int keptModes) {
+    int modes = getHeldModes(owner) & keptModes;
+    removeHolder(owner);
+    if (modes != 0) {
+      addModes(owner, modes);
+    }
+  }
+
+  @GuardedBy("this")
+  private void addModes(LockOwner owner, int mode) {
     if (owner.equals(firstHolder)) {
       firstHolderModes |= mode;
     } else if (firstHolder == null && getHeldModes(owner) == 0) {
@@ -146,7 +176,7 @@ public abstract class Lock {
   }
 
   @GuardedBy("this")
-  final void removeHolder(LockOwner owner) {
+  private void removeHolder(LockOwner owner) {
     if (owner.equals(firstHolder)) {
       firstHolder = null;
     } else if (otherHolders != null
@@ -217,6 +247,14 @@ public abstract class Lock {
   @GuardedBy("this")
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);
+  }
+
+  @GuardedBy("this")
+  private boolean isExclusiveAfterUpdate() {
+    return (firstHolder != null && (firstHolderModes & LockModes.AFTER_UPDATE) != 0)
+        || (otherHolders != null
+            && otherHolders.values().stream()
+                .anyMatch(modes -> (modes & LockModes.AFTER_UPDATE) != 0));
   }
 
   @GuardedBy("this")

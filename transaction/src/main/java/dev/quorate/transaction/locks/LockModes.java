@@ -1,15 +1,60 @@
 package dev.quorate.transaction.locks;
 
 import dev.quorate.transaction.LockMode;
+import java.util.List;
 import java.util.StringJoiner;
 
-/** Sets of lock modes as bits: the four {@link LockMode}s, and a table's intent-to-write lock. */
+/** Sets of lock modes as bits: the {@link LockMode}s, and the modes that only tables have. */
 public final class LockModes {
-  static final int KEY_SHARE = of(LockMode.KEY_SHARE);
+  public static final int KEY_SHARE = of(LockMode.KEY_SHARE);
   public static final int SHARE = of(LockMode.SHARE);
   public static final int UPDATE = of(LockMode.UPDATE);
+
+  /** On a table, this is PostgreSQL's ACCESS EXCLUSIVE. */
   public static final int EXCLUSIVE = of(LockMode.EXCLUSIVE);
-  static final int INTENT_WRITE = EXCLUSIVE << 1;
+
+  /** On a table, this is PostgreSQL's SHARE. */
+  public static final int FAIR_SHARE = of(LockMode.FAIR_SHARE);
+
+  /** PostgreSQL's ROW EXCLUSIVE. */
+  public static final int INTENT_WRITE = FAIR_SHARE << 1;
+
+  public static final int ACCESS_SHARE = FAIR_SHARE << 2;
+  public static final int ROW_SHARE = FAIR_SHARE << 3;
+  public static final int SHARE_UPDATE_EXCLUSIVE = FAIR_SHARE << 4;
+  public static final int SHARE_ROW_EXCLUSIVE = FAIR_SHARE << 5;
+  public static final int ROW_ACCESS_EXCLUSIVE = FAIR_SHARE << 6;
+
+  /** Marks an {@link #EXCLUSIVE} holder that had first updated the row under {@link #UPDATE}. */
+  static final int AFTER_UPDATE = FAIR_SHARE << 7;
+
+  /** The name of each bit, lowest first. */
+  private static final List<String> NAMES =
+      List.of(
+          "KEY_SHARE",
+          "SHARE",
+          "UPDATE",
+          "EXCLUSIVE",
+          "SHARE",
+          "INTENT_WRITE",
+          "ACCESS_SHARE",
+          "ROW_SHARE",
+          "SHARE_UPDATE_EXCLUSIVE",
+          "SHARE_ROW_EXCLUSIVE",
+          "ROW_ACCESS_EXCLUSIVE");
+
+  /** For each bit, the modes that conflict with it. */
+  private static final int[] CONFLICTS = new int[Integer.SIZE];
+
+  static {
+    int writeModes = INTENT_WRITE | SHARE_UPDATE_EXCLUSIVE | SHARE_ROW_EXCLUSIVE;
+    addConflicts(EXCLUSIVE, AFTER_UPDATE - 1);
+    addConflicts(UPDATE, SHARE | UPDATE);
+    addConflicts(FAIR_SHARE, writeModes);
+    addConflicts(SHARE_UPDATE_EXCLUSIVE, SHARE_UPDATE_EXCLUSIVE);
+    addConflicts(SHARE_ROW_EXCLUSIVE, writeModes);
+    addConflicts(ROW_ACCESS_EXCLUSIVE, writeModes | ROW_SHARE | FAIR_SHARE | ROW_ACCESS_EXCLUSIVE);
+  }
 
   private LockModes() {}
 
@@ -19,11 +64,11 @@ public final class LockModes {
 
   /** Returns the modes that conflict with at least one of {@code modes}. */
   static int getConflicts(int modes) {
-    int conflicts = modes == 0 ? 0 : EXCLUSIVE;
-    conflicts |= (modes & SHARE) == 0 ? 0 : UPDATE | INTENT_WRITE;
-    conflicts |= (modes & UPDATE) == 0 ? 0 : SHARE | UPDATE;
-    conflicts |= (modes & INTENT_WRITE) == 0 ? 0 : SHARE;
-    return (modes & EXCLUSIVE) == 0 ? conflicts : -1;
+    int conflicts = 0;
+    for (int remaining = modes; remaining != 0; remaining &= remaining - 1) {
+      conflicts |= CONFLICTS[Integer.numberOfTrailingZeros(remaining)];
+    }
+    return conflicts;
   }
 
   static boolean conflict(int leftModes, int rightModes) {
@@ -35,13 +80,28 @@ public final class LockModes {
     return (getConflicts(mode) & ~getConflicts(heldModes)) == 0;
   }
 
+  /**
+   * Returns whether a request for {@code mode} queues behind the conflicting requests that wait. As
+   * in PostgreSQL, a row lock does not: only a holder blocks it.
+   */
+  static boolean isFair(int mode) {
+    return mode >= EXCLUSIVE;
+  }
+
   static String describe(int modes) {
     StringJoiner names = new StringJoiner(", ");
-    for (LockMode mode : LockMode.values()) {
-      if ((modes & of(mode)) != 0) {
-        names.add(mode.name());
+    for (int bit = 0; bit < NAMES.size(); bit++) {
+      if ((modes & 1 << bit) != 0) {
+        names.add(NAMES.get(bit));
       }
     }
-    return ((modes & INTENT_WRITE) == 0 ? names : names.add("INTENT_WRITE")).toString();
+    return names.toString();
+  }
+
+  private static void addConflicts(int mode, int conflictingModes) {
+    CONFLICTS[Integer.numberOfTrailingZeros(mode)] |= conflictingModes;
+    for (int remaining = conflictingModes; remaining != 0; remaining &= remaining - 1) {
+      CONFLICTS[Integer.numberOfTrailingZeros(remaining)] |= mode;
+    }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +23,17 @@ import org.jspecify.annotations.Nullable;
  * others into the lock table, where they are waited for, and checked for deadlocks, like any other.
  */
 public final class LockOwner {
-  private static final int ENTRY_OVERHEAD_BYTES = 160;
+  public final HeldLocks held;
 
   final long transactionId;
 
   private final LockTable<?> table;
   private final StatementControl control;
   private final MemoryAccount memory;
-  private final List<Lock> entries = new ArrayList<>();
+
   private long timeoutMillis;
   private boolean hasRequestedStrongTableLock;
+  private boolean hasWaitedForTable;
 
   /** The request being waited for, which is also that of {@link #group}. */
   private Lock.@Nullable Request request;
@@ -66,6 +66,7 @@ public final class LockOwner {
     this.table = table;
     this.control = control;
     this.memory = memory;
+    held = new HeldLocks(this, table, memory);
   }
 
   public void setTimeout(long timeoutMillis) {
@@ -106,12 +107,19 @@ public final class LockOwner {
     }
   }
 
+  /** Returns false if the lock needs a wait, except for one that {@link Lock#alwaysWaits}. */
   public boolean tryAcquire(Key key, int mode) {
-    return request(key, mode, false) != null;
+    while (request(key, mode, false) == null) {
+      if (request == null) {
+        return false;
+      }
+      waitForGrant();
+    }
+    return true;
   }
 
   /** Returns the entry if the lock is granted at once, and otherwise null. */
-  private @Nullable Lock request(Key key, int mode, boolean enqueue) {
+  private @Nullable Lock request(Key key, int mode, boolean mayWait) {
     memory.check();
     while (true) {
       Lock entry = table.findOrCreate(key);
@@ -119,9 +127,11 @@ public final class LockOwner {
         if (entry.removed) {
           continue;
         }
-        boolean isNew = entry.getHeldModes(this) == 0;
+        int heldModes = entry.getHeldModes(this);
         boolean granted = entry.tryGrant(this, mode);
-        if (!granted && enqueue) {
+        boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
+        if (waits) {
+          hasWaitedForTable |= mode == LockModes.INTENT_WRITE;
           if (waitNumber == Long.MAX_VALUE) {
             inheritWaitNumber(table.allocateWaitNumber());
           }
@@ -130,9 +140,8 @@ public final class LockOwner {
           request = queued;
           group.request = queued;
         }
-        if (isNew && (granted || enqueue)) {
-          entries.add(entry);
-          memory.add(getHeapSize(key));
+        if (granted || waits) {
+          held.addRequest(entry, heldModes, mode);
         }
         return granted ? entry : null;
       }
@@ -190,6 +199,18 @@ public final class LockOwner {
     return true;
   }
 
+  /** Returns whether an intent lock was waited for since the last call. */
+  public boolean pollTableWait() {
+    boolean hasWaited = hasWaitedForTable;
+    hasWaitedForTable = false;
+    return hasWaited;
+  }
+
+  /** Takes a table lock in a {@code mode} that is compatible with intent locks. */
+  public void lockTableWeakly(long tableId, int mode) {
+    acquire(getTableKey(tableId), mode);
+  }
+
   public void lockTableStrongly(long tableId, int mode) {
     if (!hasRequestedStrongTableLock) {
       hasRequestedStrongTableLock = true;
@@ -199,34 +220,10 @@ public final class LockOwner {
     acquire(getTableKey(tableId), mode);
   }
 
-  public int getLockCount() {
-    return entries.size();
-  }
-
-  /** Releases the row locks first taken at or after {@code firstIndex}. Table locks are kept. */
-  public void releaseRowLocksFrom(int firstIndex, Consumer<Key> onReleased) {
-    List<Lock> later = entries.subList(firstIndex, entries.size());
-    List<Lock> kept = new ArrayList<>();
-    for (Lock entry : later) {
-      if (ReservedKeys.isReserved(entry.key.bytes)) {
-        kept.add(entry);
-      } else {
-        onReleased.accept(entry.key);
-        table.release(entry, this);
-        memory.add(-getHeapSize(entry.key));
-      }
-    }
-    later.clear();
-    entries.addAll(kept);
-  }
-
   public void releaseAll() {
     isReleased = true;
     cancelRequest();
-    for (Lock entry : entries) {
-      table.release(entry, this);
-    }
-    entries.clear();
+    held.releaseAll();
     List<Lock> moved;
     synchronized (this) {
       writtenTableCount = 0;
@@ -267,10 +264,6 @@ public final class LockOwner {
       }
     }
     return false;
-  }
-
-  private static int getHeapSize(Key key) {
-    return ENTRY_OVERHEAD_BYTES + key.bytes.length;
   }
 
   private static Key getTableKey(long tableId) {

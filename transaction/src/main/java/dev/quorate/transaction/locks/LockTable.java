@@ -71,9 +71,14 @@ public abstract class LockTable<E extends Lock> {
   }
 
   void release(Lock entry, LockOwner owner) {
+    downgrade(entry, owner, 0);
+  }
+
+  /** Leaves {@code owner} with at most {@code keptModes} of {@code entry}. */
+  void downgrade(Lock entry, LockOwner owner, int keptModes) {
     List<Lock.Request> granted;
     synchronized (entry) {
-      entry.removeHolder(owner);
+      entry.retainModes(owner, keptModes);
       granted = entry.grantWaiters();
       removeIfUnused(entry);
     }

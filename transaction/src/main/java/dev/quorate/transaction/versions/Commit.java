@@ -61,6 +61,11 @@ public final class Commit {
     this.transactionId = transactionId;
   }
 
+  /** Returns whether the commit has its position in the history. */
+  boolean isLinked() {
+    return sequence != UNASSIGNED;
+  }
+
   boolean isDurable() {
     return durability.state() == Future.State.SUCCESS;
   }

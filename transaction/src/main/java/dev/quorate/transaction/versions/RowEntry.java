@@ -31,6 +31,12 @@ public final class RowEntry extends Lock {
     return newest != null;
   }
 
+  @Override
+  public boolean hasUncommittedWrite() {
+    Version version = newest;
+    return version != null && !version.commit.isLinked();
+  }
+
   @SuppressWarnings("ReferenceEquality") // UNKNOWN differs from an empty value only by identity.
   static boolean isUnknown(byte @Nullable [] value) {
     return value == UNKNOWN;

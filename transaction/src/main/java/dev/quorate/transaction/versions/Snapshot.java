@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The snapshot only moves forward, and only when every recorded read gives the same result at
  * the new position. So the transaction always behaves as if it had run entirely at its current
  * position, and a commit is the last such move.
+ *
+ * <p>At READ COMMITTED, each statement has a position of its own, which a locked read does not
+ * move.
  */
 public final class Snapshot {
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
@@ -102,8 +105,9 @@ public final class Snapshot {
     dependOn(position);
   }
 
-  public void startAttempt(boolean hasOpenCursor) {
-    if (isolation == Isolation.READ_COMMITTED) {
+  /** With {@code isResumed}, the statement's previous attempt only had to wait. */
+  public void startAttempt(boolean hasOpenCursor, boolean isResumed) {
+    if (isolation == Isolation.READ_COMMITTED && (stale || !isResumed)) {
       position = history.getLast();
       mayCatchUp = true;
     }
@@ -144,11 +148,22 @@ public final class Snapshot {
     }
   }
 
+  public void advanceIfReadCommitted() {
+    if (isolation == Isolation.READ_COMMITTED) {
+      advance();
+    }
+  }
+
+  /** Makes the running attempt stale, at the newest commit. */
+  public void markStale() {
+    stale = true;
+    advance();
+  }
+
   /** Makes the running attempt stale, at the newest commit, unless it has the newest schema. */
   public void advanceIfSchemaChanged() {
     if (history.getLast().schemaVersion != attemptSchemaVersion) {
-      advance();
-      stale = true;
+      markStale();
     }
   }
 
@@ -165,12 +180,16 @@ public final class Snapshot {
   }
 
   /**
-   * Returns the newest committed value of a locked entry, and advances to include it.
+   * Returns the newest committed value of a locked entry. At SERIALIZABLE, it advances to include
+   * it.
    *
    * @param readValue what the attempt has read there, or {@link RowEntry#UNKNOWN}
    */
   public byte @Nullable [] getNewest(
       RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
+    if (isolation == Isolation.READ_COMMITTED) {
+      return peekNewest(entry.key.bytes, entry, readValue, revealedMask);
+    }
     while (true) {
       Version version = findCommitted(entry, history.getLast());
       if (version != null && version.commit.sequence > position.sequence) {
@@ -185,15 +204,57 @@ public final class Snapshot {
         continue;
       }
       dependOnChanges(version, revealedMask, null);
-      if (RowEntry.isUnknown(value)) {
-        // With no version in the chain, the key is unchanged since the view.
-        boolean isCurrent =
-            !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
-        value = isCurrent ? readValue : readStored(entry.key.bytes);
-        entry.offerBaseValue(value);
-      }
+      return RowEntry.isUnknown(value) ? readUnchanged(entry.key.bytes, entry, readValue) : value;
+    }
+  }
+
+  /** Is {@link #getNewest} that leaves the position where it is, and needs no lock. */
+  public byte @Nullable [] peekNewest(
+      byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
+    Version version = entry == null ? null : findCommitted(entry, history.getLast());
+    if (version != null) {
+      dependOnChanges(version, revealedMask, null);
+      return version.value();
+    }
+    byte[] value = entry == null ? RowEntry.UNKNOWN : entry.getBaseValue();
+    if (!RowEntry.isUnknown(value)) {
       return value;
     }
+    if (view.frozenCommits == null) {
+      return readUnchanged(key, entry, readValue);
+    }
+    try (View newest = history.acquireView()) {
+      return newest.rows.get(key, control);
+    }
+  }
+
+  /**
+   * Returns whether the row that the position has under a locked entry was deleted since, even if
+   * its key is in use again. If the row may only have moved to another key, the attempt becomes
+   * stale, so that its rerun finds the row there.
+   */
+  public boolean checkRemoval(RowEntry entry, boolean isKeyAbsent) {
+    Version firstDeletion = null;
+    for (Version version = findCommitted(entry, history.getLast());
+        version != null && version.commit.sequence > position.sequence;
+        version = version.older) {
+      if (version.value() == null) {
+        firstDeletion = version;
+      }
+    }
+    if (firstDeletion == null
+        ? isKeyAbsent && !history.isCompleteAfter(position)
+        : firstDeletion.isMove) {
+      markStale();
+    }
+    return firstDeletion != null || isKeyAbsent;
+  }
+
+  /** Returns a snapshot at the newest commit, which the caller must close. */
+  public Snapshot openNewest() {
+    Snapshot newest = new Snapshot(history, rows, isolation, control);
+    newest.requireView(0);
+    return newest;
   }
 
   /** Implements {@code KeyWriter.dependOnPendingChanges} for the transaction of {@code writes}. */
@@ -293,6 +354,17 @@ public final class Snapshot {
     return new TransactionException(
         Reason.SERIALIZATION_FAILURE,
         "could not serialize access: a concurrent transaction changed data that this one has read");
+  }
+
+  /** Reads a key that has no version in its chain, and so is unchanged since the view. */
+  private byte @Nullable [] readUnchanged(
+      byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue) {
+    boolean isCurrent = !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
+    byte[] value = isCurrent ? readValue : readStored(key);
+    if (entry != null) {
+      entry.offerBaseValue(value);
+    }
+    return value;
   }
 
   private byte @Nullable [] readStored(byte[] key) {

@@ -23,6 +23,9 @@ public final class Version implements Change {
   private final byte[] key;
   private final byte @Nullable [] value;
 
+  /** Whether this deletion gave the row another key. It is set before the commit. */
+  boolean isMove;
+
   /** Written under the entry's monitor, and read without it. */
   volatile @Nullable Version older;
 

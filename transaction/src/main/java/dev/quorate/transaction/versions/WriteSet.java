@@ -81,6 +81,11 @@ public final class WriteSet {
     add(entry.push(commit, changedMask, value));
   }
 
+  /** Marks the last change, a deletion, as that of a row whose key changes. */
+  public void markLastAsMove() {
+    ((Version) changes.getLast()).isMove = true;
+  }
+
   public void add(Change change) {
     changes.add(change);
     memory.add(getHeapSize(change));

@@ -8,6 +8,7 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException.Reason;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -45,8 +46,8 @@ class LockingTest extends TransactionFixture {
   @Test
   void hasConflictsOfPostgresql() {
     String[] expected = {"...X", "..XX", ".XXX", "XXXX"};
-    for (LockMode held : LockMode.values()) {
-      for (LockMode requested : LockMode.values()) {
+    for (LockMode held : EnumSet.range(LockMode.KEY_SHARE, LockMode.EXCLUSIVE)) {
+      for (LockMode requested : EnumSet.range(LockMode.KEY_SHARE, LockMode.EXCLUSIVE)) {
         Transaction holder = begin();
         Transaction other = begin();
         lock(holder, 1, held);

@@ -1,0 +1,68 @@
+package dev.quorate.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations whose handling of a concurrent change depends on the isolation level. The defaults
+ * are those of SERIALIZABLE, where the snapshot advances to every locked version. At READ
+ * COMMITTED, a statement keeps its snapshot, and only these operations and locked reads see past
+ * it.
+ */
+public interface ConflictOperations extends KeyReader, KeyWriter, StatementOperations {
+  /**
+   * Is {@link #lockAndReread} for the target of a statement, rather than for a constraint. At READ
+   * COMMITTED, it follows the row and not the key: it returns null and keeps no lock if the row was
+   * deleted, and it reruns the statement if the row has moved to another key.
+   */
+  default byte @Nullable [] lockTarget(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    return lockAndReread(key, snapshotValue, mode, revealedMask);
+  }
+
+  /**
+   * Is {@link #lockTarget} for a key that the statement has not read. At READ COMMITTED, a key that
+   * the snapshot lacks is neither locked nor waited for.
+   */
+  default byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    return getForUpdate(key, mode, revealedMask);
+  }
+
+  /**
+   * Locks {@code key} for an insertion and returns null, or returns the value that it has. At READ
+   * COMMITTED, an existing key waits only for its writer, and does not stay locked.
+   */
+  default byte @Nullable [] lockIfAbsent(byte[] key) {
+    return getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE);
+  }
+
+  /**
+   * Returns the value of {@code key} that an insertion would conflict with, without a lock or a
+   * wait. After null, only {@link #lockIfAbsent} can tell whether the key exists.
+   */
+  default byte @Nullable [] findConflictingValue(byte[] key) {
+    return get(key, ColumnMasks.NONE);
+  }
+
+  /** Is {@link #delete} for a row that is about to be written under another key. */
+  default void deleteForMove(byte[] key) {
+    delete(key);
+  }
+
+  /** Is {@link #refreshSnapshot}, except that a READ COMMITTED statement keeps its snapshot. */
+  default void refreshSerializableSnapshot() {
+    refreshSnapshot();
+  }
+
+  /**
+   * Scans [{@code from}, {@code to}) at the newest commit, for a constraint that holds a lock. Call
+   * {@link #refreshSerializableSnapshot} between the lock and the scans.
+   */
+  default KeyCursor scanForConstraint(byte[] from, byte[] to) {
+    return scanWithoutValidation(from, to, false);
+  }
+
+  /** Reruns the statement at the newest commit, because a row that it has locked has changed. */
+  default void requestRerun() {
+    refreshSnapshot();
+  }
+}

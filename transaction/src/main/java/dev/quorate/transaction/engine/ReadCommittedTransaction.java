@@ -1,0 +1,85 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.Snapshot;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-write transaction whose statements keep their snapshots across row lock waits, as in
+ * PostgreSQL. See journal/read-committed.md.
+ */
+final class ReadCommittedTransaction extends ReadWriteTransaction {
+  ReadCommittedTransaction(Coordinator coordinator, long id, LockGroup lockGroup) {
+    super(coordinator, id, Isolation.READ_COMMITTED, lockGroup);
+  }
+
+  @Override
+  public byte @Nullable [] lockTarget(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    byte[] value = lockAndReread(key, snapshotValue, mode, revealedMask);
+    RowEntry entry = Objects.requireNonNull(findEntry(key), "a locked key has an entry");
+    if (writes.hasWritten(entry) || !statements.getSnapshot().checkRemoval(entry, value == null)) {
+      return value;
+    }
+    locks.held.discardLastRequest();
+    return null;
+  }
+
+  @Override
+  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    byte[] value = get(key, ColumnMasks.NONE);
+    return value == null ? null : lockTarget(key, value, mode, revealedMask);
+  }
+
+  @Override
+  public byte @Nullable [] lockIfAbsent(byte[] key) {
+    // A key with no entry has no lock to wait for, and is read only once.
+    byte[] value = findEntry(key) == null ? null : findConflictingValue(key);
+    if (value == null) {
+      value = getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE);
+      if (value != null) {
+        locks.held.discardLastRequest();
+      }
+    }
+    return value;
+  }
+
+  @Override
+  public byte @Nullable [] findConflictingValue(byte[] key) {
+    Snapshot current = statements.startOperation();
+    RowEntry entry = findEntry(key);
+    return entry != null && entry.hasUncommittedWrite()
+        ? null
+        : current.peekNewest(key, entry, RowEntry.UNKNOWN, ColumnMasks.NONE);
+  }
+
+  @Override
+  public void refreshSerializableSnapshot() {
+    // A constraint scans a snapshot of its own.
+  }
+
+  @Override
+  public KeyCursor scanForConstraint(byte[] from, byte[] to) {
+    Snapshot current = statements.startOperation();
+    Snapshot newest = current.openNewest();
+    try {
+      KeyCursor cursor = openCursor(newest, from, to, false, null, cursors);
+      Optional.ofNullable(newest.getDependency()).ifPresent(current::dependOn);
+      return cursor;
+    } finally {
+      newest.close();
+    }
+  }
+
+  private @Nullable RowEntry findEntry(byte[] key) {
+    return coordinator.rows.find(new Key(key));
+  }
+}

@@ -51,6 +51,29 @@ is for the server to report the ID as a ParameterStatus with the first write's r
 An autocommit write has no moment at which the client could learn an ID. Reporting 08007 would be
 honest but useless, so the wrapper gives such a write an explicit transaction: three round trips for one.
 
+## State across a failure
+
+Under HikariCP, inserts reported success and were never stored. The pool resets a returned connection with a series of
+setters, and evicts it only after an error of class 08. The wrapper's `setAutoCommit(true)` threw 40001, so the next
+borrower got manual commit mode.
+
+| Option | Result |
+|---|---|
+| Change the mode even if the commit fails | The pool still skips the later setters, so the schema and isolation level leak instead |
+| Report 08006 | The documented retry loop stops retrying |
+| Setters move to the next node; a failed implicit commit closes the connection, and chains 08003 to its error | Chosen |
+
+`setSchema` is a `SET`, which a rollback undoes, but the wrapper replayed it after a reconnection. It now counts only
+once its transaction has committed.
+
+## Blocked writes
+
+`socketTimeout` covers reads, so a batch larger than the socket buffers waited as long as its node was paused. A plain
+write deadline is wrong: a live node stops reading while a statement waits for a lock. Its keepalive messages still
+arrive, so a monitor thread closes the socket only if nothing was written and the count of unread bytes did not change.
+A socket schedules at most one check each 100 ms. Non-blocking channels would need no thread, but a selector for each
+connection costs two more file descriptors; that was not built.
+
 ## What it does not do
 
 - **Resend statements.** A stream parameter is consumed, and a reused `Timestamp` in a batch has changed

@@ -84,11 +84,15 @@ public abstract class ConnectionOptions {
     } catch (SQLException e) {
       String hint =
           password == null
-              ? " Set QUORATE_PASSWORD or QUORATE_PASSWORD_FILE."
-              : " With QUORATE_PASSWORD, the node must offer TLS and ask for that password.";
+              ? "; if the node needs a password, set QUORATE_PASSWORD or QUORATE_PASSWORD_FILE"
+              : "; with QUORATE_PASSWORD set, the node must offer TLS and ask for the password";
       boolean isRejected = PSQLState.CONNECTION_REJECTED.getState().equals(e.getSQLState());
       throw new SQLException(
-          "no SQL session on " + addresses + ": " + e.getMessage() + (isRejected ? hint : ""),
+          "no SQL session on "
+              + addresses
+              + ": "
+              + String.valueOf(e.getMessage()).replaceFirst("\\.$", "")
+              + (isRejected ? hint : ""),
           e.getSQLState(),
           e);
     }

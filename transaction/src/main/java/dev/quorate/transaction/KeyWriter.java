@@ -35,6 +35,24 @@ public interface KeyWriter {
   boolean tryLock(byte[] key, LockMode mode);
 
   /**
+   * Records that the statement seeks rows in [{@code from}, {@code to}) with SKIP LOCKED. What it
+   * returns is locked, so only an <em>addition</em> can change its result: a change to {@code
+   * columnMask} whose new row satisfies {@code isAddition}.
+   *
+   * <p>The snapshot never moves past an addition. A commit may, which orders the transaction before
+   * the one that added the row, unless that order would close a cycle with another writer.
+   *
+   * @param isAddition is not called until the statement or substatement ends, unless it runs long
+   */
+  void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition);
+
+  /**
+   * Returns whether a commit after the snapshot deleted the locked {@code key}, or left a row that
+   * fails {@code predicate}. SKIP LOCKED skips such a row without moving the snapshot.
+   */
+  boolean isRemovedAfterSnapshot(byte[] key, RowPredicate predicate);
+
+  /**
    * Writes {@code key} under an {@link LockMode#UPDATE} lock, which it takes if needed.
    *
    * @param changedMask the changed columns; {@link ColumnMasks#ALL} for a new key

@@ -9,12 +9,20 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locks the current row of one table for each input row, and decodes its newest version. Rows that
  * were deleted meanwhile, or that the statement has written, are skipped.
+ *
+ * @param skipping how SKIP LOCKED is validated, if the scan of the table is not
  */
-public record LockRows(Operator input, Lock lock, TableReader reader, Recheck recheck)
+public record LockRows(
+    Operator input,
+    Lock lock,
+    TableReader reader,
+    Recheck recheck,
+    SkippingScan.@Nullable Plan skipping)
     implements Operator {
   /** See {@link Transaction#getForUpdate} for {@code revealedMask}. */
   public record Lock(
@@ -36,17 +44,44 @@ public record LockRows(Operator input, Lock lock, TableReader reader, Recheck re
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     context.getTransaction().lockTable(lock.tableOid, TableLockMode.WRITE);
+    SkippingScan scan = skipping == null ? null : SkippingScan.start(skipping, context);
     return new PipelineCursor(input.open(frame, context)) {
       @Override
       public boolean next() {
         while (source.next()) {
-          if (lockRow(frame, context)) {
+          if (scan == null ? lockRow(frame, context) : lockOrSkipRow(scan, frame, context)) {
             return true;
           }
         }
+        if (scan != null) {
+          scan.markExhausted();
+        }
         return false;
       }
+
+      @Override
+      public void close() {
+        if (scan != null) {
+          scan.markClosed();
+        }
+        super.close();
+      }
     };
+  }
+
+  private boolean lockOrSkipRow(SkippingScan scan, Object[] frame, QueryContext context) {
+    Transaction transaction = context.getTransaction();
+    byte[] key = (byte[]) frame[reader.keySlot()];
+    byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
+    if (!transaction.tryLock(key, lock.mode)
+        || transaction.isRemovedAfterSnapshot(key, scan::mayPassFilter)
+        || !lockRow(frame, context)) {
+      scan.addSkippedRow(key);
+      return false;
+    }
+    scan.addReturnedRow(
+        key, scannedValue, !Arrays.equals(scannedValue, (byte[]) frame[reader.getValueSlot()]));
+    return true;
   }
 
   private boolean lockRow(Object[] frame, QueryContext context) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secondaryIndex null if the spans are of the table itself
  * @param validationFilter the part of {@code filter} that can be evaluated after the statement
- * @param isValidated false for SKIP LOCKED, whose result a commit does not validate
+ * @param isValidated false for SKIP LOCKED, which a {@link SkippingScan} validates instead
  * @param partitionSlot where a {@link Gather} leaves the spans to read in place of those of {@code
  *     bounds}, or {@link Slot#NO_INDEX}
  */

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.PointLookup;
+import dev.quorate.sql.executor.SkippingScan;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -41,7 +42,11 @@ final class LockPlanner {
     BitSet inputSlots = SlotSets.unite(request.requiredSlots(), conditionSlots);
     inputSlots.clear(table.getFirstSlot(), table.getKeySlot());
     inputSlots.set(table.getKeySlot(), table.getValueSlot() + 1);
-    if (rowLock.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED) {
+    SkippingScan.Plan skipping =
+        rowLock.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED
+            ? SkippingScanPlanner.plan(node, conditions, request.order())
+            : null;
+    if (skipping != null) {
       planner.access.skipValidation(table);
     }
     Request inputRequest = request.withRequiredSlots(inputSlots);
@@ -69,7 +74,8 @@ final class LockPlanner {
       return input.extend(lookup.withLock(lock, reader), 1);
     }
     return input.extend(
-        new LockRows(input.operator(), lock, reader, createRecheck(table, conditions, fixedSlots)),
+        new LockRows(
+            input.operator(), lock, reader, createRecheck(table, conditions, fixedSlots), skipping),
         1);
   }
 

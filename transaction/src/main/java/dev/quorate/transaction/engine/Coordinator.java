@@ -264,12 +264,12 @@ public final class Coordinator implements AutoCloseable {
       long sizeBytes) {
     checkOpen();
     // The first pass leaves only the few commits that arrive meanwhile to the pass under the mutex.
-    validate(snapshot);
+    validate(snapshot, commit);
     synchronized (commitMutex) {
       if (fencedIds.contains(commit.transactionId)) {
         throw TransactionException.createTermEnded();
       }
-      validate(snapshot);
+      validate(snapshot, commit);
       append(commit, changesSchema, payload, sizeBytes);
     }
   }
@@ -323,8 +323,8 @@ public final class Coordinator implements AutoCloseable {
         });
   }
 
-  private void validate(@Nullable Snapshot snapshot) {
-    if (snapshot != null && !snapshot.tryAdvanceTo(history.getLast())) {
+  private void validate(@Nullable Snapshot snapshot, Commit commit) {
+    if (snapshot != null && !snapshot.tryCommitAfter(history.getLast(), commit)) {
       throw Snapshot.createSerializationFailure();
     }
   }

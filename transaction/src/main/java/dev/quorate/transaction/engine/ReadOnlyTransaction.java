@@ -280,6 +280,16 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public boolean isRemovedAfterSnapshot(byte[] key, RowPredicate predicate) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void put(byte[] key, byte[] value, long changedMask) {
     throw refuseWrite();
   }

@@ -221,6 +221,8 @@ sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedT
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
       current.recordKey(entry.key, revealedMask);
+    } else {
+      current.recordLockedKey(entry.key, revealedMask);
     }
     return value;
   }
@@ -235,6 +237,16 @@ sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedT
   public boolean tryLock(byte[] key, LockMode mode) {
     statements.startOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));
+  }
+
+  @Override
+  public void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition) {
+    statements.startOperation().recordSkippingScan(new RangeRead(from, to, columnMask, isAddition));
+  }
+
+  @Override
+  public boolean isRemovedAfterSnapshot(byte[] key, RowPredicate predicate) {
+    return statements.getSnapshot().isRemovedSince(key, predicate);
   }
 
   @Override

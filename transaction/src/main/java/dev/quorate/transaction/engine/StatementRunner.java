@@ -93,6 +93,7 @@ final class StatementRunner {
         startAttempt();
         T result = attempt.get();
         cursors.endAttempt();
+        getSnapshot().finishSkippingScans();
         checkNotStale();
         logStatement();
         endStatement();
@@ -253,6 +254,7 @@ final class StatementRunner {
 
   int startSubstatement() {
     control.countWork(1);
+    getSnapshot().finishSkippingScans();
     checkNotStale();
     if (isolation == Isolation.READ_COMMITTED) {
       getSnapshot().endAttempt(true);

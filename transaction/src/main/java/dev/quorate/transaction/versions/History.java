@@ -125,7 +125,9 @@ public final class History {
     commit.schemaVersion = changesSchema ? commit.transactionId : previous.schemaVersion;
     commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
     commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
-    commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
+    ReadSet reads = commit.reads;
+    commit.cumulativeBytes =
+        previous.cumulativeBytes + sizeBytes + (reads == null ? 0 : reads.estimateBytes());
     commit.sequence = previous.sequence + 1;
     previous.next = commit;
     last = commit;

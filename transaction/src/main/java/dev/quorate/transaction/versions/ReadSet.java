@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot reads of a statement, or of a transaction's finished statements. Its size is
@@ -17,11 +19,19 @@ final class ReadSet {
   private static final int MAX_KEY_READS = 16_384;
   private static final int MAX_RANGE_READS = 1_024;
 
+  private static final int READ_OVERHEAD_BYTES = 100;
+
   private record KeyRead(Key key, long columnMask) {}
 
   private final List<KeyRead> keyReads = new ArrayList<>();
   private final List<RangeRead> rangeReads = new ArrayList<>();
   private final List<Long> tableIds = new ArrayList<>();
+  private final List<RangeRead> skippingScans = new ArrayList<>();
+
+  /** Reads that a lock keeps valid. Only {@link #isOverwrittenBy} considers them. */
+  private final List<KeyRead> lockedReads = new ArrayList<>();
+
+  private boolean hasUnlistedLockedReads;
   private int maxRangeReads = MAX_RANGE_READS;
 
   boolean isEmpty() {
@@ -38,6 +48,32 @@ final class ReadSet {
     rangeReads.add(read);
   }
 
+  void addLockedKey(Key key, long columnMask) {
+    if (lockedReads.size() < MAX_KEY_READS) {
+      lockedReads.add(new KeyRead(key, columnMask));
+    } else {
+      hasUnlistedLockedReads = true;
+    }
+  }
+
+  /** Past the limit, {@code scan} is validated as an ordinary read. */
+  void addSkippingScan(RangeRead scan) {
+    if (skippingScans.size() < MAX_RANGE_READS) {
+      skippingScans.add(scan);
+    } else {
+      addRange(scan);
+    }
+  }
+
+  List<RangeRead> getSkippingScans() {
+    return skippingScans;
+  }
+
+  long estimateBytes() {
+    return (long) READ_OVERHEAD_BYTES
+        * (keyReads.size() + rangeReads.size() + skippingScans.size());
+  }
+
   /** Returns false if {@code tableId} was already recorded. */
   boolean addTable(Long tableId) {
     return !tableIds.contains(tableId) && tableIds.add(tableId);
@@ -47,6 +83,17 @@ final class ReadSet {
     keyReads.addAll(other.keyReads);
     rangeReads.addAll(other.rangeReads);
     other.tableIds.forEach(this::addTable);
+    for (int index = 0; index < other.skippingScans.size(); index++) {
+      addSkippingScan(other.skippingScans.get(index));
+    }
+    hasUnlistedLockedReads |=
+        other.hasUnlistedLockedReads
+            || lockedReads.size() + other.lockedReads.size() > MAX_KEY_READS;
+    if (!hasUnlistedLockedReads) {
+      for (int index = 0; index < other.lockedReads.size(); index++) {
+        lockedReads.add(other.lockedReads.get(index));
+      }
+    }
     mergeIfTooLarge();
   }
 
@@ -54,6 +101,9 @@ final class ReadSet {
     keyReads.clear();
     rangeReads.clear();
     tableIds.clear();
+    skippingScans.clear();
+    lockedReads.clear();
+    hasUnlistedLockedReads = false;
   }
 
   /**
@@ -61,6 +111,32 @@ final class ReadSet {
    * to}. It returns false if the history between them is gone.
    */
   boolean holdsBetween(Commit from, Commit to, RowTable rows, History history) {
+    return holdsExceptSkippingScans(from, to, rows, history)
+        && SkippingScans.holdBetween(skippingScans, from, to, history);
+  }
+
+  /** Returns whether {@code writer}, which is about to commit, changes what was read. */
+  boolean isOverwrittenBy(Commit writer, RowTable rows) {
+    List<Version> scratch = new ArrayList<>();
+    return hasUnlistedLockedReads
+        || Stream.concat(keyReads.stream(), lockedReads.stream())
+            .anyMatch(read -> isChangedBy(rows.find(read.key()), read.columnMask(), writer))
+        || rangeReads.stream().anyMatch(read -> read.conflictsWith(writer, scratch))
+        || skippingScans.stream().anyMatch(scan -> scan.gainsRowFrom(writer, scratch));
+  }
+
+  private static boolean isChangedBy(@Nullable RowEntry entry, long columnMask, Commit writer) {
+    for (Version version = entry == null ? null : entry.newest;
+        version != null && version.commit.equals(writer);
+        version = version.older) {
+      if (version.conflictsWith(columnMask)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean holdsExceptSkippingScans(Commit from, Commit to, RowTable rows, History history) {
     if (from.sequence == to.sequence || isEmpty()) {
       return true;
     }

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * move.
  */
 public final class Snapshot {
+  /** A SKIP LOCKED scan whose predicate is not final, and the position at which it began. */
+  private record OpenScan(RangeRead read, Commit start) {}
+
+  private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
 
   /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
@@ -41,6 +45,7 @@ public final class Snapshot {
   private final StatementControl control;
   private final ReadSet earlierReads = new ReadSet();
   private final ReadSet attemptReads = new ReadSet();
+  private final List<OpenScan> openScans = new ArrayList<>();
 
   private View view;
   private Commit position;
@@ -122,8 +127,10 @@ public final class Snapshot {
   /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
   public void endAttempt(boolean reported) {
     if (reported && isolation == Isolation.SERIALIZABLE) {
+      openScans.forEach(scan -> attemptReads.addSkippingScan(scan.read()));
       earlierReads.addAll(attemptReads);
     }
+    openScans.clear();
     attemptReads.clear();
     closeLookup();
   }
@@ -140,6 +147,48 @@ public final class Snapshot {
 
   public void recordRange(RangeRead read) {
     attemptReads.addRange(read);
+  }
+
+  /** Records a read that stays valid because its key is locked. */
+  public void recordLockedKey(Key key, long columnMask) {
+    if (isolation == Isolation.SERIALIZABLE) {
+      attemptReads.addLockedKey(key, columnMask);
+    }
+  }
+
+  public void recordSkippingScan(RangeRead read) {
+    if (isolation == Isolation.SERIALIZABLE) {
+      if (openScans.size() == MAX_OPEN_SCAN_COUNT) {
+        finishSkippingScans();
+      }
+      openScans.add(new OpenScan(read, position));
+    }
+  }
+
+  /** Validates the attempt's SKIP LOCKED scans up to the position, and at every later move. */
+  public void finishSkippingScans() {
+    while (!openScans.isEmpty()) {
+      OpenScan scan = openScans.removeLast();
+      stale =
+          stale
+              || !SkippingScans.holdBetween(List.of(scan.read()), scan.start(), position, history);
+      attemptReads.addSkippingScan(scan.read());
+    }
+  }
+
+  /** Implements {@code KeyWriter.isRemovedAfterSnapshot}. */
+  public boolean isRemovedSince(byte[] key, RowPredicate predicate) {
+    RowEntry entry = rows.find(new Key(key));
+    Version version = entry == null ? null : entry.newest;
+    // The transaction's own write is uncommitted, and so is newer than the last commit.
+    if (version == null
+        || version.commit.sequence <= position.sequence
+        || version.commit.sequence > history.getLast().sequence) {
+      return false;
+    }
+    // No reply waits for the commit: its writer held the row's lock whether or not it survives.
+    byte[] value = version.value();
+    return value == null || !predicate.matches(key, value);
   }
 
   public void recordTable(long tableId) {
@@ -314,6 +363,7 @@ public final class Snapshot {
     if (!mayCatchUp || !history.isLagging(view)) {
       return;
     }
+    finishSkippingScans();
     Commit target = history.getLast();
     mayCatchUp =
         earlierReads.holdsBetween(position, target, rows, history)
@@ -336,9 +386,13 @@ public final class Snapshot {
     }
   }
 
-  /** Moves to {@code target} between statements, as a commit must; returns false on a conflict. */
-  public boolean tryAdvanceTo(Commit target) {
-    boolean holds = earlierReads.holdsBetween(position, target, rows, history);
+  /** Moves to {@code target}, which {@code commit} is to follow; returns false on a conflict. */
+  public boolean tryCommitAfter(Commit target, Commit commit) {
+    commit.reads = earlierReads;
+    boolean holds =
+        earlierReads.holdsExceptSkippingScans(position, target, rows, history)
+            && SkippingScans.allowCommit(
+                earlierReads.getSkippingScans(), commit, position, target, rows, history);
     if (holds) {
       position = target;
     }

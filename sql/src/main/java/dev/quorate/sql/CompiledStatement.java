@@ -10,7 +10,7 @@ import java.util.List;
  * A plan with what it was made for.
  *
  * @param expiryTimestamp when to plan again, because the tables may have grown since
- * @param tableOids the tables that it uses
+ * @param readIds the tables and other parts of the catalog that it uses; see {@code CatalogReads}
  * @param hasScans whether it can read many rows, so that a custom plan may be better
  * @param hasWritingView whether a view that it reads locks rows or calls a function that writes
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
@@ -21,7 +21,7 @@ record CompiledStatement(
     Settings.Environment environment,
     StatementDescription description,
     long expiryTimestamp,
-    int[] tableOids,
+    long[] readIds,
     boolean hasScans,
     boolean hasWritingView,
     boolean dependsOnConstants,

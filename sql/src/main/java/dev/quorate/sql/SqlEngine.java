@@ -230,8 +230,8 @@ public final class SqlEngine {
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
     }
-    for (int tableOid : compiled.tableOids()) {
-      transaction.lockTable(tableOid, TableLockMode.READ);
+    for (long readId : compiled.readIds()) {
+      transaction.lockTable(readId, TableLockMode.READ);
     }
     SessionSettings settingsBefore = session.getSessionSettings();
     CommandResult result = null;

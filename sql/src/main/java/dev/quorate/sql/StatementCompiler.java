@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
@@ -55,7 +56,13 @@ final class StatementCompiler {
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
     Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
-    StatementPlan plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+    StatementPlan plan;
+    try {
+      plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+    } finally {
+      // An error, such as that of a missing table, and a description are results too.
+      CatalogReads.record(context.getTransaction(), resolver.getReadIds());
+    }
     boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
     // A thousand times as long as planning took, so that planning again costs at most 0.1%.
     long lifetimeMicros =
@@ -69,7 +76,7 @@ final class StatementCompiler {
         binder.dependsOnTableSizes()
             ? context.getStatementTimestamp() + lifetimeMicros
             : Long.MAX_VALUE,
-        resolver.getUsedTableOids().stream().mapToInt(Integer::intValue).toArray(),
+        resolver.getReadIds(),
         binder.hasScans() && !(plan instanceof ExplainPlan),
         binder.getViewQueries().stream().anyMatch(engine::isWriting),
         !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),

@@ -20,4 +20,11 @@ public interface SchemaOperations {
 
   /** Gives the schema a new version and exposes the writes so far; call it after catalog writes. */
   void markSchemaChanged();
+
+  /**
+   * Makes the commit invalidate the transactions that have used {@code objectId} with {@link
+   * TableLockMode#READ}, as {@link TableLockMode#EXCLUSIVE} does, but takes no lock. The ID can
+   * stand for any part of the catalog. Call it together with {@link #markSchemaChanged}.
+   */
+  void markAltered(long objectId);
 }

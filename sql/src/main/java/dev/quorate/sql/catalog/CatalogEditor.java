@@ -31,6 +31,9 @@ public final class CatalogEditor {
   private final Map<Integer, OnCommit> onCommit;
   private Catalog permanent;
 
+  /** {@link #permanent} as of the last {@link #publish}. */
+  private Catalog published;
+
   /** {@link #permanent} with the temporary objects. */
   private Catalog catalog;
 
@@ -49,6 +52,7 @@ public final class CatalogEditor {
     this.catalog = catalog;
     this.holdsSchemaLock = holdsSchemaLock;
     permanent = catalog.getPermanent();
+    published = permanent;
     onCommit =
         new HashMap<>(
             TemporaryObjects.decode(session.getSettings().getTemporaryObjects()).onCommit());
@@ -118,8 +122,10 @@ public final class CatalogEditor {
             KeySpace.CATALOG.getPrefix(oid), CatalogCodec.encode(object), ColumnMasks.ALL);
       }
     }
-    changedOids.clear();
     if (hasPermanentChanges) {
+      CatalogReads.markChanges(transaction, published, permanent, changedOids);
+      published = permanent;
+      changedOids.clear();
       String stamp = UUID.randomUUID().toString();
       transaction.put(
           CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);

@@ -27,11 +27,18 @@ public final class NameResolver {
   private final List<Schema> pathSchemas = new ArrayList<>();
   private final List<View.Reference> viewReferences;
   private final Set<Integer> usedTableOids;
+
+  /** See {@link CatalogReads}. */
+  private final Set<Long> readIds;
+
+  /** The search path, including the schemas that do not exist. */
+  private final List<String> pathNames = new ArrayList<>();
+
   private final Map<List<String>, Relation> relationsByWrittenName = new LinkedHashMap<>();
 
   /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
   public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
-    this(catalog, role, searchPath, true, List.of(), new LinkedHashSet<>());
+    this(catalog, role, searchPath, true, List.of(), new LinkedHashSet<>(), new LinkedHashSet<>());
   }
 
   private NameResolver(
@@ -40,14 +47,17 @@ public final class NameResolver {
       List<String> searchPath,
       boolean searchesTemporarySchema,
       List<View.Reference> viewReferences,
-      Set<Integer> usedTableOids) {
+      Set<Integer> usedTableOids,
+      Set<Long> readIds) {
     this.catalog = catalog;
     this.role = role;
     this.searchesTemporarySchema = searchesTemporarySchema;
     this.viewReferences = viewReferences;
     this.usedTableOids = usedTableOids;
+    this.readIds = readIds;
     for (String name : searchPath) {
-      Schema schema = catalog.findSchema(name.equals("$user") ? role.name() : name);
+      pathNames.add(name.equals("$user") ? role.name() : name);
+      Schema schema = catalog.findSchema(pathNames.getLast());
       if (schema != null
           && !pathSchemas.contains(schema)
           && catalog.hasPrivilege(role, schema.acl(), Privilege.USAGE)) {
@@ -64,6 +74,7 @@ public final class NameResolver {
         Catalog.STORED_SEARCH_PATH,
         false,
         List.of(),
+        new LinkedHashSet<>(),
         new LinkedHashSet<>());
   }
 
@@ -71,7 +82,13 @@ public final class NameResolver {
   public NameResolver forView(View view) {
     Role owner = catalog.get(Role.class, view.acl().ownerOid());
     return new NameResolver(
-        catalog, owner, Catalog.STORED_SEARCH_PATH, false, view.references(), usedTableOids);
+        catalog,
+        owner,
+        Catalog.STORED_SEARCH_PATH,
+        false,
+        view.references(),
+        usedTableOids,
+        readIds);
   }
 
   public Catalog getCatalog() {
@@ -102,6 +119,11 @@ public final class NameResolver {
   /** Returns the OIDs of the tables resolved so far, through views too. */
   public Set<Integer> getUsedTableOids() {
     return usedTableOids;
+  }
+
+  /** Returns the {@link CatalogReads} IDs on which the lookups so far depend, through views too. */
+  public long[] getReadIds() {
+    return readIds.stream().mapToLong(Long::longValue).toArray();
   }
 
   /** Returns the relations resolved so far, but not through views, by their names as written. */
@@ -140,6 +162,7 @@ public final class NameResolver {
     View.Reference reference = findViewReference(name);
     Relation relation =
         reference == null ? lookUpRelation(name) : catalog.get(Relation.class, reference.oid());
+    recordLookup(name, relation, relation == null ? 0 : relation.schemaOid());
     if (relation != null) {
       relationsByWrittenName.put(getParts(name), relation);
       if (relation instanceof Table) {
@@ -217,9 +240,11 @@ public final class NameResolver {
     for (Schema schema : getCandidateSchemas(name)) {
       EnumType type = catalog.findEnum(schema.oid(), name.name());
       if (type != null) {
+        recordLookup(name, type, schema.oid());
         return type;
       }
     }
+    recordLookup(name, null, 0);
     return null;
   }
 
@@ -296,6 +321,20 @@ public final class NameResolver {
       }
     }
     return null;
+  }
+
+  /** Records {@code found}, and the absence of {@code name} from the schemas searched before. */
+  private void recordLookup(QualifiedName name, @Nullable CatalogObject found, int schemaOid) {
+    Schema foundSchema = found == null ? null : catalog.find(Schema.class, schemaOid);
+    if (found != null) {
+      readIds.add((long) found.oid());
+    }
+    for (String schemaName : name.schema() == null ? pathNames : List.of(name.schema())) {
+      if (foundSchema != null && foundSchema.name().equals(schemaName)) {
+        break;
+      }
+      readIds.add(CatalogReads.getNameId(schemaName, name.name()));
+    }
   }
 
   private List<Schema> getCandidateSchemas(QualifiedName name) {

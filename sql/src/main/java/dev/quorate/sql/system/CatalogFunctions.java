@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.function.FunctionDeclaration;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Signature;
@@ -18,6 +19,10 @@ final class CatalogFunctions {
    * One call: its context and its arguments, which are not null unless the function accepts nulls.
    */
   record Call(ExecutionContext context, Object[] arguments) {
+    Call {
+      CatalogReads.recordWholeCatalog(context.getTransaction());
+    }
+
     Catalog getCatalog() {
       return context.getCatalog();
     }

@@ -1,6 +1,7 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -67,7 +68,10 @@ public final class SystemCatalogs implements Extension {
     if (catalogTable != null) {
       CatalogCache<List<Object[]>> rowsByCatalog =
           new CatalogCache<>(catalog -> RowWriter.collectRows(layout, catalog, catalogTable));
-      return context -> rowsByCatalog.get(context.getCatalog());
+      return context -> {
+        CatalogReads.recordWholeCatalog(context.getTransaction());
+        return rowsByCatalog.get(context.getCatalog());
+      };
     }
     BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);
     return context ->

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -32,9 +33,11 @@ public final class SystemObjectNames implements ObjectNames {
 
   @Override
   public long resolveName(ExecutionContext context, DataType aliasType, String name) {
+    if (aliasType.getName().equals("regclass")) {
+      return resolveRelation(context, name);
+    }
+    CatalogReads.recordWholeCatalog(context.getTransaction());
     return switch (aliasType.getName()) {
-      case "regclass" ->
-          context.createResolver().resolveRelation(Identifiers.parseQualifiedName(name)).oid();
       case "regtype" ->
           context
               .createResolver()
@@ -53,6 +56,7 @@ public final class SystemObjectNames implements ObjectNames {
 
   @Override
   public @Nullable String findName(ExecutionContext context, DataType aliasType, long oid) {
+    CatalogReads.recordWholeCatalog(context.getTransaction());
     CatalogObject object = context.getCatalog().find(CatalogObject.class, (int) oid);
     return switch (aliasType.getName()) {
       case "regclass" ->
@@ -156,5 +160,15 @@ public final class SystemObjectNames implements ObjectNames {
       throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
     }
     return name.name();
+  }
+
+  /** Records only this name, or every schema change would conflict with every {@code nextval}. */
+  private static long resolveRelation(ExecutionContext context, String name) {
+    NameResolver resolver = context.createResolver();
+    try {
+      return resolver.resolveRelation(Identifiers.parseQualifiedName(name)).oid();
+    } finally {
+      CatalogReads.record(context.getTransaction(), resolver.getReadIds());
+    }
   }
 }

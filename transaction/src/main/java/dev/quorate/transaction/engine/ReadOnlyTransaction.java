@@ -315,6 +315,11 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
+  public void markAltered(long objectId) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void markSchemaChanged() {
     throw refuseWrite();
   }

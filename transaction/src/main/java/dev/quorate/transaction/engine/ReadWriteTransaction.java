@@ -307,6 +307,11 @@ sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedT
   }
 
   @Override
+  public void markAltered(long objectId) {
+    schema.getAlteredTableIds().add(objectId);
+  }
+
+  @Override
   public void markSchemaChanged() {
     schema.markChanged();
   }

@@ -12,8 +12,8 @@ import dev.quorate.transaction.versions.RowTable;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.WriteSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The table locks of one read-write transaction, and the schema version that it sees. */
@@ -24,7 +24,7 @@ final class SchemaAccess {
   private final RowTable rows;
   private final LockOwner locks;
   private final WriteSet writes;
-  private final List<Long> alteredTableIds = new ArrayList<>();
+  private final Set<Long> alteredTableIds = new HashSet<>();
 
   /** Zero unless the transaction has changed the schema. */
   private long privateVersion;
@@ -39,7 +39,7 @@ final class SchemaAccess {
     return privateVersion != 0;
   }
 
-  List<Long> getAlteredTableIds() {
+  Set<Long> getAlteredTableIds() {
     return alteredTableIds;
   }
 

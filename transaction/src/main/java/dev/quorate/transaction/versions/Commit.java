@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class Commit {
    */
   public long minViewSequence;
 
-  public List<Long> alteredTableIds = List.of();
+  public Set<Long> alteredTableIds = Set.of();
 
   /** The estimated heap size of the term's commits up to this one. */
   long cumulativeBytes;

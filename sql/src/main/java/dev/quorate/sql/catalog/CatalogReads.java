@@ -1,0 +1,113 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The IDs by which a transaction's reads of the catalog are validated. A schema change marks the
+ * IDs whose meaning it changes, so it invalidates only the transactions that relied on them.
+ *
+ * <p>An object's ID is its OID. A name that a lookup did not find has a negative ID, a hash that is
+ * the same on every node; a collision costs a needless serialization failure.
+ */
+public final class CatalogReads {
+  /** Every schema change marks it. */
+  private static final long WHOLE_CATALOG_ID = -1;
+
+  private CatalogReads() {}
+
+  /** Records a read of {@code ids}. The partitions of a parallel plan may call it. */
+  public static void record(Transaction transaction, long... ids) {
+    synchronized (transaction) {
+      for (long id : ids) {
+        transaction.lockTable(id, TableLockMode.READ);
+      }
+    }
+  }
+
+  /** Records a read that any schema change may alter, such as that of a system catalog. */
+  public static void recordWholeCatalog(Transaction transaction) {
+    record(transaction, WHOLE_CATALOG_ID);
+  }
+
+  static long getNameId(String schemaName, String name) {
+    return Long.MIN_VALUE
+        | ((long) schemaName.hashCode() << Integer.SIZE)
+        | Integer.toUnsignedLong(name.hashCode());
+  }
+
+  /**
+   * Marks what differs between two catalogs, whose stored objects differ in {@code changedOids}.
+   */
+  static void markChanges(
+      Transaction transaction, Catalog before, Catalog after, Set<Integer> changedOids) {
+    transaction.markAltered(WHOLE_CATALOG_ID);
+    for (int oid : changedOids) {
+      CatalogObject oldObject = before.find(CatalogObject.class, oid);
+      CatalogObject newObject = after.find(CatalogObject.class, oid);
+      markIfRenamed(transaction, before, after, oid);
+      if (oldObject instanceof View oldView
+          && newObject instanceof View newView
+          && !oldView.withAcl(newView.acl()).equals(newView)) {
+        transaction.markAltered(oid);
+      } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {
+        markEnumChange(transaction, before, oldType, newType);
+      } else if (oldObject instanceof Schema
+          && newObject != null
+          && !oldObject.name().equals(newObject.name())) {
+        before
+            .list(CatalogObject.class)
+            .forEach(member -> markIfRenamed(transaction, before, after, member.oid()));
+      }
+    }
+  }
+
+  /** Creation and removal count as renaming. */
+  private static void markIfRenamed(
+      Transaction transaction, Catalog before, Catalog after, int oid) {
+    QualifiedName newName = findName(after, oid);
+    if (!Objects.equals(findName(before, oid), newName)) {
+      transaction.markAltered(oid);
+      if (newName != null) {
+        transaction.markAltered(
+            getNameId(Objects.requireNonNull(newName.schema()), newName.name()));
+      }
+    }
+  }
+
+  /** A new label changes no stored value, but a renamed one changes the columns of the type. */
+  private static void markEnumChange(
+      Transaction transaction, Catalog before, EnumType oldType, EnumType newType) {
+    if (!oldType.labels().equals(newType.labels())) {
+      transaction.markAltered(oldType.oid());
+    }
+    if (!newType.labels().containsAll(oldType.labels())) {
+      for (Table table : before.list(Table.class)) {
+        if (table.columns().stream()
+            .map(Column::type)
+            .mapToInt(DataType::getOid)
+            .anyMatch(oid -> oid == oldType.oid() || oid == oldType.arrayOid())) {
+          transaction.markAltered(table.oid());
+        }
+      }
+    }
+  }
+
+  private static @Nullable QualifiedName findName(Catalog catalog, int oid) {
+    CatalogObject object = catalog.find(CatalogObject.class, oid);
+    int schemaOid;
+    if (object instanceof Relation relation) {
+      schemaOid = relation.schemaOid();
+    } else if (object instanceof EnumType type) {
+      schemaOid = type.schemaOid();
+    } else {
+      return null;
+    }
+    return QualifiedName.of(catalog.get(Schema.class, schemaOid).name(), object.name());
+  }
+}

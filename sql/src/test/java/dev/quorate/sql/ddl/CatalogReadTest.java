@@ -1,0 +1,94 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A serializable writer fails if, and only if, a schema change alters what it has read. */
+class CatalogReadTest extends DatabaseTest {
+  @BeforeEach
+  void createObjects() {
+    session.execute(
+        """
+        CREATE TYPE mood AS ENUM ('sad', 'happy');
+        CREATE TABLE price (amount int); INSERT INTO price VALUES (1);
+        CREATE TABLE person (mood mood); INSERT INTO person VALUES ('sad');
+        CREATE TABLE invoice (id serial, amount int);
+        CREATE VIEW cost AS SELECT amount FROM price;
+        CREATE VIEW outer_cost AS SELECT amount FROM cost;
+        CREATE VIEW constant AS SELECT 1 AS amount;
+        CREATE SEQUENCE counter;
+        CREATE SCHEMA blue; CREATE TABLE blue.stock (amount int);
+        CREATE SCHEMA green; CREATE TABLE green.price (amount int);
+        CREATE ROLE clerk;
+        SET search_path = missing, blue, public\
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT * FROM cost | CREATE OR REPLACE VIEW cost AS SELECT 2 AS amount
+          SELECT * FROM outer_cost | CREATE OR REPLACE VIEW cost AS SELECT 2 AS amount
+          SELECT * FROM constant | DROP VIEW constant
+          SELECT * FROM constant | ALTER VIEW constant RENAME TO renamed
+          SELECT * FROM price | CREATE TABLE blue.price (amount int)
+          SELECT * FROM price | ALTER SCHEMA green RENAME TO missing
+          SELECT * FROM price | ALTER TABLE green.price SET SCHEMA blue
+          SELECT * FROM blue.stock | ALTER SCHEMA blue RENAME TO old_blue
+          SELECT * FROM absent | CREATE TABLE absent (amount int)
+          SELECT * FROM person | ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'
+          SELECT enum_range(NULL::mood) | ALTER TYPE mood ADD VALUE 'calm'
+          SELECT 'counter'::regclass::oid | ALTER SEQUENCE counter RENAME TO renamed
+          SELECT to_regclass('absent') | CREATE TABLE absent (amount int)
+          SELECT count(*) FROM pg_tables | CREATE TABLE absent (amount int)
+          SELECT count(*) FROM pg_roles | CREATE ROLE auditor
+          SELECT has_table_privilege('clerk', 'price', 'SELECT') | GRANT SELECT ON price TO clerk
+          """)
+  void changeOfWhatWasReadFailsTheCommit(String read, String change) {
+    assertThat(commitAround(read, change)).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT * FROM cost | CREATE OR REPLACE VIEW constant AS SELECT 2 AS amount
+          SELECT * FROM cost | GRANT SELECT ON cost TO clerk
+          SELECT * FROM price | CREATE INDEX ON price (amount)
+          SELECT * FROM price | ANALYZE price
+          SELECT * FROM price | CREATE TABLE green.invoice (amount int)
+          SELECT * FROM price | ALTER SCHEMA green RENAME TO old_green
+          SELECT * FROM person | ALTER TYPE mood ADD VALUE 'calm' BEFORE 'happy'
+          SELECT nextval('counter') | CREATE TABLE absent (amount int)
+          """)
+  void unrelatedChangeDoesNotFailTheCommit(String read, String change) {
+    assertThat(commitAround(read, change)).isEqualTo("00000");
+  }
+
+  @Test
+  void readCommittedSeesAReplacedView() {
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT * FROM cost");
+    other.execute("CREATE OR REPLACE VIEW cost AS SELECT 2 AS amount");
+    assertThat(session.query("SELECT * FROM cost")).containsExactly("2");
+    assertThat(session.getSqlState("INSERT INTO invoice (amount) VALUES (2); COMMIT"))
+        .isEqualTo("00000");
+  }
+
+  private String commitAround(String read, String change) {
+    session.execute("BEGIN");
+    assertThat(session.getSqlState(read))
+        .isEqualTo(read.endsWith("FROM absent") ? "42P01" : "00000");
+    other.execute(change);
+    return session.getSqlState("INSERT INTO invoice (amount) VALUES (1); COMMIT");
+  }
+}

@@ -127,6 +127,28 @@ class UndurableCommitTest extends DatabaseTest {
         .isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE item SET stock = stock - 5 WHERE id = 1, 23514",
+    "UPDATE item SET a = stock WHERE id = 1; SELECT a FROM item WHERE id = 1, 00000"
+  })
+  void replyAfterALockWaitDependsOnTheHolder(String sql, String expectedState) {
+    for (String isolation : new String[] {"SERIALIZABLE", "READ COMMITTED"}) {
+      session.execute("UPDATE item SET stock = 10");
+      Transaction writer = beginTransaction(session, isolation);
+      session.execute("UPDATE item SET stock = 1 WHERE id = 1");
+      Transaction reader = beginTransaction(other, isolation);
+      CompletableFuture<String> sqlState = startBlocked(sql);
+      database.getStorage().setStalled(true);
+      assertThat(writer.commit()).isNotDone();
+      assertThat(sqlState.join()).isEqualTo(expectedState);
+      assertThat(reader.getReplyBarrier()).as(isolation).isNotNull().isNotDone();
+      database.getStorage().setStalled(false);
+      session.execute("ROLLBACK");
+      other.execute("ROLLBACK");
+    }
+  }
+
   /** Appends the commit of an update of the item, and returns although it is not durable. */
   private void commitWithoutWaiting(String assignment) {
     Transaction writer = beginTransaction(other, "SERIALIZABLE");

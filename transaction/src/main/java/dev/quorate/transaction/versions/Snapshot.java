@@ -107,7 +107,8 @@ public final class Snapshot {
 
   /** Makes replies wait for every commit that the transaction can have seen. */
   public void dependOnAll() {
-    dependOn(position);
+    // At READ COMMITTED, a locked read sees past the position.
+    dependOn(isolation == Isolation.READ_COMMITTED ? history.getLast() : position);
   }
 
   /** With {@code isResumed}, the statement's previous attempt only had to wait. */

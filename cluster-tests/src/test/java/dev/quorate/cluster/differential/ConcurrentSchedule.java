@@ -22,11 +22,14 @@ import org.postgresql.PGConnection;
  * Interleaves READ COMMITTED transactions of several sessions on both databases in lockstep.
  *
  * <p>PostgreSQL's lock table says which statements wait. While one does, the other sessions only
- * read or end their transactions, so there is no deadlock and no race between waiters.
+ * read, probe locks or end their transactions, so there is no deadlock and no race between waiters.
  */
 final class ConcurrentSchedule implements AutoCloseable {
   private static final int SESSION_COUNT = 3;
-  private static final int STEP_COUNT = 60;
+  private static final int STEP_COUNT = 150;
+
+  /** Marks a step whose locks during its wait depend on the order in which it takes them. */
+  private static final String SEVERAL_LOCKS = "/* several locks */";
 
   private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
 
@@ -65,14 +68,13 @@ final class ConcurrentSchedule implements AutoCloseable {
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(
           startStep(
-              index, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED"));
-    }
+              index, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED")); finishStep(startStep(index, "SET app.count = 0")); }
     for (String template :
         List.of(
-            "DROP TABLE IF EXISTS request, entry, account",
+            "DROP TABLE IF EXISTS journal, request, entry, account",
             "<create_account>",
             "<create_entry>",
-            "<create_request>",
+            "<create_request>", "<create_journal>",
             "<fill_account>")) {
       finishStep(startStep(0, grammar.generate(template, 0, random)));
     }
@@ -86,7 +88,7 @@ final class ConcurrentSchedule implements AutoCloseable {
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(startStep(index, "COMMIT"));
     }
-    for (String table : List.of("account", "entry", "request")) {
+    for (String table : List.of("account", "entry", "request", "journal")) {
       finishStep(startStep(0, "SELECT * FROM " + table));
     }
   }
@@ -116,7 +118,8 @@ final class ConcurrentSchedule implements AutoCloseable {
           .as(() -> "must wait:\n" + String.join("\n", history))
           .isFalse();
       int index = (waiter.sessionIndex() + random.nextInt(1, SESSION_COUNT)) % SESSION_COUNT;
-      finishStep(startStep(index, grammar.generate("<step_without_locks>", 0, random)));
+      boolean probes = !waiter.sql().startsWith(SEVERAL_LOCKS) && random.nextInt(3) == 0;
+      finishStep(startStep(index, grammar.generate(probes ? "<probe>" : "<step_without_locks>", 0, random)));
     } while (isWaiting(waiter));
   }
 

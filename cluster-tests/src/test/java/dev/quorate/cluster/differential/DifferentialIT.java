@@ -73,6 +73,11 @@ final class DifferentialIT {
   }
 
   @Test
+  void sideEffectsOfRerunStatementsMatchPostgres() throws Exception {
+    assertNoDifferences(Workloads::compareReruns);
+  }
+
+  @Test
   void readCommittedSchedulesMatchPostgres() throws Exception {
     try (ConcurrentSchedule schedule =
         new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {

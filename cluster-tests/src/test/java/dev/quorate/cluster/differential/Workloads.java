@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** The generated workloads that run in one session. A seed determines every statement. */
 final class Workloads {
   private static final int EXPRESSIONS_PER_SEED = 500;
-  private static final int STATEMENTS_PER_SEED = 200;
+  private static final int STATEMENTS_PER_SEED = 200; private static final int RERUNS_PER_SEED = 60;
   private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
   private static final int STORED_VALUE_COUNT = 12;
@@ -122,6 +122,21 @@ final class Workloads {
       templates.add("SELECT x.id, y.id FROM stored x JOIN stored y USING (v)");
       templates.forEach(template -> databases.compare(grammar.generate(template, 0, random)));
     }
+  }
+
+  /** Runs statements with side effects, and compares the session's state after each. */
+  static void compareReruns(DatabasePair databases, long seed) throws IOException {
+    Grammar grammar = new Grammar("reruns.grammar");
+    RandomGenerator random = new SplittableRandom(seed);
+    databases.compare("DROP TABLE IF EXISTS target; DROP SEQUENCE IF EXISTS first_ids");
+    databases.compare("CREATE TABLE target (a bigint, b bigint, id serial); CREATE SEQUENCE first_ids");
+    databases.compare("SELECT nextval('first_ids'), nextval('target_id_seq'), set_config('app.count', '0', false)");
+    boolean isEqual = true;
+    for (int index = 0; isEqual && index < RERUNS_PER_SEED; index++) {
+      isEqual = databases.compare(grammar.generate("<step>", 0, random))
+          && databases.compare("SELECT lastval(), currval('first_ids'), currval('target_id_seq'), current_setting('app.count'), count(*), sum(a * id), sum(b * id) FROM target");
+    }
+    databases.compare("ROLLBACK");
   }
 
   private static boolean compareTables(DatabasePair databases) {

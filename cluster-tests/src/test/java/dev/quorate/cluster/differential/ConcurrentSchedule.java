@@ -68,13 +68,16 @@ final class ConcurrentSchedule implements AutoCloseable {
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(
           startStep(
-              index, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED")); finishStep(startStep(index, "SET app.count = 0")); }
+              index, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED"));
+      finishStep(startStep(index, "SET app.count = 0"));
+    }
     for (String template :
         List.of(
             "DROP TABLE IF EXISTS journal, request, entry, account",
             "<create_account>",
             "<create_entry>",
-            "<create_request>", "<create_journal>",
+            "<create_request>",
+            "<create_journal>",
             "<fill_account>")) {
       finishStep(startStep(0, grammar.generate(template, 0, random)));
     }
@@ -119,7 +122,9 @@ final class ConcurrentSchedule implements AutoCloseable {
           .isFalse();
       int index = (waiter.sessionIndex() + random.nextInt(1, SESSION_COUNT)) % SESSION_COUNT;
       boolean probes = !waiter.sql().startsWith(SEVERAL_LOCKS) && random.nextInt(3) == 0;
-      finishStep(startStep(index, grammar.generate(probes ? "<probe>" : "<step_without_locks>", 0, random)));
+      finishStep(
+          startStep(
+              index, grammar.generate(probes ? "<probe>" : "<step_without_locks>", 0, random)));
     } while (isWaiting(waiter));
   }
 

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 /** The generated workloads that run in one session. A seed determines every statement. */
 final class Workloads {
   private static final int EXPRESSIONS_PER_SEED = 500;
-  private static final int STATEMENTS_PER_SEED = 200; private static final int RERUNS_PER_SEED = 60;
+  private static final int STATEMENTS_PER_SEED = 200;
+  private static final int RERUNS_PER_SEED = 60;
   private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
   private static final int STORED_VALUE_COUNT = 12;
@@ -129,12 +130,16 @@ final class Workloads {
     Grammar grammar = new Grammar("reruns.grammar");
     RandomGenerator random = new SplittableRandom(seed);
     databases.compare("DROP TABLE IF EXISTS target; DROP SEQUENCE IF EXISTS first_ids");
-    databases.compare("CREATE TABLE target (a bigint, b bigint, id serial); CREATE SEQUENCE first_ids");
-    databases.compare("SELECT nextval('first_ids'), nextval('target_id_seq'), set_config('app.count', '0', false)");
+    databases.compare(
+        "CREATE TABLE target (a bigint, b bigint, id serial); CREATE SEQUENCE first_ids");
+    databases.compare(
+        "SELECT nextval('first_ids'), nextval('target_id_seq'), set_config('app.count', '0', false)");
     boolean isEqual = true;
     for (int index = 0; isEqual && index < RERUNS_PER_SEED; index++) {
-      isEqual = databases.compare(grammar.generate("<step>", 0, random))
-          && databases.compare("SELECT lastval(), currval('first_ids'), currval('target_id_seq'), current_setting('app.count'), count(*), sum(a * id), sum(b * id) FROM target");
+      isEqual =
+          databases.compare(grammar.generate("<step>", 0, random))
+              && databases.compare(
+                  "SELECT lastval(), currval('first_ids'), currval('target_id_seq'), current_setting('app.count'), count(*), sum(a * id), sum(b * id) FROM target");
     }
     databases.compare("ROLLBACK");
   }

@@ -7,8 +7,13 @@ import dev.quorate.sql.type.DataType;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates {@code operand} once for each state of the slots that {@code cache} depends on. */
-public record CachedScalar(Scalar operand, FrameCache cache) implements Scalar {
+/**
+ * Evaluates {@code operand} once for each state of the slots that {@code cache} depends on.
+ *
+ * @param followsSettings whether the cache is bypassed once the statement has called set_config
+ */
+public record CachedScalar(Scalar operand, FrameCache cache, boolean followsSettings)
+    implements Scalar {
   @Override
   public DataType type() {
     return operand.type();
@@ -16,6 +21,9 @@ public record CachedScalar(Scalar operand, FrameCache cache) implements Scalar {
 
   @Override
   public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
+    if (followsSettings && context.hasChangedSettings()) {
+      return operand.evaluate(frame, context);
+    }
     FrameCache.Entry entry = cache.findEntry(frame);
     return entry != null
         ? entry.value()

@@ -91,10 +91,7 @@ public record LockRows(
     if (transaction.isWrittenByStatement(key) || !tryLock(key, transaction)) {
       return false;
     }
-    byte[] value =
-        lock.waitPolicy == Query.WaitPolicy.SKIP_LOCKED
-            ? transaction.getForUpdate(key, lock.mode, lock.revealedMask)
-            : transaction.lockTarget(key, scannedValue, lock.mode, lock.revealedMask);
+    byte[] value = transaction.lockTarget(key, scannedValue, lock.mode, lock.revealedMask);
     if (value == null) {
       return false;
     }

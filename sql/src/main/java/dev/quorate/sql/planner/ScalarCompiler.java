@@ -74,7 +74,8 @@ final class ScalarCompiler {
   private Scalar cacheValue(Scalar scalar, BitSet dependencies) {
     return scalar instanceof Constant || scalar instanceof Parameter
         ? scalar
-        : new CachedScalar(scalar, planner.slots.allocateCache(dependencies));
+        : new CachedScalar(
+            scalar, planner.slots.allocateCache(dependencies), !(scalar instanceof Subplan));
   }
 
   private Scalar compileArrayCompare(ArrayCompare compare) {

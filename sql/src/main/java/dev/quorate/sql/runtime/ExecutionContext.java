@@ -40,6 +40,7 @@ public final class ExecutionContext implements QueryContext {
   private final SessionState session;
   private final Transaction transaction;
   private final Object[] parameters;
+  private final Settings initialSettings;
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
@@ -64,6 +65,7 @@ public final class ExecutionContext implements QueryContext {
     this.transaction = transaction;
     this.reader = transaction;
     this.parameters = parameters;
+    initialSettings = session.getSettings();
   }
 
   /** Returns {@code context}, which the engine passed to a function. */
@@ -309,6 +311,11 @@ public final class ExecutionContext implements QueryContext {
       endBatches = null;
       round.forEach(batch -> batch.run(this));
     }
+  }
+
+  @Override
+  public boolean hasChangedSettings() {
+    return !session.getSettings().equals(initialSettings);
   }
 
   @Override

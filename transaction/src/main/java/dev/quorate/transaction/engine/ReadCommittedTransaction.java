@@ -26,11 +26,18 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
     byte[] value = lockAndReread(key, snapshotValue, mode, revealedMask);
     RowEntry entry = Objects.requireNonNull(findEntry(key), "a locked key has an entry");
-    if (writes.hasWritten(entry) || !statements.getSnapshot().checkRemoval(entry, value == null)) {
+    if (writes.hasWritten(entry)) {
       return value;
     }
-    locks.held.discardLastRequest();
-    return null;
+    Snapshot current = statements.getSnapshot();
+    if (current.checkRemoval(entry, value == null)) {
+      locks.held.discardLastRequest();
+      return null;
+    }
+    // KEY SHARE does not conflict with such updates, so there is nothing to recheck.
+    return mode == LockMode.KEY_SHARE && current.hasOnlyNonKeyUpdates(entry)
+        ? snapshotValue
+        : value;
   }
 
   @Override

@@ -67,8 +67,18 @@ public abstract class Lock {
     return hasData() || firstHolder != null || otherHolders != null || queue != null;
   }
 
-  /** Returns whether a transaction that is still open has written the key. */
-  public abstract boolean hasUncommittedWrite();
+  /** Returns whether an open transaction first wrote the key without an exclusive lock. */
+  @GuardedBy("this")
+  protected abstract boolean hasUncommittedNonKeyUpdate();
+
+  @GuardedBy("this")
+  protected final boolean isHeldExclusively() {
+    // An exclusive holder is the only one.
+    return firstHolder != null
+        ? (firstHolderModes & LockModes.EXCLUSIVE) != 0
+        : otherHolders != null
+            && (otherHolders.values().iterator().next() & LockModes.EXCLUSIVE) != 0;
+  }
 
   /**
    * Returns whether a request for {@code mode} waits even with NOWAIT or SKIP LOCKED. In
@@ -77,7 +87,7 @@ public abstract class Lock {
    */
   @GuardedBy("this")
   final boolean alwaysWaits(int mode) {
-    return mode == LockModes.KEY_SHARE && isExclusiveAfterUpdate();
+    return mode == LockModes.KEY_SHARE && hasUncommittedNonKeyUpdate();
   }
 
   /** Grants {@code mode} unless a holder conflicts, or a waiter that it may not overtake. */
@@ -95,24 +105,18 @@ public abstract class Lock {
     return true;
   }
 
-  @GuardedBy("this")
-  final void grant(LockOwner owner, int mode) {
-    boolean followsUpdate = mode == LockModes.EXCLUSIVE && hasUncommittedWrite();
-    addModes(owner, followsUpdate ? mode | LockModes.AFTER_UPDATE : mode);
-  }
-
   /** Takes from {@code owner} all but {@code keptModes}. */
   @GuardedBy("this")
   final void retainModes(LockOwner owner, int keptModes) {
     int modes = getHeldModes(owner) & keptModes;
     removeHolder(owner);
     if (modes != 0) {
-      addModes(owner, modes);
+      grant(owner, modes);
     }
   }
 
   @GuardedBy("this")
-  private void addModes(LockOwner owner, int mode) {
+  final void grant(LockOwner owner, int mode) {
     if (owner.equals(firstHolder)) {
       firstHolderModes |= mode;
     } else if (firstHolder == null && getHeldModes(owner) == 0) {
@@ -247,14 +251,6 @@ public abstract class Lock {
   @GuardedBy("this")
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);
-  }
-
-  @GuardedBy("this")
-  private boolean isExclusiveAfterUpdate() {
-    return (firstHolder != null && (firstHolderModes & LockModes.AFTER_UPDATE) != 0)
-        || (otherHolders != null
-            && otherHolders.values().stream()
-                .anyMatch(modes -> (modes & LockModes.AFTER_UPDATE) != 0));
   }
 
   @GuardedBy("this")

@@ -25,9 +25,6 @@ public final class LockModes {
   public static final int SHARE_ROW_EXCLUSIVE = FAIR_SHARE << 5;
   public static final int ROW_ACCESS_EXCLUSIVE = FAIR_SHARE << 6;
 
-  /** Marks an {@link #EXCLUSIVE} holder that had first updated the row under {@link #UPDATE}. */
-  static final int AFTER_UPDATE = FAIR_SHARE << 7;
-
   /** The name of each bit, lowest first. */
   private static final List<String> NAMES =
       List.of(
@@ -48,7 +45,7 @@ public final class LockModes {
 
   static {
     int writeModes = INTENT_WRITE | SHARE_UPDATE_EXCLUSIVE | SHARE_ROW_EXCLUSIVE;
-    addConflicts(EXCLUSIVE, AFTER_UPDATE - 1);
+    addConflicts(EXCLUSIVE, (1 << NAMES.size()) - 1);
     addConflicts(UPDATE, SHARE | UPDATE);
     addConflicts(FAIR_SHARE, writeModes);
     addConflicts(SHARE_UPDATE_EXCLUSIVE, SHARE_UPDATE_EXCLUSIVE);

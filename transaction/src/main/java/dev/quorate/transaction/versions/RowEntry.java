@@ -32,6 +32,18 @@ public final class RowEntry extends Lock {
   }
 
   @Override
+  @GuardedBy("this")
+  protected boolean hasUncommittedNonKeyUpdate() {
+    Version first = null;
+    for (Version version = newest;
+        version != null && !version.commit.isLinked();
+        version = version.older) {
+      first = version;
+    }
+    return first != null && !first.isExclusive;
+  }
+
+  /** Returns whether a transaction that is still open has written the key. */
   public boolean hasUncommittedWrite() {
     Version version = newest;
     return version != null && !version.commit.isLinked();
@@ -58,6 +70,7 @@ public final class RowEntry extends Lock {
     byte[] oldValue = older == null ? baseValue : older.value();
     long mask = oldValue == null ? ColumnMasks.ALL : changedMask;
     Version version = new Version(this, commit, commit.changes.size(), mask, oldValue, value);
+    version.isExclusive = isHeldExclusively();
     if (older != null) {
       version.older = older;
       older.newer = version;

@@ -300,6 +300,20 @@ public final class Snapshot {
     return firstDeletion != null || isKeyAbsent;
   }
 
+  /** Returns whether a locked entry was updated since the position, but never exclusively. */
+  public boolean hasOnlyNonKeyUpdates(RowEntry entry) {
+    boolean isUpdated = false;
+    for (Version version = findCommitted(entry, history.getLast());
+        version != null && version.commit.sequence > position.sequence;
+        version = version.older) {
+      if (version.isExclusive) {
+        return false;
+      }
+      isUpdated = true;
+    }
+    return isUpdated && history.isCompleteAfter(position);
+  }
+
   /** Returns a snapshot at the newest commit, which the caller must close. */
   public Snapshot openNewest() {
     Snapshot newest = new Snapshot(history, rows, isolation, control);

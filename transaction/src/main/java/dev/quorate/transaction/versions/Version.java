@@ -26,6 +26,9 @@ public final class Version implements Change {
   /** Whether this deletion gave the row another key. It is set before the commit. */
   boolean isMove;
 
+  /** Whether the writer held an exclusive lock, as for a change of a unique key. */
+  boolean isExclusive;
+
   /** Written under the entry's monitor, and read without it. */
   volatile @Nullable Version older;
 

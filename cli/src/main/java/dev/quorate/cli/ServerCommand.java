@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.Node;
@@ -113,8 +114,22 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--log-retention",
       paramLabel = "MIB",
-      description = "The log kept for a node that is down. Default: ${DEFAULT-VALUE}.")
-  long retainedLogMebibytes = ReplicaSettings.DEFAULTS.retainedLogBytes() >> 20;
+      description =
+          "A fixed size of the log kept for a node that is down. Default: all that it misses, for"
+              + " at least 90 minutes, up to --max-log-size.")
+  @Nullable Integer retainedLogMebibytes;
+
+  @Option(
+      names = "--max-log-size",
+      paramLabel = "MIB",
+      description = "Limit on the log kept for other nodes. Default: half of the spare disk space.")
+  @Nullable Integer maxLogMebibytes;
+
+  @Option(
+      names = "--snapshot-rate",
+      paramLabel = "MIB",
+      description = "MiB a second at which a snapshot is sent. Default: ${DEFAULT-VALUE}.")
+  int snapshotMebibytes = (int) (CatchUpSettings.DEFAULTS.snapshotBytesPerSecond() >> 20);
 
   /** The parent holds the other end of stdin, which closes however the parent exits. */
   @Option(names = "--exit-with-parent", hidden = true)
@@ -158,11 +173,9 @@ final class ServerCommand implements Callable<Integer> {
     if (maxConnections < 1) {
       throw new IllegalArgumentException("--max-connections must be at least 1");
     }
-    if (electionTimeoutMillis < 100 || retainedLogMebibytes < 0) {
-      throw new IllegalArgumentException(
-          "--election-timeout must be at least 100, and --log-retention at least 0");
+    if (electionTimeoutMillis < 100) {
+      throw new IllegalArgumentException("--election-timeout must be at least 100");
     }
-    long retainedLogBytes = retainedLogMebibytes << 20;
     long budgetBytes =
         memoryBytes != null
             ? memoryBytes
@@ -182,10 +195,29 @@ final class ServerCommand implements Callable<Integer> {
         ReplicaSettings.DEFAULTS
             .withElectionTimeout(electionTimeoutMillis)
             .withCacheLimit(budgetBytes / 100 * LOG_CACHE_PERCENT)
-            .withLogRetention(
-                retainedLogBytes,
-                Math.max(retainedLogBytes, ReplicaSettings.DEFAULTS.maxLogBytes())),
+            .withCatchUp(createCatchUpSettings()),
         NodeConfig.Secrets.readFrom(System.getenv()));
+  }
+
+  private CatchUpSettings createCatchUpSettings() {
+    CatchUpSettings defaults = CatchUpSettings.DEFAULTS;
+    long maxBytes = maxLogMebibytes == null ? defaults.maxLogBytes() : (long) maxLogMebibytes << 20;
+    long retainedBytes =
+        retainedLogMebibytes == null
+            ? Math.min(defaults.retainedLogBytes(), maxBytes)
+            : (long) retainedLogMebibytes << 20;
+    if (retainedBytes < 0 || retainedBytes > maxBytes) {
+      throw new IllegalArgumentException(
+          "--log-retention and --max-log-size must be at least 0, and the first at most the second");
+    }
+    if (snapshotMebibytes < 1) {
+      throw new IllegalArgumentException("--snapshot-rate must be at least 1");
+    }
+    return new CatchUpSettings(
+        retainedBytes,
+        maxBytes,
+        retainedLogMebibytes == null ? defaults.absenceMillis() : 0,
+        (long) snapshotMebibytes << 20);
   }
 
   static final class NodeIdConverter implements ITypeConverter<Integer> {

@@ -54,7 +54,7 @@ public interface Effects {
   void apply(List<LogEvent> events);
 
   /**
-   * Transfers a new checkpoint of the row store to a follower, which passes it to {@link
+   * Transfers a checkpoint of any member's row store to a follower, which passes it to {@link
    * Replica#offerSnapshot}. Reports {@link Replica#onSnapshotTransferEnded}, on failure too.
    */
   void sendSnapshot(int followerId);

@@ -39,7 +39,8 @@ public sealed interface MessageBody {
    *
    * @param round increases with each round, and carries the coordinator's clock
    * @param logEndLsn the end of the coordinator's in-memory log: a recovering node's target
-   * @param neededLsn where the laggards need the log from, so that a successor still has it
+   * @param neededLsn where laggards and absent members need the log from, so that a successor has
+   *     it
    * @param unanimous whether every voter, the recipient's incarnation included, elected the sender
    */
   record Heartbeat(long round, long commitLsn, long logEndLsn, long neededLsn, boolean unanimous)

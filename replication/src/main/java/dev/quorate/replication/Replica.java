@@ -62,6 +62,19 @@ public interface Replica {
   /** The row store is durable with this replay LSN, so that the log before it may be trimmed. */
   void onStoreFlushed(long replayLsn);
 
+  /** Reports the size of the row store and the free space of its disk, which limit the log. */
+  void onDiskUsage(long rowBytes, long freeBytes);
+
+  /** Holds this node's log from {@code lsn}, up to its size limit, instead of any earlier LSN. */
+  void holdLog(long lsn);
+
+  /**
+   * Holds every node's log from the {@code replayLsn} of the checkpoint that a follower is
+   * receiving, during {@link Effects#sendSnapshot}. Returns false if the size limit has overtaken
+   * that LSN or soon will, so that the follower needs a newer checkpoint.
+   */
+  boolean holdLogForSnapshot(int followerId, long replayLsn);
+
   /** Completes {@link Effects#sendSnapshot}, after the follower's installation or any failure. */
   void onSnapshotTransferEnded(int followerId);
 

@@ -13,8 +13,7 @@ package dev.quorate.replication;
  * @param retainedCacheBytes the recent events that stay in memory, for a takeover
  * @param maxCacheBytes the events in memory for laggards and the applier; a coordinator whose
  *     unapplied events exceed it delays new work
- * @param retainedLogBytes the log that stays on disk, for a node that is down
- * @param maxLogBytes the log that stays on disk for a laggard that is catching up
+ * @param catchUp the log on disk, and snapshots
  * @param maxApplyLagEvents how far a majority's applied LSN may trail the commit LSN
  */
 public record ReplicaSettings(
@@ -24,12 +23,11 @@ public record ReplicaSettings(
     long maxInFlightBytes,
     long retainedCacheBytes,
     long maxCacheBytes,
-    long retainedLogBytes,
-    long maxLogBytes,
+    CatchUpSettings catchUp,
     long maxApplyLagEvents) {
   public static final ReplicaSettings DEFAULTS =
       new ReplicaSettings(
-          500, 2_200, 1 << 20, 16L << 20, 4L << 20, 96L << 20, 512L << 20, 16L << 30, 100_000);
+          500, 2_200, 1 << 20, 16L << 20, 4L << 20, 96L << 20, CatchUpSettings.DEFAULTS, 100_000);
 
   public ReplicaSettings withElectionTimeout(long millis) {
     return new ReplicaSettings(
@@ -39,12 +37,11 @@ public record ReplicaSettings(
         maxInFlightBytes,
         retainedCacheBytes,
         maxCacheBytes,
-        retainedLogBytes,
-        maxLogBytes,
+        catchUp,
         maxApplyLagEvents);
   }
 
-  public ReplicaSettings withLogRetention(long retainedBytes, long maxBytes) {
+  public ReplicaSettings withCatchUp(CatchUpSettings settings) {
     return new ReplicaSettings(
         electionTimeoutMillis,
         stallTimeoutMillis,
@@ -52,8 +49,7 @@ public record ReplicaSettings(
         maxInFlightBytes,
         retainedCacheBytes,
         maxCacheBytes,
-        retainedBytes,
-        maxBytes,
+        settings,
         maxApplyLagEvents);
   }
 
@@ -66,8 +62,7 @@ public record ReplicaSettings(
         maxInFlightBytes,
         retainedCacheBytes,
         Math.min(maxCacheBytes, Math.max(limitBytes, 2 * maxInFlightBytes)),
-        retainedLogBytes,
-        maxLogBytes,
+        catchUp,
         maxApplyLagEvents);
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
@@ -29,11 +30,17 @@ final class InProcessCluster implements AutoCloseable {
   private record RunningNode(LocalReplica replica, CloseStack resources) {}
 
   private final Path directory;
+  private final CatchUpSettings catchUp;
   private final Map<Integer, InetSocketAddress> addresses = new HashMap<>();
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   InProcessCluster(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, CatchUpSettings.ofFixedRetention(0, 1 << 30));
+  }
+
+  InProcessCluster(Path directory, int nodeCount, CatchUpSettings catchUp) throws IOException {
+    this.catchUp = catchUp;
     this.directory = directory;
     for (int port : findFreePorts(nodeCount)) {
       addresses.put(addresses.size() + 1, InetSocketAddress.createUnresolved("127.0.0.1", port));
@@ -64,7 +71,7 @@ final class InProcessCluster implements AutoCloseable {
             true,
             32 << 20,
             1,
-            ReplicaSettings.DEFAULTS.withLogRetention(0, 1 << 30),
+            ReplicaSettings.DEFAULTS.withCatchUp(catchUp),
             NodeConfig.Secrets.NONE);
     CloseStack resources = new CloseStack();
     DataDirectory dataDirectory = resources.add(DataDirectory.open(config.dataDirectory()));

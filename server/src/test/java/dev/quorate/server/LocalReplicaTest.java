@@ -4,10 +4,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.server.replica.LogHold;
 import dev.quorate.storage.log.DurableFiles;
-import dev.quorate.transaction.ColumnMasks;
-import dev.quorate.transaction.Isolation;
-import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import java.io.IOException;
@@ -15,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,10 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalReplicaTest {
   @TempDir Path directory;
   private InProcessCluster cluster;
+  private TestRows rows;
 
   @BeforeEach
   void startCluster() throws IOException {
     cluster = new InProcessCluster(directory, 3);
+    rows = new TestRows(cluster);
   }
 
   @AfterEach
@@ -38,19 +37,19 @@ class LocalReplicaTest {
 
   @Test
   void keepsCommitsAndUndoesOpenTransactionsThroughAFailover() throws IOException {
-    Transaction open = writeRows(100, 1, 100);
-    writeRows(0, 100, 100).commit().join();
+    Transaction open = rows.writeRows(100, 1, 100);
+    rows.writeRows(0, 100, 100).commit().join();
     int formerCoordinatorId = cluster.listNodeIds().getFirst();
     cluster.stopNode(formerCoordinatorId);
-    writeRows(101, 1, 100).commit().join();
+    rows.writeRows(101, 1, 100).commit().join();
     assertThatThrownBy(() -> open.commit().join()).hasMessageContaining("aborted");
     cluster.startNode(formerCoordinatorId);
 
     for (int nodeId : cluster.listNodeIds()) {
       cluster.waitUntilReady(nodeId);
-      assertRows(nodeId, 0, 100, 100);
-      assertThat(readRow(nodeId, 100)).isNull();
-      assertRows(nodeId, 101, 1, 100);
+      rows.assertRows(nodeId, 0, 100, 100);
+      assertThat(rows.readRow(nodeId, 100)).isNull();
+      rows.assertRows(nodeId, 101, 1, 100);
       assertThat(cluster.getStatus(nodeId).lastTakeover()).contains("undid 1 ");
     }
   }
@@ -62,12 +61,12 @@ class LocalReplicaTest {
     cluster.stopNode(wipedId);
     DurableFiles.deleteRecursively(cluster.getDataDirectory(wipedId));
     for (int key = 0; key < 400; key += 10) {
-      writeRows(key, 10, 100_000).commit().join();
+      rows.writeRows(key, 10, 100_000).commit().join();
     }
-    Transaction open = writeRows(1000, 10, 100);
-    writeRows(2000, 1, 100).commit().join();
+    Transaction open = rows.writeRows(1000, 10, 100);
+    rows.writeRows(2000, 1, 100).commit().join();
     int coordinatorId = nodeIds.getFirst();
-    assertRows(coordinatorId, 2000, 1, 100);
+    rows.assertRows(coordinatorId, 2000, 1, 100);
     cluster.getReplica(coordinatorId).getDatabase().flush();
     cluster.waitUntil(
         "a trimmed log", () -> cluster.getStatus(coordinatorId).logBytes() <= 16 << 20);
@@ -80,16 +79,16 @@ class LocalReplicaTest {
     cluster.startNode(wipedId);
     cluster.waitUntilReady(wipedId);
 
-    assertRows(wipedId, 0, 400, 100_000);
-    assertRows(wipedId, 1000, 10, 100);
+    rows.assertRows(wipedId, 0, 400, 100_000);
+    rows.assertRows(wipedId, 1000, 10, 100);
   }
 
   @Test
   void rebuiltNodeIsReadyOnlyOnceItHasAppliedTheLog() throws IOException {
     List<Integer> nodeIds = cluster.listNodeIds();
     int wipedId = nodeIds.getLast();
-    writeRows(-1, 1, 1); // An open transaction keeps the log, so the node gets no snapshot.
-    writeRows(0, 200_000, 1).commit().join();
+    rows.writeRows(-1, 1, 1); // An open transaction keeps the log, so the node gets no snapshot.
+    rows.writeRows(0, 200_000, 1).commit().join();
     long commitLsn = cluster.getStatus(nodeIds.getFirst()).commitLsn();
     cluster.stopNode(wipedId);
     DurableFiles.deleteRecursively(cluster.getDataDirectory(wipedId));
@@ -101,11 +100,33 @@ class LocalReplicaTest {
   }
 
   @Test
+  void holdsTheLogForALocalReaderUntilItIsReleased() throws IOException {
+    int followerId = cluster.listNodeIds().getLast();
+    LogHold hold = cluster.getReplica(followerId).getLogHold();
+    hold.holdFrom(1);
+    for (int key = 0; key < 200; key += 10) {
+      rows.writeRows(key, 10, 100_000).commit().join();
+    }
+    rows.assertRows(followerId, 199, 1, 100_000);
+    cluster.getReplica(followerId).getDatabase().flush();
+    long appliedLsn = cluster.getStatus(followerId).appliedLsn();
+
+    hold.holdFrom(3);
+    cluster.waitUntil("a trim", () -> cluster.getStatus(followerId).firstLsn() == 3);
+    assertThat(hold.readEvents(3, 1).getFirst().getLsn()).isEqualTo(3);
+    assertThat(hold.readEvents(appliedLsn + 1_000, 1)).isEmpty();
+
+    hold.release();
+    cluster.waitUntil("a trim", () -> cluster.getStatus(followerId).logBytes() <= 16 << 20);
+    assertThatThrownBy(() -> hold.readEvents(3, 1)).hasMessageContaining("trimmed");
+  }
+
+  @Test
   void repairsADamagedLogFromItsPeers() throws IOException {
-    Transaction open = writeRows(1000, 1, 100); // It keeps the whole log in use.
-    writeRows(0, 100, 1000).commit().join();
+    Transaction open = rows.writeRows(1000, 1, 100); // It keeps the whole log in use.
+    rows.writeRows(0, 100, 1000).commit().join();
     int damagedId = cluster.listNodeIds().getLast();
-    assertRows(damagedId, 0, 100, 1000);
+    rows.assertRows(damagedId, 0, 100, 1000);
     cluster.stopNode(damagedId);
     Path segment =
         DurableFiles.listDirectory(cluster.getDataDirectory(damagedId).resolve("log")).getFirst();
@@ -117,62 +138,22 @@ class LocalReplicaTest {
     open.commit().join();
     cluster.waitUntilReady(damagedId);
 
-    assertRows(damagedId, 0, 100, 1000);
-    assertRows(damagedId, 1000, 1, 100);
+    rows.assertRows(damagedId, 0, 100, 1000);
+    rows.assertRows(damagedId, 1000, 1, 100);
   }
 
   @Test
   void acknowledgesNoCommitAndNoReadWithoutAMajority() {
     List<Integer> nodeIds = cluster.listNodeIds();
-    Transaction transaction = writeRows(0, 1, 100);
+    Transaction transaction = rows.writeRows(0, 1, 100);
     nodeIds.subList(1, 3).forEach(cluster::stopNode);
 
     CompletableFuture<?> commit = transaction.commit();
 
     assertThatThrownBy(commit::join).hasCauseInstanceOf(TransactionException.class);
-    assertThatThrownBy(() -> readRow(nodeIds.getFirst(), 0))
+    assertThatThrownBy(() -> rows.readRow(nodeIds.getFirst(), 0))
         .isInstanceOfSatisfying(
             TransactionException.class,
             e -> assertThat(e.getReason()).isEqualTo(TransactionException.Reason.NO_QUORUM));
-  }
-
-  private Transaction writeRows(int firstKey, int rowCount, int valueBytes) {
-    Transaction transaction = cluster.waitForCoordinator().begin(Isolation.SERIALIZABLE);
-    transaction.setBlocking(true);
-    transaction.runStatement(() -> {
-      for (int key = firstKey; key < firstKey + rowCount; key++) {
-        transaction.getForUpdate(createKey(key), LockMode.UPDATE, ColumnMasks.ALL);
-        transaction.put(createKey(key), createValue(key, valueBytes), ColumnMasks.ALL);
-      }
-      return null;
-    });
-    return transaction;
-  }
-
-  private void assertRows(int nodeId, int firstKey, int rowCount, int valueBytes) {
-    for (int key = firstKey; key < firstKey + rowCount; key++) {
-      assertThat(readRow(nodeId, key)).isEqualTo(createValue(key, valueBytes));
-    }
-  }
-
-  private byte[] readRow(int nodeId, int key) {
-    Transaction transaction =
-        cluster.getReplica(nodeId).getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
-    transaction.setBlocking(true);
-    try {
-      return transaction.runStatement(() -> transaction.get(createKey(key), ColumnMasks.ALL));
-    } finally {
-      transaction.rollback().join();
-    }
-  }
-
-  private static byte[] createKey(int key) {
-    return ByteBuffer.allocate(9).put((byte) 1).putInt(1).putInt(key).array();
-  }
-
-  private static byte[] createValue(int key, int valueBytes) {
-    byte[] value = new byte[valueBytes];
-    new Random(key).nextBytes(value);
-    return value;
   }
 }

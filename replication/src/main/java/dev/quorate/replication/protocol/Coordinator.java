@@ -210,7 +210,7 @@ final class Coordinator implements Role {
     long round = readConfirmer.startRound(watchdog.getHeartbeatTimestampMillis());
     if (ready) {
       // Before that, the streams do not yet know where their followers are.
-      node.retention.setNeededLsn(followers.getNeededLsn());
+      node.retention.setNeededLsn(followers.getHeldLsn());
     }
     long neededLsn = node.retention.getNeededLsn();
     ReplicatedLog log = node.log;

@@ -62,6 +62,10 @@ final class Follower implements Role {
     return coordinatorId;
   }
 
+  long getCoordinatorCommitLsn() {
+    return coordinatorCommitLsn;
+  }
+
   @Override
   public boolean isEngaged() {
     return supportedId != Member.NO_NODE;

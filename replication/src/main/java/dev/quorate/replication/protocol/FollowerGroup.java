@@ -107,4 +107,14 @@ final class FollowerGroup {
     }
     return lsn;
   }
+
+  /** Returns where every node holds the log from, for any member, the coordinator included. */
+  long getHeldLsn() {
+    // A successor may cut whatever is not committed.
+    long lsn = Math.min(node.log.getCommitLsn(), node.log.getDurableLsn()) + 1;
+    for (FollowerStream stream : streams) {
+      lsn = Math.min(lsn, stream.getHeldLsn());
+    }
+    return lsn;
+  }
 }

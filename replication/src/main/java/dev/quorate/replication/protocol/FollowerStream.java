@@ -24,6 +24,9 @@ final class FollowerStream {
   private final NodeContext node;
   private final LogCursor cursor;
 
+  /** What was held when this stream began. It applies until the follower's log is located. */
+  private final long inheritedLsn;
+
   private boolean voter;
   private long streamId;
   private long matchedLsn;
@@ -42,6 +45,7 @@ final class FollowerStream {
     this.unanimous = unanimous;
     incarnation = node.getIncarnation(followerId);
     cursor = new LogCursor(node.log, node.settings, node.log.getWrittenLsn() + 1, this::sendEvents);
+    inheritedLsn = node.retention.getNeededLsn();
     lastHeardMillis = node.nowMillis;
   }
 
@@ -117,6 +121,14 @@ final class FollowerStream {
     return durableLsn > 0 ? durableLsn + 1 : cursor.getNextLsn();
   }
 
+  /** Returns the first LSN that the follower needs now or on its return, or the maximum if none. */
+  long getHeldLsn() {
+    long lsn = durableLsn > 0 ? durableLsn + 1 : Math.min(inheritedLsn, cursor.getNextLsn());
+    boolean expected =
+        isResponsive() || node.retention.coversAbsence(node.nowMillis - lastHeardMillis, lsn);
+    return expected && !cursor.isTrimmed() ? lsn : Long.MAX_VALUE;
+  }
+
   void onAcknowledgment(Acknowledgment acknowledgment) {
     if (acknowledgment.matchedLsn() > node.log.getLastLsn()) {
       throw new IllegalStateException(
@@ -181,7 +193,7 @@ final class FollowerStream {
       node.effects.logNotice(
           "sending a snapshot to node %d, which needs the trimmed LSN %d"
               .formatted(followerId, cursor.getNextLsn()));
-      node.retention.startSnapshotTransfer(followerId);
+      node.retention.startSnapshotTransfer(followerId, inheritedLsn);
     }
   }
 

@@ -118,6 +118,11 @@ final class LogIndex {
     }
   }
 
+  /** Returns the size of the events in the log, less at most one sample interval. */
+  long getSizeBytes() {
+    return lsnsByOffset.isEmpty() ? 0 : endOffset - lsnsByOffset.firstKey();
+  }
+
   /** Returns an LSN from which the log has at least {@code bytes}, or 0 if it is shorter. */
   long findLsnRetaining(long bytes) {
     Map.Entry<Long, Long> sample = lsnsByOffset.floorEntry(endOffset - bytes);

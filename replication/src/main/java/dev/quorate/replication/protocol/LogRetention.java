@@ -1,14 +1,22 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.ReplicaSettings;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Decides how much log stays on disk, and tracks the snapshots that will need it. */
+/**
+ * Decides how much log stays on disk. Beyond a small minimum, the log is held only from where a
+ * member, a snapshot or a local reader needs it, and only while the disk has space. See
+ * journal/rejoin.md.
+ */
 final class LogRetention {
+  /** Compaction needs up to this part of the rows' size as temporary space. */
+  private static final int ROW_BYTES_PER_RESERVED_BYTE = 10;
+
   private final ReplicatedLog log;
-  private final ReplicaSettings settings;
+  private final CatchUpSettings settings;
   private final Effects effects;
 
   /** A transfer outlives the term that started it, because a snapshot is committed state. */
@@ -17,10 +25,13 @@ final class LogRetention {
   private long flushedReplayLsn;
   private long firstKeptLsn;
   private long neededLsn;
+  private long locallyHeldLsn = Long.MAX_VALUE;
+  private long diskLimitBytes = Long.MAX_VALUE;
+  private long rowBytes;
 
   LogRetention(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
     this.log = log;
-    this.settings = settings;
+    this.settings = settings.catchUp();
     this.effects = effects;
     flushedReplayLsn = log.getIndex().snapshot.replayLsn();
   }
@@ -29,9 +40,32 @@ final class LogRetention {
     flushedReplayLsn = Math.max(flushedReplayLsn, replayLsn);
   }
 
-  void startSnapshotTransfer(int followerId) {
-    pinnedLsnsByFollower.put(followerId, flushedReplayLsn);
+  /**
+   * Limits the log to half of the space that it could take. So it never exceeds the space that
+   * stays free, however many nodes share the disk.
+   */
+  void onDiskUsage(long rowBytes, long freeBytes) {
+    this.rowBytes = rowBytes;
+    long spareBytes = freeBytes - rowBytes / ROW_BYTES_PER_RESERVED_BYTE;
+    diskLimitBytes = spareBytes / 2 + log.getIndex().getSizeBytes() / 2;
+  }
+
+  void holdLocally(long lsn) {
+    locallyHeldLsn = lsn;
+  }
+
+  /** {@code inheritedLsn} covers a transfer that began under an earlier coordinator. */
+  void startSnapshotTransfer(int followerId, long inheritedLsn) {
+    pinnedLsnsByFollower.put(followerId, Math.min(flushedReplayLsn, inheritedLsn));
     effects.sendSnapshot(followerId);
+  }
+
+  /** Returns whether the log from {@code replayLsn} will outlast an installation. */
+  boolean holdForSnapshot(int followerId, long replayLsn) {
+    pinnedLsnsByFollower.replace(followerId, replayLsn);
+    long safeLsn = log.getIndex().findLsnRetaining(getLimitBytes() - getLimitBytes() / 8);
+    return replayLsn > log.getTerms().getBase().lsn()
+        && replayLsn >= Math.min(flushedReplayLsn, safeLsn);
   }
 
   void onSnapshotTransferEnded(int followerId) {
@@ -42,7 +76,7 @@ final class LogRetention {
     return pinnedLsnsByFollower.containsKey(followerId);
   }
 
-  /** Records where the laggards need the log from. It holds through an election. */
+  /** Records where the other members need the log from. It holds through an election. */
   void setNeededLsn(long lsn) {
     neededLsn = lsn;
   }
@@ -55,13 +89,26 @@ final class LogRetention {
     return lsn;
   }
 
-  /** Trims the log, sparing what laggards need up to the size limit. */
+  /** Returns whether the log from {@code lsn} is still held for a member that is absent. */
+  boolean coversAbsence(long absenceMillis, long lsn) {
+    return settings.absenceMillis() > 0
+        && (absenceMillis < settings.absenceMillis()
+            || lsn >= log.getIndex().findLsnRetaining(rowBytes));
+  }
+
+  private long getLimitBytes() {
+    return Math.max(settings.retainedLogBytes(), Math.min(settings.maxLogBytes(), diskLimitBytes));
+  }
+
+  /** Trims the log, sparing what is held up to the size limit. */
   void trim() {
     LogIndex index = log.getIndex();
+    // After a restart the first event only tells the term before the second, so one more is kept.
+    long heldLsn = Math.min(getNeededLsn() - 1, locallyHeldLsn);
     long lsn =
         Math.min(
             Math.min(flushedReplayLsn, index.findLsnRetaining(settings.retainedLogBytes())),
-            Math.max(getNeededLsn(), index.findLsnRetaining(settings.maxLogBytes())));
+            Math.max(heldLsn, index.findLsnRetaining(getLimitBytes())));
     if (lsn > firstKeptLsn) {
       firstKeptLsn = lsn;
       index.advanceBase(lsn - 1);

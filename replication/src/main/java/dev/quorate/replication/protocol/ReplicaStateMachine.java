@@ -267,6 +267,21 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public void onDiskUsage(long rowBytes, long freeBytes) {
+    node.retention.onDiskUsage(rowBytes, freeBytes);
+  }
+
+  @Override
+  public void holdLog(long lsn) {
+    node.retention.holdLocally(lsn);
+  }
+
+  @Override
+  public boolean holdLogForSnapshot(int followerId, long replayLsn) {
+    return node.retention.holdForSnapshot(followerId, replayLsn);
+  }
+
+  @Override
   public void onSnapshotTransferEnded(int followerId) {
     node.retention.onSnapshotTransferEnded(followerId);
     if (node.getRole() instanceof Coordinator coordinator) {

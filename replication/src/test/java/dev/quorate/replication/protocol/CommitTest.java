@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.Replica;
@@ -34,7 +35,15 @@ class CommitTest {
   @Test
   void copiesOfEarlierTermsEventDoNotCommitIt() {
     ReplicaSettings oneEventPerMessage =
-        new ReplicaSettings(500, 2_200, 1, 4_000, 4_000, 20_000, 50_000, 200_000, 100);
+        new ReplicaSettings(
+            500,
+            2_200,
+            1,
+            4_000,
+            4_000,
+            20_000,
+            CatchUpSettings.ofFixedRetention(50_000, 200_000),
+            100);
     Scenario scenario = Scenario.start(oneEventPerMessage);
     scenario.blockEventsTo(3, 4, 5);
     Transaction transaction = scenario.begin(1).commit();

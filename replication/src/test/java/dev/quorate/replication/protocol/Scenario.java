@@ -2,6 +2,7 @@ package dev.quorate.replication.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MessageBody;
@@ -27,7 +28,15 @@ import java.util.function.IntPredicate;
 final class Scenario {
   /** Limits that a few hundred events reach. */
   static final ReplicaSettings SMALL_LIMITS =
-      new ReplicaSettings(500, 2_200, 500, 4_000, 1_000, 20_000, 50_000, 200_000, 100);
+      new ReplicaSettings(
+          500,
+          2_200,
+          500,
+          4_000,
+          1_000,
+          20_000,
+          CatchUpSettings.ofFixedRetention(50_000, 200_000),
+          100);
 
   static final int[] ALL_NODES = {1, 2, 3, 4, 5};
 

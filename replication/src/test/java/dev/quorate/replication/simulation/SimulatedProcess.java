@@ -340,7 +340,7 @@ public final class SimulatedProcess implements Effects {
   @Override
   public void sendSnapshot(int followerId) {
     beginEffect();
-    RowStoreImage image = applier.createCheckpoint();
+    RowStoreImage image = selectSource(followerId).applier.createCheckpoint();
     boolean[] ended = {false};
     Runnable endTransfer =
         () -> {
@@ -353,11 +353,29 @@ public final class SimulatedProcess implements Effects {
     cluster.scheduler.schedule(
         random.nextInt(300),
         () -> {
+          long replayLsn = image.getDescriptor().replayLsn();
+          boolean[] held = {false};
+          submit(_ -> held[0] = replica.holdLogForSnapshot(followerId, replayLsn));
           SimulatedProcess follower = cluster.getNode(followerId).getProcess();
-          if (follower != null && !cluster.network.isBlocked(node.getId(), followerId, true)) {
+          if (!held[0]) {
+            endTransfer.run();
+          } else if (follower != null
+              && !cluster.network.isBlocked(node.getId(), followerId, true)) {
             follower.receiveSnapshot(image, () -> cluster.scheduler.schedule(1, endTransfer));
           }
         });
+  }
+
+  /** As in the server, it may be a follower that is behind, whose checkpoint is then too old. */
+  private SimulatedProcess selectSource(int followerId) {
+    int sourceId =
+        configuration.members().get(random.nextInt(configuration.members().size())).nodeId();
+    SimulatedProcess source = cluster.getNode(sourceId).getProcess();
+    return sourceId != followerId
+            && source != null
+            && source.getAppliedLsn() + 1 >= disk.getFirstLsn()
+        ? source
+        : this;
   }
 
   private void receiveSnapshot(RowStoreImage image, Runnable onFinished) {

@@ -2,6 +2,7 @@ package dev.quorate.replication.simulation;
 
 import static dev.quorate.replication.simulation.SafetyChecker.check;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.simulation.SimulatedNetwork.Conditions;
@@ -68,8 +69,11 @@ public final class Simulation {
           batchBytes * 16L,
           pick(random, 0, 2_000, 20_000),
           pick(random, 30_000, 100_000),
-          pick(random, 0, 5_000, 50_000),
-          pick(random, 50_000, 1_000_000),
+          new CatchUpSettings(
+              pick(random, 0, 5_000, 50_000),
+              pick(random, 50_000, 1_000_000),
+              pick(random, 0, 2_000, 60_000),
+              defaults.catchUp().snapshotBytesPerSecond()),
           pick(random, 100, 1_000));
     }
 

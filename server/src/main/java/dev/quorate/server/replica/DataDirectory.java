@@ -31,7 +31,16 @@ public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String TRUST_FILE = "trust-disk";
   private static final Set<String> ENTRY_NAMES =
-      Set.of(LOCK_FILE, NODE_FILE, TRUST_FILE, "log", "rows", "metadata", "tmp", "quarantine");
+      Set.of(
+          LOCK_FILE,
+          NODE_FILE,
+          TRUST_FILE,
+          "log",
+          "rows",
+          "metadata",
+          "tmp",
+          "snapshot",
+          "quarantine");
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -165,6 +174,11 @@ public final class DataDirectory implements Closeable {
         LOGGER.warn("cannot delete {}: {}", entry, e.toString());
       }
     }
+  }
+
+  /** Returns the directory of a snapshot that has partly arrived. */
+  Path getSnapshotDirectory() {
+    return root.resolve("snapshot");
   }
 
   /** Returns where damaged files stay until a peer has replaced them: they may be the last copy. */

@@ -84,7 +84,24 @@ public final class LocalReplica {
         new PeerEndpoint(
             config, new PeerDirectory(config.cluster()), storage.metadata()::getClusterId);
     streams = new PeerStreams(endpoint, bulkLoops.next());
-    snapshots = new SnapshotTransfers(directory, database, streams, protocolThread, applyThread);
+    snapshots =
+        resources.add(
+            new SnapshotTransfers(
+                storage,
+                streams,
+                endpoint.getVersions(),
+                protocolThread,
+                applyThread,
+                config.replicaSettings().catchUp().snapshotBytesPerSecond()));
+    DiskMonitor diskMonitor = new DiskMonitor(directory, protocolThread);
+    resources.add(
+        new BatchWorker<Void>(
+            "disk-monitor",
+            _ -> {
+              diskMonitor.reportUsage();
+              snapshots.deleteUnneededFiles();
+            },
+            protocolThread::fail));
     driver =
         new ReplicaDriver(
             config,
@@ -155,6 +172,10 @@ public final class LocalReplica {
 
   public void setUpgradeNotices(List<String> notices) {
     upgradeNotices = notices;
+  }
+
+  public LogHold getLogHold() {
+    return driver.getLogHold();
   }
 
   public PeerStreams getStreams() {

@@ -56,6 +56,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private final BatchWorker<BatchWorker.Task> metadataWriter;
   private final BatchWorker<BatchWorker.Task> logReader;
   private final SnapshotTransfers snapshots;
+  private final LogHold logHold;
   private final CoordinatorTracker tracker = new CoordinatorTracker();
   private final CommitWaiters commitWaiters = new CommitWaiters();
   private final Counter transactionCounter;
@@ -83,6 +84,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     this.readRounds = readRounds;
     this.applyThread = applyThread;
     this.snapshots = snapshots;
+    logHold = new LogHold(storage);
     peerDirectory = endpoint.getDirectory();
     Timer syncTimer =
         Timer.builder("quorate.log.sync")
@@ -118,6 +120,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return recoveredLsn;
   }
 
+  LogHold getLogHold() {
+    return logHold;
+  }
+
   CommitWaiters getCommitWaiters() {
     return commitWaiters;
   }
@@ -130,6 +136,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     if (termLog != null) {
       termLog.submitQueuedWork(replica, nowNanos);
     }
+    replica.holdLog(logHold.getFirstLsn());
     replica.flush();
     logWriter.submitOperations();
     links.flushMessages();

@@ -1,73 +1,90 @@
 package dev.quorate.server.replica;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import dev.quorate.replication.SnapshotDescriptor;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.ReplicaStatus.FollowerStatus;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.peer.PeerStreams;
-import dev.quorate.storage.log.CorruptDataException;
-import dev.quorate.storage.log.DurableFiles;
-import dev.quorate.storage.rows.RowStoreException;
-import dev.quorate.storage.snapshot.SnapshotArchive;
-import dev.quorate.transaction.engine.Database;
+import dev.quorate.server.peer.PeerVersions;
+import dev.quorate.sql.catalog.ClusterVersion;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends checkpoints of the row store to laggards, and receives them. A received one is staged and
- * verified, offered to the state machine, and then switched in by one rename on the apply thread.
+ * Dispatches snapshot channels, and runs the coordinator's side of a transfer. The coordinator only
+ * names the sources and holds the log; the files come from a follower if there is one.
  *
- * <p>On the channel: the sender's request byte, the receiver's consent, the archive, and the
- * receiver's completion byte.
+ * <pre>
+ * coordinator: REBUILD
+ * repeated until the checkpoint is complete and its log is held:
+ *   coordinator: cluster ID, count, the IDs of the possible sources, best first
+ *   laggard:     the replay LSN of the checkpoint that it fetches or 0, whether it is complete
+ *   coordinator: whether the log from that LSN is held
+ * laggard: a signal byte, after the installation
+ * </pre>
+ *
+ * <p>Before cluster version 2, the coordinator sends PUSH and, after a signal byte, its own
+ * archive.
  */
-final class SnapshotTransfers {
+final class SnapshotTransfers implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfers.class);
-
-  /** Several times the log's rate at full load, so that a laggard gains on it. */
-  private static final long BYTES_PER_SECOND = 256 << 20;
-
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final long INSTALL_TIMEOUT_SECONDS = 600;
 
-  private final DataDirectory directory;
-  private final Database database;
   private final PeerStreams streams;
+  private final PeerVersions versions;
   private final ProtocolThread protocolThread;
-  private final ApplyThread applyThread;
-  private final Semaphore receivePermit = new Semaphore(1);
-  private final AtomicReference<@Nullable InputStream> latestInput = new AtomicReference<>();
-  private volatile @Nullable String receiveProgress;
+  private final SnapshotSource source;
+  private final SnapshotReceiver receiver;
 
   SnapshotTransfers(
-      DataDirectory directory,
-      Database database,
+      ReplicaStorage storage,
       PeerStreams streams,
+      PeerVersions versions,
       ProtocolThread protocolThread,
-      ApplyThread applyThread) {
-    this.directory = directory;
-    this.database = database;
+      ApplyThread applyThread,
+      long bytesPerSecond) {
     this.streams = streams;
+    this.versions = versions;
     this.protocolThread = protocolThread;
-    this.applyThread = applyThread;
+    source = new SnapshotSource(storage, protocolThread, bytesPerSecond);
+    receiver = new SnapshotReceiver(storage, streams, protocolThread, applyThread, bytesPerSecond);
   }
 
   void startAccepting() {
-    streams.setHandler(ChannelKind.SNAPSHOT, this::receiveSnapshot);
+    streams.setHandler(ChannelKind.SNAPSHOT, this::handleRequest);
+  }
+
+  private void handleRequest(int peerId, InputStream rawInput, OutputStream rawOutput)
+      throws IOException {
+    DataInputStream input = new DataInputStream(rawInput);
+    DataOutputStream output = new DataOutputStream(rawOutput);
+    SnapshotRequest request = SnapshotRequest.readFrom(input);
+    if (request == SnapshotRequest.FETCH) {
+      source.sendMissingFiles(peerId, input, output);
+    } else {
+      receiver.receiveSnapshot(request, peerId, input, output);
+    }
   }
 
   /** Describes the transfer that this node is receiving, if any. */
   @Nullable String getReceiveProgress() {
-    return receiveProgress;
+    return receiver.describeProgress();
+  }
+
+  void deleteUnneededFiles() {
+    receiver.deleteUnneededFiles();
   }
 
   void startSending(int followerId) {
@@ -76,7 +93,7 @@ final class SnapshotTransfers {
         .daemon()
         .start(() -> {
           try {
-            streams.exchange(followerId, ChannelKind.SNAPSHOT, this::sendSnapshot);
+            streams.exchange(followerId, ChannelKind.SNAPSHOT, this::runTransfer);
           } catch (IOException | RuntimeException e) {
             LOGGER.warn("cannot send a snapshot to node {}: {}", followerId, e.toString());
             LockSupport.parkNanos(RETRY_DELAY.toNanos());
@@ -86,87 +103,60 @@ final class SnapshotTransfers {
         });
   }
 
-  private void sendSnapshot(int followerId, InputStream input, OutputStream output)
+  private void runTransfer(int followerId, InputStream input, OutputStream output)
       throws IOException {
-    writeSignal(output);
-    readSignal(input, "it is not ready for a snapshot");
-    Path checkpoint = directory.createTemporaryPath("checkpoint");
-    try {
-      long appliedLsn = database.createCheckpoint(checkpoint).appliedLsn();
-      LOGGER.info("sending a snapshot at LSN {} to node {}", appliedLsn, followerId);
-      RateLimiter limiter = new RateLimiter(BYTES_PER_SECOND);
-      SnapshotArchive.writeArchive(checkpoint, output, (bytes, _) -> limiter.awaitTotal(bytes));
-    } catch (CorruptDataException e) {
-      protocolThread.fail(new DamagedRowsException(String.valueOf(e.getMessage())));
-      throw e;
-    } finally {
-      DurableFiles.deleteRecursively(checkpoint);
+    if (versions.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
+      SnapshotRequest.REBUILD.writeTo(output);
+      directRebuild(followerId, new DataInputStream(input), new DataOutputStream(output));
+    } else {
+      SnapshotRequest.PUSH.writeTo(output);
+      readSignal(input, "it is not ready for a snapshot");
+      source.sendAllFiles(followerId, output);
     }
     readSignal(input, "it did not accept the snapshot");
   }
 
-  private void receiveSnapshot(int senderId, InputStream input, OutputStream output)
+  private void directRebuild(int followerId, DataInputStream input, DataOutputStream output)
       throws IOException {
-    readSignal(input, "it sent no request");
-    // The previous sender is a deposed coordinator, or has given up, and may never close its end.
-    InputStream previousInput = latestInput.getAndSet(input);
-    if (previousInput != null) {
-      previousInput.close();
-    }
-    receivePermit.acquireUninterruptibly();
-    Path staged = directory.createTemporaryPath("snapshot");
-    try {
-      writeSignal(output);
-      long startNanos = System.nanoTime();
-      SnapshotArchive.extractArchive(
-          input, staged, (bytes, totalBytes) -> checkProgress(senderId, bytes, totalBytes));
-      SnapshotDescriptor descriptor = Database.readCheckpointState(staged).toDescriptor();
-      if (installSnapshot(staged, descriptor)) {
-        LOGGER.info(
-            "installed a snapshot at LSN {} from node {} in {} ms",
-            descriptor.appliedLsn(),
-            senderId,
-            Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    for (boolean installable = false; !installable; ) {
+      ReplicaStatus status = protocolThread.submitCall(Replica::getStatus).join();
+      if (status.followers().stream().noneMatch(follower -> follower.nodeId() == followerId)) {
+        throw new IOException("it is no longer a follower of this node");
       }
-      writeSignal(output);
-    } catch (RowStoreException e) {
-      throw new IOException("the snapshot is unusable: " + e.getMessage(), e);
-    } finally {
-      receiveProgress = null;
-      receivePermit.release();
-      DurableFiles.deleteRecursively(staged);
-    }
-  }
-
-  private void checkProgress(int senderId, long bytes, long totalBytes) throws IOException {
-    if (receiveProgress == null && directory.getUsableBytes() < totalBytes - bytes) {
-      throw new IOException("the disk has no space for a snapshot of " + totalBytes + " bytes");
-    }
-    receiveProgress =
-        "receiving a snapshot from node %d: %d of %d MiB"
-            .formatted(senderId, bytes >> 20, totalBytes >> 20);
-  }
-
-  private boolean installSnapshot(Path staged, SnapshotDescriptor descriptor) {
-    CompletableFuture<Boolean> installed = new CompletableFuture<>();
-    protocolThread.submitInput(replica -> {
-      if (!replica.offerSnapshot(descriptor)) {
-        installed.complete(false);
-        return;
+      List<Integer> sourceIds = listSourceIds(status);
+      output.writeLong(status.clusterId());
+      output.writeInt(sourceIds.size());
+      for (int sourceId : sourceIds) {
+        output.writeInt(sourceId);
       }
-      applyThread.submitTask(() -> {
-        database.installCheckpoint(staged);
-        protocolThread.submitInput(current -> {
-          applyThread.reportProgress(current);
-          current.onSnapshotInstalled();
-          installed.complete(true);
-        });
-      });
-    });
-    return installed.orTimeout(INSTALL_TIMEOUT_SECONDS, SECONDS).join();
+      output.flush();
+      long replayLsn = input.readLong();
+      boolean complete = input.readBoolean();
+      boolean logHeld =
+          replayLsn > 0
+              && protocolThread
+                  .submitCall(replica -> replica.holdLogForSnapshot(followerId, replayLsn))
+                  .join();
+      output.writeBoolean(logHeld);
+      output.flush();
+      installable = complete && logHeld;
+    }
   }
 
-  private static void writeSignal(OutputStream output) throws IOException {
+  /** Lists the followers whose rows the log continues, the most current first, then this node. */
+  private static List<Integer> listSourceIds(ReplicaStatus status) {
+    Stream<Integer> followerIds =
+        status.followers().stream()
+            .filter(follower ->
+                follower.responsive()
+                    && follower.source() != ReplicaStatus.Source.SNAPSHOT
+                    && follower.appliedLsn() + 1 >= status.firstLsn())
+            .sorted(Comparator.comparingLong(FollowerStatus::appliedLsn).reversed())
+            .map(FollowerStatus::nodeId);
+    return Stream.concat(followerIds, Stream.of(status.nodeId())).toList();
+  }
+
+  static void writeSignal(OutputStream output) throws IOException {
     output.write(1);
     output.flush();
   }
@@ -175,5 +165,10 @@ final class SnapshotTransfers {
     if (input.read() != 1) {
       throw new IOException("the peer closed the channel: " + explanation);
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    receiver.close();
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.storage.log;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -8,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +97,14 @@ public final class DurableFiles {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.sorted().toList();
     }
+  }
+
+  /** Returns the size of the files under {@code path}. They may be deleted meanwhile. */
+  public static long sumFileSizes(Path path) {
+    File[] entries = path.toFile().listFiles();
+    return entries == null
+        ? path.toFile().length()
+        : Arrays.stream(entries).mapToLong(entry -> sumFileSizes(entry.toPath())).sum();
   }
 
   public static void deleteRecursively(Path root) throws IOException {

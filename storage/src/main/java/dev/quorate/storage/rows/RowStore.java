@@ -1,8 +1,7 @@
 package dev.quorate.storage.rows;
 
-import java.io.File;
+import dev.quorate.storage.log.DurableFiles;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -65,7 +64,7 @@ public final class RowStore extends ReferenceCounted {
     long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     long maxSealedBytes = Math.max(memoryBytes / 4, 16 * bufferBytes);
     RowStoreOptions options =
-        new RowStoreOptions(memoryBytes - cacheBytes, sumFileSizes(directory));
+        new RowStoreOptions(memoryBytes - cacheBytes, DurableFiles.sumFileSizes(directory));
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
       return new RowStore(options, rocksDb, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
@@ -73,11 +72,6 @@ public final class RowStore extends ReferenceCounted {
       options.close();
       throw new RowStoreException(e);
     }
-  }
-
-  private static long sumFileSizes(Path directory) {
-    File[] files = directory.toFile().listFiles();
-    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */

@@ -58,6 +58,21 @@ public final class SnapshotArchive {
    */
   public static void writeArchive(Path directory, OutputStream target, ProgressListener listener)
       throws IOException {
+    writeFiles(directory, target, listener, false);
+  }
+
+  /**
+   * Like {@link #writeArchive}, but deletes each file once it is written. A checkpoint's links
+   * otherwise keep the space of the files that compaction has replaced.
+   */
+  public static void moveToArchive(Path directory, OutputStream target, ProgressListener listener)
+      throws IOException {
+    writeFiles(directory, target, listener, true);
+  }
+
+  private static void writeFiles(
+      Path directory, OutputStream target, ProgressListener listener, boolean deleteWritten)
+      throws IOException {
     List<Path> files = DurableFiles.listDirectory(directory);
     long totalBytes = 0;
     for (Path file : files) {
@@ -83,6 +98,9 @@ public final class SnapshotArchive {
         }
       }
       output.writeInt((int) checksum.getValue());
+      if (deleteWritten) {
+        Files.delete(file);
+      }
     }
     output.flush();
   }
@@ -96,7 +114,10 @@ public final class SnapshotArchive {
     }
   }
 
-  /** Extracts into the new {@code directory}, and returns the CRC32C of each file by name. */
+  /**
+   * Extracts into {@code directory}, and returns the CRC32C of each file by name. A file gets its
+   * name only when it is verified and synced.
+   */
   public static Map<String, Integer> extractArchive(
       InputStream source, Path directory, ProgressListener listener) throws IOException {
     DataInputStream input = new DataInputStream(source);
@@ -117,7 +138,7 @@ public final class SnapshotArchive {
       }
       long size = input.readLong();
       long previousBytes = copiedBytes;
-      Path file = directory.resolve(name);
+      Path file = directory.resolve(name + ".partial");
       int checksum =
           extractFile(
               input,
@@ -127,6 +148,7 @@ public final class SnapshotArchive {
       if (checksum != input.readInt()) {
         throw new CorruptDataException("checksum mismatch in snapshot file " + name);
       }
+      Files.move(file, directory.resolve(name));
       checksums.put(name, checksum);
       copiedBytes += size;
     }
@@ -157,9 +179,13 @@ public final class SnapshotArchive {
     return (int) checksum.getValue();
   }
 
+  static boolean isTableFile(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
   /** Checks the block checksums, so that damage on this disk never spreads to a copy. */
   private static void verifyTable(Path file) throws IOException {
-    if (file.toString().endsWith(".sst")) {
+    if (isTableFile(file)) {
       try (Options options = new Options();
           SstFileReader reader = new SstFileReader(options)) {
         reader.open(file.toString());

@@ -1,0 +1,88 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.storage.log.CorruptDataException;
+import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.snapshot.SnapshotArchive;
+import dev.quorate.storage.snapshot.SnapshotDelta;
+import dev.quorate.transaction.apply.AppliedState;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends checkpoints of this node's rows, at a limited rate. It keeps no state between transfers.
+ */
+final class SnapshotSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSource.class);
+
+  /** Writes what precedes the archive, and may delete files of the checkpoint. */
+  @FunctionalInterface
+  private interface Preamble {
+    void writePreamble(Path checkpoint, AppliedState state) throws IOException;
+  }
+
+  private final ReplicaStorage storage;
+  private final ProtocolThread protocolThread;
+  private final long bytesPerSecond;
+
+  SnapshotSource(ReplicaStorage storage, ProtocolThread protocolThread, long bytesPerSecond) {
+    this.storage = storage;
+    this.protocolThread = protocolThread;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  void sendAllFiles(int receiverId, OutputStream output) throws IOException {
+    sendCheckpoint(receiverId, output, (_, _) -> {});
+  }
+
+  /** Answers a {@link SnapshotFetch}. */
+  void sendMissingFiles(int receiverId, DataInputStream input, DataOutputStream output)
+      throws IOException {
+    long clusterId = input.readLong();
+    if (clusterId != storage.metadata().getClusterId()) {
+      throw new IOException("this node has no rows of cluster %016x".formatted(clusterId));
+    }
+    Map<String, String> receiverListing = SnapshotDelta.readListing(input);
+    sendCheckpoint(
+        receiverId,
+        output,
+        (checkpoint, state) -> {
+          output.writeLong(state.replayLsn());
+          output.flush();
+          SnapshotDelta.removeSharedFiles(checkpoint, receiverListing, output);
+        });
+  }
+
+  private void sendCheckpoint(int receiverId, OutputStream output, Preamble preamble)
+      throws IOException {
+    DataDirectory directory = storage.directory();
+    Path checkpoint = directory.createTemporaryPath("checkpoint");
+    try {
+      AppliedState state = storage.database().createCheckpoint(checkpoint);
+      LOGGER.info("sending a snapshot at LSN {} to node {}", state.appliedLsn(), receiverId);
+      preamble.writePreamble(checkpoint, state);
+      RateLimiter limiter = new RateLimiter(bytesPerSecond);
+      // The checkpoint keeps the files that compaction replaces. A new one releases them.
+      long minUsableBytes = directory.getUsableBytes() / 4;
+      SnapshotArchive.moveToArchive(
+          checkpoint,
+          output,
+          (bytes, _) -> {
+            if (directory.getUsableBytes() < minUsableBytes) {
+              throw new IOException("the free space fell below " + minUsableBytes + " bytes");
+            }
+            limiter.awaitTotal(bytes);
+          });
+    } catch (CorruptDataException e) {
+      protocolThread.fail(new DamagedRowsException(String.valueOf(e.getMessage())));
+      throw e;
+    } finally {
+      DurableFiles.deleteRecursively(checkpoint);
+    }
+  }
+}

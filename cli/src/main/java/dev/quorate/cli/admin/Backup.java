@@ -1,6 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
+import dev.quorate.server.NodeStatus;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
@@ -15,13 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /** A backup directory: a checkpoint of the rows in {@code rows/}, and {@code manifest.json}. */
 record Backup(Path directory, Manifest manifest) {
-  private static final int FORMAT_VERSION = 1;
+  /** The format version of a backup is the version of its cluster. */
+  private static final int MAX_FORMAT_VERSION = 2;
+
   private static final String MANIFEST_FILE = "manifest.json";
   private static final String ROWS_DIRECTORY = "rows";
 
@@ -35,7 +39,7 @@ record Backup(Path directory, Manifest manifest) {
       Map<String, Integer> fileChecksums) {}
 
   /** Extracts {@code archive}, reads every file back, and only then writes the manifest. */
-  static Backup create(Path directory, String clusterId, Instant startedAt, InputStream archive)
+  static Backup create(Path directory, NodeStatus source, Instant startedAt, InputStream archive)
       throws IOException {
     Path rows = directory.resolve(ROWS_DIRECTORY);
     Map<String, Integer> checksums =
@@ -44,8 +48,8 @@ record Backup(Path directory, Manifest manifest) {
     AppliedState state = Database.readCheckpointState(rows);
     Manifest manifest =
         new Manifest(
-            FORMAT_VERSION,
-            clusterId,
+            Objects.requireNonNullElse(source.clusterVersion(), 1),
+            String.valueOf(source.clusterId()),
             startedAt.toString(),
             state.appliedLsn(),
             state.appliedTerm(),
@@ -73,10 +77,10 @@ record Backup(Path directory, Manifest manifest) {
     } catch (IOException e) {
       throw new IOException("the backup is damaged: " + file + " is truncated or malformed", e);
     }
-    if (manifest.formatVersion() != FORMAT_VERSION) {
+    if (manifest.formatVersion() < 1 || manifest.formatVersion() > MAX_FORMAT_VERSION) {
       throw new IOException(
-          "%s has format version %d; this release reads %d"
-              .formatted(file, manifest.formatVersion(), FORMAT_VERSION));
+          "%s has format version %d; this release reads 1 to %d"
+              .formatted(file, manifest.formatVersion(), MAX_FORMAT_VERSION));
     }
     if (manifest.fileChecksums() == null) {
       throw new CorruptDataException("the backup is damaged: " + file + " lists no files");

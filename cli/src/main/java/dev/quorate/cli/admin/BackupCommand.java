@@ -38,8 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
       Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
       InputStream archive =
           new ArchiveInput(connection, connection.callFunction("quorate_start_backup"));
-      Backup backup =
-          Backup.create(directory, String.valueOf(status.clusterId()), startedAt, archive);
+      Backup backup = Backup.create(directory, status, startedAt, archive);
       System.out.println("The backup is complete and verified: " + backup.describeContents());
     }
     return 0;

@@ -91,6 +91,9 @@ public final class RestoreCommand implements Callable<Integer> {
         Path checkpoint = directory.createTemporaryPath("restore");
         backup.copyRows(checkpoint);
         OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term);
+        if (backup.manifest().formatVersion() > 1) {
+          OfflineDisk.raiseFormatVersion(directory);
+        }
       }
       System.out.println("Restored node " + memberId + " in " + root);
     }

@@ -161,6 +161,12 @@ public final class LocalReplica {
     return endpoint.getVersions().getClusterVersion();
   }
 
+  /** Takes a raised version. Earlier releases then refuse this node's connections and its disk. */
+  public void setClusterVersion(ClusterVersion version) throws IOException {
+    endpoint.getVersions().setClusterVersion(version);
+    storage.metadata().raiseFormatVersion();
+  }
+
   /** Returns what keeps a starting node from serving while the cluster version is being raised. */
   public CompletableFuture<Void> getVersionBarrier() {
     return versionBarrier;

@@ -101,6 +101,10 @@ final class MetadataStore implements Closeable {
     file.writeRecord(metadata.encode());
   }
 
+  void raiseFormatVersion() throws IOException {
+    file.raiseFormatVersion();
+  }
+
   /** Stores or erases the mark, on the protocol thread. A node without a cluster keeps none. */
   void storeMark(@Nullable HighWaterMark mark) {
     if (markFile != null) {

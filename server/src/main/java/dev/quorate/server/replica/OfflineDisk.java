@@ -58,6 +58,13 @@ public final class OfflineDisk {
     DurableFiles.syncPath(directory.getRoot());
   }
 
+  /** Makes the releases that have no cluster version refuse {@code directory}. */
+  public static void raiseFormatVersion(DataDirectory directory) throws IOException {
+    try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
+      file.raiseFormatVersion();
+    }
+  }
+
   public static boolean isDataDirectory(Path root) {
     return Files.exists(root.resolve(DataDirectory.NODE_FILE));
   }

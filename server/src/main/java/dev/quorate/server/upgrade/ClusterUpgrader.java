@@ -9,6 +9,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ public final class ClusterUpgrader implements AutoCloseable {
   private volatile boolean closed;
 
   /** Reads the applied version, which {@code replica} needs before it meets its peers. */
-  public ClusterUpgrader(LocalReplica replica, SqlEngine engine) {
+  public ClusterUpgrader(LocalReplica replica, SqlEngine engine) throws IOException {
     this.replica = replica;
     this.engine = engine;
     versionBarrier = replica.getVersionBarrier();
@@ -57,7 +58,7 @@ public final class ClusterUpgrader implements AutoCloseable {
         advanceUpgrade(replica.requestNodeStatus().join());
       } catch (TransactionException | CompletionException e) {
         LOGGER.debug("the cluster version was not raised; the next attempt follows", e);
-      } catch (RuntimeException e) {
+      } catch (IOException | RuntimeException e) {
         if (!closed) {
           replica.reportFailure(e);
         }
@@ -67,7 +68,7 @@ public final class ClusterUpgrader implements AutoCloseable {
     }
   }
 
-  private void advanceUpgrade(NodeStatus status) {
+  private void advanceUpgrade(NodeStatus status) throws IOException {
     if (refreshVersion() == ClusterVersion.NEWEST) {
       return;
     }
@@ -81,11 +82,11 @@ public final class ClusterUpgrader implements AutoCloseable {
     }
   }
 
-  private ClusterVersion refreshVersion() {
+  private ClusterVersion refreshVersion() throws IOException {
     ClusterVersion version = readAppliedCatalog(replica, engine).getClusterVersion();
     if (version != replica.getClusterVersion()) {
       LOGGER.info("the cluster version is {}", version.getNumber());
-      replica.getEndpoint().getVersions().setClusterVersion(version);
+      replica.setClusterVersion(version);
     }
     if (version == ClusterVersion.NEWEST) {
       versionBarrier.complete(null);

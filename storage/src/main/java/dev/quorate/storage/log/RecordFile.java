@@ -25,13 +25,18 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class RecordFile implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  /** Has the same layout. It makes releases that know only the first version refuse the file. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int HEADER_BYTES = 12;
   private static final int COPY_BYTES = 16 << 10;
   private static final int COPY_COUNT = 2;
 
   private final Path file;
   private final FileChannel channel;
+  private int formatVersion = FIRST_FORMAT_VERSION;
 
   private RecordFile(Path file, FileChannel channel) {
     this.file = file;
@@ -56,7 +61,7 @@ public final class RecordFile implements Closeable {
    *
    * @throws CorruptDataException if both copies are damaged
    */
-  public byte[] readRecord() throws IOException {
+  public synchronized byte[] readRecord() throws IOException {
     for (long copy = 0; copy < COPY_COUNT && channel.size() >= (copy + 1) * COPY_BYTES; copy++) {
       ByteBuffer bytes = ByteBuffer.allocate(COPY_BYTES);
       DurableFiles.readOrZeroFill(channel, bytes, copy * COPY_BYTES);
@@ -66,10 +71,11 @@ public final class RecordFile implements Closeable {
       if (size < 0 || size > bytes.remaining() || checksum != computeChecksum(bytes, size)) {
         continue;
       }
-      if (version != FORMAT_VERSION) {
+      if (version != FIRST_FORMAT_VERSION && version != FORMAT_VERSION) {
         throw new IOException(
             file + " has format version " + version + "; this release reads " + FORMAT_VERSION);
       }
+      formatVersion = version;
       byte[] record = new byte[size];
       bytes.get(record);
       return record;
@@ -77,9 +83,24 @@ public final class RecordFile implements Closeable {
     throw new CorruptDataException("both copies in " + file + " are damaged");
   }
 
-  public void writeRecord(byte[] record) throws IOException {
+  /** Durably marks the file as one that earlier releases must not use. */
+  public synchronized void raiseFormatVersion() throws IOException {
+    byte[] record;
+    try {
+      record = readRecord();
+    } catch (CorruptDataException _) {
+      formatVersion = FORMAT_VERSION; // The write that repairs the file marks it.
+      return;
+    }
+    if (formatVersion != FORMAT_VERSION) {
+      formatVersion = FORMAT_VERSION;
+      writeRecord(record);
+    }
+  }
+
+  public synchronized void writeRecord(byte[] record) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(COPY_BYTES);
-    bytes.putInt(0).putInt(FORMAT_VERSION).putInt(record.length).put(record);
+    bytes.putInt(0).putInt(formatVersion).putInt(record.length).put(record);
     bytes.putInt(0, computeChecksum(bytes, record.length));
     for (long copy = 0; copy < COPY_COUNT; copy++) {
       DurableFiles.writeFully(channel, bytes.clear(), copy * COPY_BYTES);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -50,6 +51,17 @@ class NodeTest {
               "quorate_member_lag_events{member=\"1\"}");
       assertThat(sendRequest("POST", "/status").statusCode()).isEqualTo(405);
       assertThat(sendRequest("GET", "/other").statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void newClusterServesOnlyAtTheNewestVersion() throws Exception {
+    try (Node node = Node.start(createConfig(1, true))) {
+      NodeStatus status;
+      do {
+        status = node.getStatus();
+      } while (!status.ready());
+      assertThat(status.clusterVersion()).isEqualTo(ClusterVersion.NEWEST.getNumber());
     }
   }
 

@@ -40,6 +40,11 @@ final class AdminConnection implements AutoCloseable {
     }
   }
 
+  /** Lets later calls run for as long as the scan of a large table takes. */
+  void disableTimeout() throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, 0);
+  }
+
   /** Returns the OIDs of the stored tables. */
   List<Long> listTableOids() throws SQLException {
     List<Long> oids = new ArrayList<>();

@@ -66,6 +66,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Thread.sleep(POLL_INTERVAL);
       }
       List<Long> tableOids = connection.listTableOids();
+      connection.disableTimeout();
       int failedCount = 0;
       for (int index = 0; index < tableOids.size(); index++) {
         progress.printProgress("comparing table " + (index + 1) + " of " + tableOids.size());

@@ -27,11 +27,15 @@ final class UntrustedIndex {
   private final IndexWriter writer;
   private final IndexState state;
   private final TableLayout layout;
+  private final int columnCount;
+  private final int[] readPositions;
 
   UntrustedIndex(IndexWriter writer, Table table, IndexState state) {
     this.writer = writer;
     this.state = state;
     layout = new TableLayout(table);
+    columnCount = table.columns().size();
+    readPositions = writer.getColumns().stream().toArray();
   }
 
   /**
@@ -95,8 +99,9 @@ final class UntrustedIndex {
   }
 
   private boolean hasKey(ExecutionContext context, byte[] value, byte[] locator, byte[] key) {
-    IndexWriter.Entry entry =
-        writer.computeStoredEntry(context, layout.getRowCodec().decode(value), locator, _ -> {});
+    Object[] row = new Object[columnCount];
+    layout.getRowCodec().decodeColumns(value, readPositions, row, 0);
+    IndexWriter.Entry entry = writer.computeStoredEntry(context, row, locator, _ -> {});
     return entry != null && Arrays.equals(entry.key(), key);
   }
 }

@@ -36,6 +36,14 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
+   * Is {@link #getForUpdate} for a key that a constraint requires. At READ COMMITTED, an insertion
+   * that is not committed is not waited for, and an absent key does not stay locked.
+   */
+  default byte @Nullable [] lockIfPresent(byte[] key, LockMode mode) {
+    return getForUpdate(key, mode, ColumnMasks.NONE);
+  }
+
+  /**
    * Returns the value of {@code key} that an insertion would conflict with, without a lock or a
    * wait. After null, only {@link #lockIfAbsent} can tell whether the key exists.
    */

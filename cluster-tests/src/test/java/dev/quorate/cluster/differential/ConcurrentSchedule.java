@@ -87,6 +87,9 @@ final class ConcurrentSchedule implements AutoCloseable {
         releaseStep(step, random);
       }
       finishStep(step);
+      if (step.expected().get().summary().equals("error 25P02")) {
+        finishStep(startStep(step.sessionIndex(), "ROLLBACK"));
+      }
     }
     for (int index = 0; index < SESSION_COUNT; index++) {
       finishStep(startStep(index, "COMMIT"));

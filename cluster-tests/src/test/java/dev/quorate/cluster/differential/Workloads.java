@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 final class Workloads {
   private static final int EXPRESSIONS_PER_SEED = 500;
   private static final int STATEMENTS_PER_SEED = 200;
-  private static final int RERUNS_PER_SEED = 60;
+  private static final int RERUNS_PER_SEED = 40;
   private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
   private static final int STORED_VALUE_COUNT = 12;

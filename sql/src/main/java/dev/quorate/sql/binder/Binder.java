@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.RunModifications;
 import dev.quorate.sql.expression.Relabel;
@@ -50,7 +51,7 @@ public final class Binder {
   public record Target(Scope scope, BoundTable table, LogicalNode rows) {}
 
   /** The join of a MERGE, and the scopes of its MATCHED and NOT MATCHED clauses. */
-  public record MergeInput(LogicalNode rows, Scope matchedScope, Scope sourceScope) {}
+  public record MergeInput(LogicalNode.Join rows, Scope matchedScope, Scope sourceScope) {}
 
   private final StatementState statement;
   private final Planner planner;
@@ -211,7 +212,7 @@ public final class Binder {
       Scope outer, BoundTable table, FromItem source, Expr on, boolean keepsUnmatched) {
     FromBinder.Result bound = new FromBinder(outer, null).bindItems(List.of(source));
     Scope scope = outer.withTable(table).withSources(bound.sources());
-    LogicalNode rows =
+    LogicalNode.Join rows =
         new LogicalNode.Join(
             keepsUnmatched ? FromItem.JoinType.LEFT : FromItem.JoinType.INNER,
             bound.node(),
@@ -224,7 +225,14 @@ public final class Binder {
   public Operator planMergeInput(MergeInput input, BoundTable table, List<Scalar> consumers) {
     List<Scalar> required = new ArrayList<>(consumers);
     required.addAll(table.getKeyAndValueSlots());
+    required.add(input.rows().condition());
     return planner.plan(input.rows(), required);
+  }
+
+  /** Plans how a MERGE joins the newest version of a target row that has changed. */
+  public LockRows.Recheck planMergeRecheck(
+      MergeInput input, BoundTable table, List<Scalar> consumers) {
+    return planner.planRecheck(table, input.rows().condition(), consumers);
   }
 
   /** Returns the types of at least {@code minimumCount} parameters; call it after binding. */

@@ -219,7 +219,7 @@ final class ForeignKeyEnforcer {
   }
 
   private static byte @Nullable [] lockKey(Transaction transaction, byte[] key) {
-    return transaction.getForUpdate(key, LockMode.KEY_SHARE, ColumnMasks.NONE);
+    return transaction.lockIfPresent(key, LockMode.KEY_SHARE);
   }
 
   /** Returns the newest value of a child row, or null if that no longer has {@code reference}. */

@@ -5,29 +5,35 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Description;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the first WHEN clause that holds to each row of the source, joined to the target, and
  * yields each row that it writes.
  *
- * <p>The clause is chosen on the snapshot, and only a row that is written gets locked. The join has
- * read every column that a clause uses, so a concurrent change to one, or the insertion of a row
- * that would have matched, reruns the statement.
+ * <p>The clause is chosen on the snapshot, and only a row that is written gets locked. If that row
+ * has changed, the clause is chosen again, for its newest version or for no match.
  *
  * @param keySlot holds the target row's key, or null if no row matched
  */
-record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<When> clauses)
+record Merge(
+    Table table,
+    Operator joinedRows,
+    LockRows.Recheck recheck,
+    int keySlot,
+    int valueSlot,
+    List<When> clauses)
     implements Operator {
 
   record When(boolean matched, @Nullable Scalar condition, Action action) {}
@@ -70,36 +76,44 @@ record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<
   }
 
   private boolean mergeRow(Object[] frame, ExecutionContext context) {
-    for (When clause : clauses) {
-      if (clause.matched() == (frame[keySlot] != null)
-          && (clause.condition() == null || clause.condition().test(frame, context))) {
-        return switch (clause.action()) {
-          case DoNothing _ -> false;
-          case InsertRow insert -> {
-            insertRow(insert, frame, context);
-            yield true;
-          }
-          case ModifyRow modify -> modifyRow(modify, frame, context);
-        };
-      }
-    }
-    return false;
-  }
-
-  private static void insertRow(InsertRow action, Object[] frame, ExecutionContext context) {
-    try {
-      action.inserter().insert(context, action.inserter().prepare(context, action.values(), frame));
-    } catch (SqlException e) {
-      if (e.getState() == SqlState.UNIQUE_VIOLATION) {
-        context.getTransaction().refreshSnapshot();
-      }
-      throw e;
-    }
-  }
-
-  private boolean modifyRow(ModifyRow action, Object[] frame, ExecutionContext context) {
-    Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[keySlot];
+    byte[] value = key == null ? null : (byte[]) frame[valueSlot];
+    Action action = chooseAction(value != null, frame, context);
+    if (action instanceof ModifyRow modify) {
+      byte[] joinedValue = Objects.requireNonNull(value);
+      value = lockRow(context.getTransaction(), key, joinedValue, modify.mode());
+      if (!Arrays.equals(value, joinedValue)) {
+        action =
+            chooseAction(
+                value != null && recheck.testRow(key, value, joinedValue, frame, context),
+                frame,
+                context);
+      }
+    }
+    switch (action) {
+      case DoNothing _ -> {
+        return false;
+      }
+      case InsertRow(Scalar[] values, RowInserter inserter) ->
+          inserter.insert(context, inserter.prepare(context, values, frame));
+      case ModifyRow modify ->
+          modify.modification().apply(context, key, Objects.requireNonNull(value), frame);
+    }
+    return true;
+  }
+
+  private Action chooseAction(boolean isMatched, Object[] frame, ExecutionContext context) {
+    for (When clause : clauses) {
+      if (clause.matched() == isMatched
+          && (clause.condition() == null || clause.condition().test(frame, context))) {
+        return clause.action();
+      }
+    }
+    return new DoNothing();
+  }
+
+  private byte @Nullable [] lockRow(
+      Transaction transaction, byte[] key, byte[] joinedValue, LockMode mode) {
     if (transaction.isWrittenByStatement(key)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
@@ -107,16 +121,6 @@ record Merge(Table table, Operator joinedRows, int keySlot, int valueSlot, List<
               SqlException.Field.HINT,
               "Ensure that not more than one source row matches any one target row.");
     }
-    byte[] joinedValue = (byte[]) frame[valueSlot];
-    byte[] value = transaction.lockAndReread(key, joinedValue, action.mode(), ColumnMasks.NONE);
-    if (value == null) {
-      transaction.requestRerun();
-      return false;
-    }
-    if (!Arrays.equals(value, joinedValue)) {
-      transaction.refreshSnapshot();
-    }
-    action.modification().apply(context, key, value, frame);
-    return true;
+    return transaction.lockTarget(key, joinedValue, mode, recheck.reader().columnMask());
   }
 }

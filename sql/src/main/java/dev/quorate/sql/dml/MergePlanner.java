@@ -65,6 +65,7 @@ final class MergePlanner {
         new Merge(
             target.getTable(),
             binder.planMergeInput(input, target, consumers),
+            binder.planMergeRecheck(input, target, consumers),
             target.getKeySlot(),
             target.getValueSlot(),
             List.copyOf(clauses));

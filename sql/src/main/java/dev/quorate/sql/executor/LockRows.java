@@ -35,11 +35,27 @@ public record LockRows(
   /**
    * What a row that changed since it was scanned must still satisfy.
    *
-   * @param reader decodes the columns of {@code condition}
+   * @param reader decodes at least the columns of {@code condition}
    * @param fixedPositions the columns that the input has used in a way that cannot be repeated for
    *     one row; if one has changed, the statement is rerun
    */
-  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions) {}
+  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions) {
+    /**
+     * Loads {@code value}, the successor of {@code scannedValue}, and returns whether it qualifies.
+     */
+    public boolean testRow(
+        byte[] key, byte[] value, byte[] scannedValue, Object[] frame, QueryContext context) {
+      RowCodec codec = reader.layout().getRowCodec();
+      if (fixedPositions.length > 0
+          && !codec.hasIdenticalColumns(
+              codec.decode(value), codec.decode(scannedValue), fixedPositions)) {
+        context.getTransaction().requestRerun();
+        return false;
+      }
+      reader.loadRow(key, value, frame);
+      return condition.test(frame, context);
+    }
+  }
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -99,15 +115,7 @@ public record LockRows(
     if (Arrays.equals(value, scannedValue)) {
       return true;
     }
-    RowCodec codec = reader.layout().getRowCodec();
-    if (recheck.fixedPositions.length > 0
-        && !codec.hasIdenticalColumns(
-            codec.decode(value), codec.decode(scannedValue), recheck.fixedPositions)) {
-      transaction.requestRerun();
-      return false;
-    }
-    recheck.reader.loadRow(key, value, frame);
-    return recheck.condition.test(frame, context);
+    return recheck.testRow(key, value, scannedValue, frame, context);
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {

@@ -75,7 +75,11 @@ final class LockPlanner {
     }
     return input.extend(
         new LockRows(
-            input.operator(), lock, reader, createRecheck(table, conditions, fixedSlots), skipping),
+            input.operator(),
+            lock,
+            reader,
+            createRecheck(table, conditions, fixedSlots, new BitSet()),
+            skipping),
         1);
   }
 
@@ -83,8 +87,8 @@ final class LockPlanner {
    * A subquery that may be running as a member of the join cannot run a second time, and a
    * condition on two locked tables must not see the new row of only one.
    */
-  private LockRows.Recheck createRecheck(
-      BoundTable table, List<Scalar> conditions, BitSet fixedSlots) {
+  LockRows.Recheck createRecheck(
+      BoundTable table, List<Scalar> conditions, BitSet fixedSlots, BitSet reloadedSlots) {
     BitSet ownSlots = Scalars.getSlots(table.getColumns());
     BitSet otherLockedSlots = SlotSets.subtract(lockedSlots, ownSlots);
     List<Scalar> repeatable = new ArrayList<>();
@@ -100,7 +104,7 @@ final class LockPlanner {
     fixedSlots.and(ownSlots);
     return new LockRows.Recheck(
         planner.compiler.compileConjuncts(repeatable),
-        table.createReader(Scalars.getSlots(repeatable)),
+        table.createReader(SlotSets.unite(Scalars.getSlots(repeatable), reloadedSlots)),
         fixedSlots.stream().map(slot -> slot - table.getFirstSlot()).toArray());
   }
 

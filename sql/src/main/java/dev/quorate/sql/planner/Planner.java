@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Project;
@@ -90,6 +91,15 @@ public final class Planner {
 
   public Result planOutputs(LogicalNode node, List<Scalar> outputs) {
     return new Result(plan(node, outputs), Scalars.mapAll(outputs, compiler::compile));
+  }
+
+  /**
+   * Plans the test of a changed row against {@code condition}, which also loads it for {@code
+   * consumers}.
+   */
+  public LockRows.Recheck planRecheck(BoundTable table, Scalar condition, List<Scalar> consumers) {
+    return lockPlanner.createRecheck(
+        table, Simplifier.toConjuncts(condition), new BitSet(), Scalars.getSlots(consumers));
   }
 
   /** Returns an executable form of {@code scalar}; its type may be another of the same values. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +18,7 @@ class ConcurrentMergeTest extends DatabaseTest {
           SERIALIZABLE;   1; UPDATE counter SET total = 20; 1|21|old
           SERIALIZABLE;   1; UPDATE counter SET note = 'changed'; 1|11|changed
           READ COMMITTED; 1; DELETE FROM counter; 1|1|new
-          READ COMMITTED; 2; INSERT INTO counter VALUES (2, 5, 'first'); 2|6|first
+          READ COMMITTED; 1; UPDATE counter SET id = 3; 1|1|new
           SERIALIZABLE;   2; INSERT INTO counter VALUES (2, 5, 'first'); 2|6|first
           """)
   void mergeThatWaitsActsOnTheCommittedRow(
@@ -39,5 +40,20 @@ class ConcurrentMergeTest extends DatabaseTest {
     assertThat(merge.join()).isEqualTo("00000");
     assertThat(session.query("SELECT * FROM counter WHERE id = " + id))
         .containsExactly(expectedRow);
+  }
+
+  @Test
+  void readCommittedMergeFailsOnAKeyThatWasInsertedMeanwhile() {
+    session.execute(
+        "CREATE TABLE counter (id int PRIMARY KEY); BEGIN; INSERT INTO counter VALUES (1)");
+    CompletableFuture<String> merge =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            MERGE INTO counter USING (VALUES (1)) v (id) ON counter.id = v.id
+            WHEN NOT MATCHED THEN INSERT VALUES (v.id)\
+            """);
+    session.execute("COMMIT");
+    assertThat(merge.join()).isEqualTo("23505");
   }
 }

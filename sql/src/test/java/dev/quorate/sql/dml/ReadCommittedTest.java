@@ -63,6 +63,7 @@ class ReadCommittedTest extends DatabaseTest {
           INSERT INTO stock VALUES (1) ON CONFLICT DO NOTHING | SELECT FROM stock FOR UPDATE NOWAIT | 00000
           SELECT FROM stock FOR KEY SHARE; SAVEPOINT s; DELETE FROM stock; ROLLBACK TO s | SELECT FROM stock FOR SHARE NOWAIT | 00000
           SELECT FROM stock FOR KEY SHARE; SAVEPOINT s; DELETE FROM stock; ROLLBACK TO s | SELECT FROM stock FOR UPDATE NOWAIT | 55P03
+          INSERT INTO stock VALUES (3); SELECT FROM stock FOR UPDATE | INSERT INTO purchase VALUES (3) | 23503
           UPDATE stock SET code = -code | SELECT FROM stock FOR KEY SHARE NOWAIT | 55P03
           """)
   void statementDoesNotWait(String first, String second, String expectedSqlState) {

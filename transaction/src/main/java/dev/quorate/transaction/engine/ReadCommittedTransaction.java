@@ -60,6 +60,22 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public byte @Nullable [] lockIfPresent(byte[] key, LockMode mode) {
+    RowEntry entry = findEntry(key);
+    if (entry != null
+        && !writes.hasWritten(entry)
+        && statements.startOperation().peekNewest(key, entry, RowEntry.UNKNOWN, ColumnMasks.NONE)
+            == null) {
+      return null;
+    }
+    byte[] value = getForUpdate(key, mode, ColumnMasks.NONE);
+    if (value == null) {
+      locks.held.discardLastRequest();
+    }
+    return value;
+  }
+
+  @Override
   public byte @Nullable [] findConflictingValue(byte[] key) {
     Snapshot current = statements.startOperation();
     RowEntry entry = findEntry(key);

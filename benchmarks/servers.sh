@@ -38,9 +38,16 @@ stop_servers() {
 }
 
 # start_servers quorate|postgresql: sets port, user and conninfo to those of the coordinator or the primary.
+# client_conninfo, which needs libpq 16, and client_hosts spread clients over Quorate's nodes unless CLIENT_NODES=coordinator.
 start_servers() {
     "start_$1"
     conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
+    client_conninfo=$conninfo client_hosts=127.0.0.1:$port
+    if [[ $1 == quorate && ${CLIENT_NODES:-all} == all ]]; then
+        client_conninfo="host=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 port=$(seq -s, "$base_port" $((base_port + 4)))"
+        client_conninfo+=" load_balance_hosts=random user=$user dbname=$user"
+        client_hosts=$(seq -s, -f '127.0.0.1:%g' "$base_port" $((base_port + 4)))
+    fi
 }
 
 # Summarizes the file of results, whose lines are a system, a name and a figure, separated by tabs.

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
@@ -29,6 +30,8 @@ public final class SqlStatement {
   /** Computed on first use, since only a {@link LiteralTemplate} needs it. */
   private volatile @Nullable BitSet replaceableLiterals;
 
+  private @Nullable LockDeferral lockDeferral;
+
   SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
     this.parsed = parsed;
     this.kind = kind;
@@ -46,6 +49,20 @@ public final class SqlStatement {
 
   public StatementKind getKind() {
     return kind;
+  }
+
+  /** Returns whether the statement is SELECT, INSERT, UPDATE, DELETE or MERGE. */
+  public boolean isDataStatement() {
+    return getSyntaxTree() instanceof DataStatement;
+  }
+
+  public LockDeferral getLockDeferral() {
+    LockDeferral deferral = lockDeferral;
+    if (deferral == null) {
+      deferral = new LockDeferral(getSyntaxTree());
+      lockDeferral = deferral;
+    }
+    return deferral;
   }
 
   public boolean mayChangeSchema() {

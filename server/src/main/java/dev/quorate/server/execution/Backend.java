@@ -35,7 +35,10 @@ public interface Backend {
     return false;
   }
 
-  /** Makes the running statement, if any, fail with {@code reason}. It never affects a commit. */
+  /**
+   * Makes the running statement, if any, fail with {@code reason}. It never affects a commit whose
+   * record is appended.
+   */
   void interrupt(SqlException reason);
 
   /** Returns whether the session holds advisory locks that last beyond a transaction. */

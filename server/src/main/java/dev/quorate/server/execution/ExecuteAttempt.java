@@ -10,10 +10,12 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.Transaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -65,7 +67,23 @@ final class ExecuteAttempt extends ResultEncoder {
     mayBufferMore = statement.getKind() == StatementKind.WRITE;
   }
 
-  Reply run(SqlEngine engine, SessionState session) {
+  /** Runs the statement, which takes {@code suppliedValues} before it generates volatile ones. */
+  Reply run(SqlEngine engine, SessionState session, long[] suppliedValues) {
+    VolatileValues volatileValues = session.getVolatileValues();
+    volatileValues.startAttempt(
+        suppliedValues, transaction instanceof LocalTransaction && !transaction.isReadOnly());
+    try {
+      Reply reply = execute(engine, session);
+      long[] recording = volatileValues.getRecording();
+      return recording == null || transaction.isReadOnly() || !statement.isDataStatement()
+          ? reply
+          : reply.withDetail(new Reply.Recording(recording));
+    } finally {
+      volatileValues.endAttempt();
+    }
+  }
+
+  private Reply execute(SqlEngine engine, SessionState session) {
     try {
       boolean isTemplate = request.hasFlag(Execute.LITERAL_TEMPLATE);
       StatementDescription description;

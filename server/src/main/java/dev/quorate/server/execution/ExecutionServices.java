@@ -21,7 +21,8 @@ public record ExecutionServices(
     Database database,
     WorkerPool workers,
     AdmissionGate admissionGate,
-    StatementMemory statementMemory) {
+    StatementMemory statementMemory,
+    ReplayCounters replayCounters) {
 
   /** Evaluates {@code query} on linearizable data, without blocking {@code eventLoop}. */
   public <T> CompletableFuture<T> readCurrentData(

@@ -1,8 +1,8 @@
 package dev.quorate.server.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.execution.AdmissionGate.Permit;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
@@ -11,12 +11,16 @@ import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.locks.LockGroup;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs transactions on this node: read-write ones on its coordinator, or read-only ones. */
+/** Runs transactions on this node: on its coordinator, or on its replica. */
 public final class LocalBackend implements Backend {
   private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
 
@@ -38,10 +42,16 @@ public final class LocalBackend implements Backend {
   private final @Nullable Coordinator coordinator;
   private final LockGroup lockGroup = new LockGroup();
 
+  /** The savepoints that answered steps have created, which the session knows by their order. */
+  private final List<Integer> replayedSavepoints = new ArrayList<>(0);
+
   private boolean isBeginPending;
   private @Nullable CompletableFuture<Permit> pendingAdmission;
   private @Nullable Permit permit;
-  private @Nullable SqlException admissionInterrupt;
+
+  /** An interrupt of the current request, which may come while none of its statements runs. */
+  private @Nullable SqlException interruptReason;
+
   private @Nullable Transaction transaction;
   private long transactionId;
   private long reservedId;
@@ -69,16 +79,17 @@ public final class LocalBackend implements Backend {
 
   @Override
   public CompletableFuture<Reply> submit(Request request) {
+    interruptReason = null;
     lastReply = isBeginPending ? admitAndDispatch(request) : dispatch(request);
     return lastReply;
   }
 
   @Override
   public void interrupt(SqlException reason) {
+    interruptReason = reason;
     if (running != null) {
       running.interrupt(reason);
     } else if (pendingAdmission != null) {
-      admissionInterrupt = reason;
       pendingAdmission.completeExceptionally(reason);
     }
   }
@@ -106,10 +117,40 @@ public final class LocalBackend implements Backend {
         });
   }
 
+  /** Starts a read-write transaction on this node's replica. A rollback request ends it. */
+  public LocalTransaction beginLocalTransaction() {
+    LocalTransaction local = services.database().beginLocal();
+    transaction = local;
+    return local;
+  }
+
+  /** Runs a statement of {@code local}, which this backend began, and records its accesses. */
+  public CompletableFuture<Reply> executeLocally(
+      LocalTransaction local, Request.Execute request, long[] suppliedValues) {
+    interruptReason = null;
+    lastReply =
+        startStatement(
+            local,
+            request.source(),
+            false,
+            statement -> {
+              // A catalog that is not cached is loaded first, or no statement would ever be short.
+              engine.getCatalog(local);
+              local.startRecording();
+              return new ExecuteAttempt(request, request.source().resolve(engine), local, statement)
+                  .run(engine, session, suppliedValues);
+            });
+    return lastReply;
+  }
+
+  public ReplayCounters getReplayCounters() {
+    return services.replayCounters();
+  }
+
   /** Returns the ID that the next transaction will have if it begins soon. */
   public long reserveNextTransactionId() {
     if (reservedId == 0) {
-      reservedId = Objects.requireNonNull(coordinator, "coordinator").reserveTransactionIds(1);
+      reservedId = requireNonNull(coordinator, "coordinator").reserveTransactionIds(1);
       reservationNanos = System.nanoTime();
     }
     return reservedId;
@@ -125,16 +166,15 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> admitAndDispatch(Request request) {
     isBeginPending = false;
-    String isolationName = Objects.requireNonNull(session.findSetting("transaction_isolation"));
+    replayedSavepoints.clear();
     Isolation isolation =
-        isolationName.startsWith("read ") ? Isolation.READ_COMMITTED : Isolation.SERIALIZABLE;
+        session.isSerializable() ? Isolation.SERIALIZABLE : Isolation.READ_COMMITTED;
     if (coordinator == null) {
       transaction = services.database().beginReadOnly(isolation);
       return dispatch(request);
     }
     CompletableFuture<Permit> admission = services.admissionGate().acquire();
     pendingAdmission = admission;
-    admissionInterrupt = null;
     return handleOnEventLoop(
             admission,
             (granted, refusal) -> {
@@ -142,22 +182,28 @@ public final class LocalBackend implements Backend {
               if (granted == null) {
                 return completedFuture(Errors.toReply(refusal));
               }
-              if (admissionInterrupt != null) {
+              if (interruptReason != null) {
                 granted.release();
-                return completedFuture(Errors.toReply(admissionInterrupt));
+                return completedFuture(Errors.toReply(interruptReason));
               }
               permit = granted;
-              transactionId = takeTransactionId(coordinator);
+              transactionId =
+                  request instanceof Request.Replay replay
+                      ? replay.transactionId()
+                      : takeTransactionId(coordinator);
               transaction = coordinator.begin(transactionId, isolation, lockGroup);
               return dispatch(request);
             })
         .thenCompose(Function.identity());
   }
 
-  private CompletableFuture<Reply> dispatch(Request request) {
+  CompletableFuture<Reply> dispatch(Request request) {
     Transaction open = transaction;
     if (request instanceof Request.Settle settle) {
       return settle(settle.transactionId());
+    }
+    if (request instanceof Request.DrawSequenceValues draw) {
+      return drawSequenceValues(draw);
     }
     if (open == null) {
       return request == Step.ROLLBACK ? COMPLETED : completedFuture(Reply.createLost());
@@ -168,22 +214,52 @@ public final class LocalBackend implements Backend {
         case Request.Describe describe -> describe(open, describe.source());
         case Step.COMMIT -> commit(open);
         case Step.ROLLBACK -> endTransaction(open.rollback());
-        case Step.CREATE_SAVEPOINT -> {
-          int savepoint = open.createSavepoint();
-          session.recordSavepoint(savepoint);
-          yield completedFuture(Reply.createComplete(savepoint));
-        }
-        case Request.RollbackToSavepoint rollback -> {
-          open.rollbackToSavepoint(rollback.savepoint());
-          session.rollBackToSavepoint(rollback.savepoint());
+        case Request.Replay replay ->
+            new Replayer(this, engine, session, (CoordinatedTransaction) open, replay).run();
+        case Step.REVEAL_ID -> revealId(open);
+        case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(createSavepoint(open)));
+        case Request.RollbackToSavepoint(int handle) -> {
+          int savepoint = handle < 0 ? replayedSavepoints.get(-handle - 1) : handle;
+          open.rollbackToSavepoint(savepoint);
+          session.rollBackToSavepoint(savepoint);
           yield COMPLETED;
         }
-        default ->
-            trackStatement(open, 0, Objects.requireNonNull(running, "running").resume(request));
+        default -> trackStatement(open, 0, requireNonNull(running, "running").resume(request));
       };
     } catch (RuntimeException failure) {
       return completedFuture(Errors.toReply(failure));
     }
+  }
+
+  void createReplayedSavepoint(Transaction open) {
+    replayedSavepoints.add(createSavepoint(open));
+  }
+
+  private int createSavepoint(Transaction open) {
+    int savepoint = open.createSavepoint();
+    session.recordSavepoint(savepoint);
+    return savepoint;
+  }
+
+  /** It is a statement, so that a switchover waits for the transaction. */
+  private CompletableFuture<Reply> revealId(Transaction open) {
+    running =
+        new RunningStatement(
+            open, eventLoop, services.workers(), true, _ -> Reply.createComplete(open.revealId()));
+    return trackStatement(open, 0, running.start(false));
+  }
+
+  private CompletableFuture<Reply> drawSequenceValues(Request.DrawSequenceValues draw) {
+    Coordinator source = requireNonNull(coordinator, "coordinator");
+    if (source.getTerm() < draw.term()) {
+      return completedFuture(Reply.createLost());
+    }
+    return handleOnEventLoop(
+        COMPLETED.thenCompose(_ -> source.drawSequenceValues(draw.demand(), draw.schemaVersion())),
+        (values, failure) ->
+            failure == null
+                ? Reply.createComplete(new Reply.DrawnValues(values))
+                : Errors.toReply(failure));
   }
 
   private CompletableFuture<Reply> execute(Transaction open, Request.Execute request) {
@@ -194,7 +270,7 @@ public final class LocalBackend implements Backend {
         request.hasFlag(Request.Execute.COMMIT_FOLLOWS),
         statement ->
             new ExecuteAttempt(request, source.resolve(engine), open, statement)
-                .run(engine, session));
+                .run(engine, session, VolatileValues.NONE));
   }
 
   private CompletableFuture<Reply> describe(Transaction open, StatementSource source) {
@@ -212,7 +288,7 @@ public final class LocalBackend implements Backend {
         });
   }
 
-  private CompletableFuture<Reply> startStatement(
+  CompletableFuture<Reply> startStatement(
       Transaction open,
       StatementSource source,
       boolean commitFollows,
@@ -229,6 +305,9 @@ public final class LocalBackend implements Backend {
         };
     running =
         new RunningStatement(open, eventLoop, services.workers(), commitFollows, boundedAttempt);
+    if (interruptReason != null) {
+      running.interrupt(interruptReason);
+    }
     return trackStatement(
         open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
   }
@@ -253,7 +332,7 @@ public final class LocalBackend implements Backend {
           reply.output(),
           reply.tag(),
           open.hasEffects() ? transactionId : 0,
-          reply.description(),
+          reply.detail(),
           error == null ? null : Errors.shiftPosition(error, positionOffset));
     });
   }
@@ -305,14 +384,9 @@ public final class LocalBackend implements Backend {
     return reply;
   }
 
-  /** Within the transaction's term, only fencing makes the outcome final; afterwards it is. */
   private CompletableFuture<Reply> settle(long inDoubtId) {
-    CompletableFuture<Outcome> outcome =
-        coordinator != null && coordinator.getTerm() == TransactionIds.getTerm(inDoubtId)
-            ? coordinator.settle(inDoubtId)
-            : services.readCurrentData(eventLoop, reader -> reader.getOutcome(inDoubtId));
     return handleOnEventLoop(
-        outcome,
+        requireNonNull(coordinator, "coordinator").settle(inDoubtId),
         (result, _) ->
             result == Outcome.COMMITTED
                 ? Reply.COMPLETE

@@ -2,8 +2,10 @@ package dev.quorate.server.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ public record Reply(
     byte[] output,
     String tag,
     long value,
-    @Nullable Description description,
+    @Nullable Detail detail,
     @Nullable SqlException error) {
 
   public static final byte[] NO_OUTPUT = {};
@@ -29,8 +31,35 @@ public record Reply(
   static final Reply TEMPLATE_REJECTED =
       new Reply(Status.TEMPLATE_REJECTED, NO_OUTPUT, "", 0, null, null);
 
+  /** Says that a statement's reply is no longer the one that its client saw. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and is never changed.
+  public static final SqlException MISMATCH_ERROR =
+      new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access: a concurrent transaction changed the result of an earlier statement")
+          .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
+
   /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
   public static final String SUSPENDED_TAG = "SUSPENDED";
+
+  /** What only some kinds of request return. */
+  public sealed interface Detail
+      permits Description, Recording, Confirmation, Mismatch, DrawnValues {}
+
+  /** The statement can be replayed with {@code volatileValues}. */
+  public record Recording(long[] volatileValues) implements Detail {}
+
+  /**
+   * Every step of a replay had its expected reply.
+   *
+   * @param hasOtherWrites whether the writes may differ from those of the local execution
+   */
+  public record Confirmation(boolean hasOtherWrites) implements Detail {}
+
+  /** The answered step of a replay at {@code stepIndex} did not have its expected reply. */
+  public record Mismatch(int stepIndex) implements Detail {}
+
+  public record DrawnValues(long[] values) implements Detail {}
 
   /** The ordinal is part of the forwarding format. */
   public enum Status {
@@ -46,11 +75,21 @@ public record Reply(
     /** The commit may or may not have happened. */
     IN_DOUBT,
     /** Nothing ran: the statement is to be sent again with its literals. */
-    TEMPLATE_REJECTED
+    TEMPLATE_REJECTED,
+    /** A replay failed, and its transaction was rolled back. */
+    ABORTED
   }
 
   public static Reply createComplete(long value) {
     return new Reply(Status.COMPLETE, NO_OUTPUT, "", value, null, null);
+  }
+
+  public static Reply createComplete(Detail detail) {
+    return new Reply(Status.COMPLETE, NO_OUTPUT, "", 0, detail, null);
+  }
+
+  public Reply withDetail(@Nullable Detail newDetail) {
+    return new Reply(status, output, tag, value, newDetail, error);
   }
 
   public static Reply createFailure(Status status, SqlException error) {
@@ -75,6 +114,20 @@ public record Reply(
     return status == Status.PARTIAL || status == Status.AWAITING_COPY_DATA;
   }
 
+  /** Returns the number of DataRow messages in the output. */
+  public int countRows() {
+    int rowCount = 0;
+    for (int offset = 0; offset < output.length; offset += getMessageSize(output, offset)) {
+      rowCount += output[offset] == BackendEncoder.DATA_ROW ? 1 : 0;
+    }
+    return rowCount;
+  }
+
+  /** Returns the size of the backend message that starts at {@code offset}. */
+  public static int getMessageSize(byte[] messages, int offset) {
+    return 1 + ByteBuffer.wrap(messages).getInt(offset + 1);
+  }
+
   /** Returns this reply, or throws its error. */
   public Reply requireSuccess() {
     if (error != null) {
@@ -84,6 +137,6 @@ public record Reply(
   }
 
   public Description getDescription() {
-    return requireNonNull(requireSuccess().description, "description");
+    return (Description) requireNonNull(requireSuccess().detail, "description");
   }
 }

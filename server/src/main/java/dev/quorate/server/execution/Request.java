@@ -1,6 +1,8 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.pgwire.Formats;
+import dev.quorate.transaction.LocalTransaction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a transaction. */
@@ -9,6 +11,35 @@ public sealed interface Request {
   default boolean hasFlag(int flag) {
     return false;
   }
+
+  /** Returns whether a lost reply to this request leaves an outcome unknown. */
+  default boolean mayCommit() {
+    return this == Step.COMMIT;
+  }
+
+  /**
+   * Brings the transaction up to date with what its client has been told, and then continues it. If
+   * a step of {@code answered} gives another reply or fails, the transaction is rolled back and the
+   * reply is {@link Reply.Status#ABORTED}.
+   *
+   * @param transactionId the transaction's ID, which this request assigns if it is the first
+   * @param last the step whose reply is this request's. If there is none, or the reply is the
+   *     expected one, the reply has {@link Reply.Confirmation}.
+   */
+  record Replay(long transactionId, List<ReplayStep> answered, @Nullable ReplayStep last)
+      implements Request {
+    @Override
+    public boolean mayCommit() {
+      return last != null && last.request().mayCommit();
+    }
+  }
+
+  /**
+   * Draws values for a local transaction, whose snapshot has {@code term} and {@code
+   * schemaVersion}. It belongs to no transaction. The reply has {@link Reply.DrawnValues}.
+   */
+  record DrawSequenceValues(LocalTransaction.SequenceDemand demand, long term, long schemaVersion)
+      implements Request {}
 
   /** Analyzes a statement without running it; the reply has its {@link Description}. */
   record Describe(StatementSource source) implements Request {}
@@ -61,13 +92,21 @@ public sealed interface Request {
   /** The next part of the input of COPY FROM. */
   record CopyData(byte[] data) implements Request {}
 
-  /** {@code savepoint} is the value of the reply to {@link Step#CREATE_SAVEPOINT}. */
+  /**
+   * {@code savepoint} is the value of the reply to {@link Step#CREATE_SAVEPOINT}, or -N for the Nth
+   * savepoint that a {@link Replay} created in an answered step.
+   */
   record RollbackToSavepoint(int savepoint) implements Request {}
 
   /**
    * Fences a transaction whose commit is in doubt, and replies as its commit request would have.
    */
-  record Settle(long transactionId) implements Request {}
+  record Settle(long transactionId) implements Request {
+    @Override
+    public boolean mayCommit() {
+      return true;
+    }
+  }
 
   /** The requests that have no arguments. The ordinal is part of the forwarding format. */
   enum Step implements Request {
@@ -78,11 +117,24 @@ public sealed interface Request {
     COPY_DONE,
     CREATE_SAVEPOINT,
     COMMIT,
-    ROLLBACK
+    ROLLBACK,
+    /** Makes the transaction log its end, because its client is about to learn its ID. */
+    REVEAL_ID
   }
 
   /** The values of a Bind message, which are decoded where the statement runs. */
   record Parameters(Formats formats, byte[] @Nullable [] values) {
     public static final Parameters NONE = new Parameters(Formats.TEXT, new byte[0][]);
+
+    private static final int VALUE_OVERHEAD_BYTES = 24;
+
+    /** Returns about how much heap the values take. */
+    public long countBytes() {
+      long sizeBytes = 0;
+      for (byte[] value : values) {
+        sizeBytes += value == null ? 0 : VALUE_OVERHEAD_BYTES + value.length;
+      }
+      return sizeBytes;
+    }
   }
 }

@@ -54,6 +54,10 @@ final class RunningStatement implements Supplier<Reply> {
   private volatile @Nullable Thread worker;
   private long sliceStartNanos;
 
+  // These hold for one attempt.
+  private boolean isReplyBarrierWaived;
+  private @Nullable RuntimeException streamingError;
+
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
   RunningStatement(
       Transaction transaction,
@@ -100,11 +104,26 @@ final class RunningStatement implements Supplier<Reply> {
     if (reason != null) {
       throw reason;
     }
+    isReplyBarrierWaived = commitFollows;
+    streamingError = null;
     return attempt.apply(this);
+  }
+
+  /** Declares that a successful reply of the running attempt reveals no pending commit. */
+  void waiveReplyBarrier() {
+    isReplyBarrierWaived = true;
+  }
+
+  /** Makes the running attempt fail with {@code error} instead of sending intermediate replies. */
+  void forbidStreaming(RuntimeException error) {
+    streamingError = error;
   }
 
   /** Sends {@code output} once the session has asked for it, and returns without waiting more. */
   void sendIntermediate(Reply.Status status, byte[] output) {
+    if (streamingError != null) {
+      throw streamingError;
+    }
     CompletableFuture<?> barrier = transaction.getReplyBarrier();
     if (barrier != null) {
       barrier.join();
@@ -223,7 +242,7 @@ final class RunningStatement implements Supplier<Reply> {
     }
     CompletableFuture<Reply> awaited = Objects.requireNonNull(awaitedReply);
     CompletableFuture<?> barrier =
-        commitFollows && reply.error() == null ? null : transaction.getReplyBarrier();
+        isReplyBarrierWaived && reply.error() == null ? null : transaction.getReplyBarrier();
     if (barrier != null) {
       barrier.whenComplete((_, failure) ->
           eventLoop.execute(

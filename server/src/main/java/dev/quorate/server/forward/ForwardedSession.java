@@ -18,6 +18,7 @@ final class ForwardedSession {
   private static final int MAX_PREFETCH_OUTPUT_BYTES = 4 << 10;
 
   private final FrameChannel channel;
+  private final Routes routes;
   private final int streamId;
   private final StateSynchronizer state;
   private final LocalBackend backend;
@@ -33,7 +34,12 @@ final class ForwardedSession {
   private boolean areRepliesPredictable;
 
   ForwardedSession(
-      FrameChannel channel, int streamId, StateSynchronizer state, LocalBackend backend) {
+      FrameChannel channel,
+      Routes routes,
+      int streamId,
+      StateSynchronizer state,
+      LocalBackend backend) {
+    this.routes = routes;
     this.channel = channel;
     this.streamId = streamId;
     this.state = state;
@@ -52,7 +58,7 @@ final class ForwardedSession {
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
     state.readModes(body, beginsTransaction);
     state.readChanges(body);
-    Request request = MessageCodec.readRequest(body);
+    Request request = MessageCodec.readRequest(body, state);
     if (beginsTransaction) {
       backend.beginTransaction();
       isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
@@ -61,7 +67,8 @@ final class ForwardedSession {
     run(request, (flags & RemoteBackend.PREDICTS_COMMIT) != 0 ? CommitPrediction.read(body) : null);
   }
 
-  void handlePrefetch(Request request) {
+  void handlePrefetch(ByteBuf body) {
+    Request request = MessageCodec.readRequest(body, state);
     if (isRunning) {
       prefetchedRequests.add(request);
     } else if (isPrefetchAllowed) {
@@ -138,7 +145,8 @@ final class ForwardedSession {
     } else {
       state.writeChanges(frames);
     }
-    MessageCodec.writeReply(frames, reply);
+    boolean dropsDetail = reply.detail() instanceof Reply.Recording && !routes.supportsReplay();
+    MessageCodec.writeReply(frames, dropsDetail ? reply.withDetail(null) : reply);
     frames.writeBoolean(commitReply != null);
     if (commitReply != null) {
       MessageCodec.writeReply(frames, commitReply);

@@ -8,6 +8,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The session node's end of a forwarding channel. */
@@ -18,6 +19,10 @@ final class ForwardingClient extends FrameChannel implements Route {
   private final Consumer<ForwardingClient> onReady;
   private final Consumer<ForwardingClient> onClose;
   private final IntObjectMap<RemoteBackend> backends = new IntObjectHashMap<>();
+  private final TransactionIdPool transactionIds =
+      new TransactionIdPool(
+          count -> endFrame(beginFrame(FrameType.RESERVE_IDS, 0).writeInt(count)));
+  private long term;
   private int nextStreamId;
   private boolean isClosed;
 
@@ -32,7 +37,8 @@ final class ForwardingClient extends FrameChannel implements Route {
   }
 
   /** Asks the peer to report when it coordinates {@code term}. */
-  void sendHello(long term) {
+  void sendHello(long requestedTerm) {
+    term = requestedTerm;
     endFrame(beginFrame(FrameType.HELLO, 0).writeInt(FORMAT_VERSION).writeLong(term));
   }
 
@@ -47,6 +53,31 @@ final class ForwardingClient extends FrameChannel implements Route {
   }
 
   @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public long takeTransactionId() {
+    return transactionIds.take();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitTransactionIds() {
+    return transactionIds.awaitIds();
+  }
+
+  @Override
+  public boolean isLost() {
+    return isClosed;
+  }
+
+  @Override
+  public boolean isClosedByPeer() {
+    return isClosed && !isAbandoned();
+  }
+
+  @Override
   void handleFrame(FrameType type, int streamId, ByteBuf body) {
     switch (type) {
       case REPLY -> {
@@ -55,6 +86,7 @@ final class ForwardingClient extends FrameChannel implements Route {
           backend.handleReply(body);
         }
       }
+      case RESERVED_IDS -> transactionIds.add(body.readLong(), body.readInt());
       case READY -> onReady.accept(this);
       default -> throw new CorruptedFrameException("unexpected frame type " + type);
     }
@@ -67,10 +99,7 @@ final class ForwardingClient extends FrameChannel implements Route {
     List<RemoteBackend> orphans = List.copyOf(backends.values());
     backends.clear();
     orphans.forEach(RemoteBackend::abandonRequest);
-  }
-
-  boolean isClosed() {
-    return isClosed;
+    transactionIds.wakeWaiters();
   }
 
   void closeStream(int streamId) {

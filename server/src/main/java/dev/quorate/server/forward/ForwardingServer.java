@@ -45,8 +45,7 @@ final class ForwardingServer extends FrameChannel {
     ForwardedSession session = sessions.get(streamId);
     switch (type) {
       case REQUEST -> handleRequest(streamId, body);
-      case PREFETCH ->
-          Objects.requireNonNull(session, "session").handlePrefetch(MessageCodec.readRequest(body));
+      case PREFETCH -> Objects.requireNonNull(session, "session").handlePrefetch(body);
       case HELLO -> {
         int version = body.readInt();
         if (version != FORMAT_VERSION) {
@@ -58,6 +57,12 @@ final class ForwardingServer extends FrameChannel {
         }
         requestedTerm = body.readLong();
         handleView(router.getView());
+      }
+      case RESERVE_IDS -> {
+        int count = body.readInt();
+        long firstId =
+            Objects.requireNonNull(coordinator, "coordinator").reserveTransactionIds(count);
+        endFrame(beginFrame(FrameType.RESERVED_IDS, 0).writeLong(firstId).writeInt(count));
       }
       case INTERRUPT -> {
         if (session != null) {
@@ -89,7 +94,7 @@ final class ForwardingServer extends FrameChannel {
       LocalBackend backend =
           router.openLocalBackend(
               state.getState(), Objects.requireNonNull(coordinator, "coordinator"));
-      sessions.put(streamId, new ForwardedSession(this, streamId, state, backend));
+      sessions.put(streamId, new ForwardedSession(this, router, streamId, state, backend));
     }
     Objects.requireNonNull(sessions.get(streamId), "session").handleRequest(flags, body);
   }

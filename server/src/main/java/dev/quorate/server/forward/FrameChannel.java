@@ -36,7 +36,11 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     PREFETCH,
     REPLY,
     INTERRUPT,
-    CLOSE_SESSION
+    CLOSE_SESSION,
+    /** To the coordinator, from cluster version 2 on: a count of transaction IDs. */
+    RESERVE_IDS,
+    /** From the coordinator: the first of the IDs, and their count. */
+    RESERVED_IDS
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameChannel.class);
@@ -54,6 +58,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
   private @Nullable ByteBuf pendingFrames;
   private int frameStart;
   private int silentTickCount;
+  private boolean isAbandoned;
 
   FrameChannel(Channel channel, int peerId, long silenceTimeoutMillis) {
     this.channel = channel;
@@ -90,7 +95,13 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     endFrame(beginFrame(type, streamId));
   }
 
+  /** Returns whether this end decided to close the channel. */
+  final boolean isAbandoned() {
+    return isAbandoned;
+  }
+
   final void closeChannel() {
+    isAbandoned |= channel.isOpen();
     channel.close();
   }
 
@@ -134,7 +145,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     if (!(cause instanceof IOException)) {
       LOGGER.warn("Closing a forwarding channel with node {}", peerId, cause);
     }
-    closeChannel();
+    channel.close();
   }
 
   private void flushFrames() {

@@ -16,10 +16,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes requests, replies and errors. A statement travels as its text, which is the key of the
- * coordinator's plan cache, so there is no table of statement handles to keep in step.
+ * coordinator's plan cache, so there is no table of statement handles to keep in step. Replays,
+ * draws and their replies are sent only from cluster version 2 on.
  */
 final class MessageCodec {
   private static final int EXECUTE = 0;
@@ -28,12 +30,21 @@ final class MessageCodec {
   private static final int COPY_DATA = 3;
   private static final int ROLLBACK_TO_SAVEPOINT = 4;
   private static final int SETTLE = 5;
+  private static final int REPLAY = 6;
+  private static final int DRAW_SEQUENCE_VALUES = 7;
+
+  private static final int NO_DETAIL = 0;
+  private static final int DESCRIPTION = 1;
+  private static final int RECORDING = 2;
+  private static final int CONFIRMATION = 3;
+  private static final int MISMATCH = 4;
+  private static final int DRAWN_VALUES = 5;
   private static final Request.Step[] STEPS = Request.Step.values();
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
   private MessageCodec() {}
 
-  static void writeRequest(ByteBuf output, Request request) {
+  static void writeRequest(ByteBuf output, Request request, StateSynchronizer state) {
     switch (request) {
       case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute);
       case Request.Step step -> output.writeByte(STEP).writeByte(step.ordinal());
@@ -41,11 +52,15 @@ final class MessageCodec {
       case Request.CopyData copyData -> writeBytes(output.writeByte(COPY_DATA), copyData.data());
       case Request.RollbackToSavepoint rollback ->
           output.writeByte(ROLLBACK_TO_SAVEPOINT).writeInt(rollback.savepoint());
+      case Request.Replay replay ->
+          ReplayCodec.writeReplay(output.writeByte(REPLAY), replay, state);
+      case Request.DrawSequenceValues draw ->
+          ReplayCodec.writeDraw(output.writeByte(DRAW_SEQUENCE_VALUES), draw);
       case Request.Settle settle -> output.writeByte(SETTLE).writeLong(settle.transactionId());
     }
   }
 
-  static Request readRequest(ByteBuf input) {
+  static Request readRequest(ByteBuf input, StateSynchronizer state) {
     int type = input.readByte();
     return switch (type) {
       case EXECUTE ->
@@ -60,6 +75,8 @@ final class MessageCodec {
       case DESCRIBE -> new Request.Describe(readSource(input));
       case COPY_DATA -> new Request.CopyData(readBytes(input));
       case ROLLBACK_TO_SAVEPOINT -> new Request.RollbackToSavepoint(input.readInt());
+      case REPLAY -> ReplayCodec.readReplay(input, state);
+      case DRAW_SEQUENCE_VALUES -> ReplayCodec.readDraw(input);
       case SETTLE -> new Request.Settle(input.readLong());
       default -> throw new CorruptedFrameException("invalid request type " + type);
     };
@@ -69,9 +86,15 @@ final class MessageCodec {
     output.writeByte(reply.status().ordinal());
     writeBytes(output, reply.output());
     writeString(output, reply.tag());
-    output.writeLong(reply.value()).writeBoolean(reply.description() != null);
-    if (reply.description() != null) {
-      writeDescription(output, reply.description());
+    output.writeLong(reply.value());
+    switch (reply.detail()) {
+      case null -> output.writeByte(NO_DETAIL);
+      case Description description -> writeDescription(output.writeByte(DESCRIPTION), description);
+      case Reply.Recording(long[] values) -> writeLongs(output.writeByte(RECORDING), values);
+      case Reply.Confirmation(boolean hasOtherWrites) ->
+          output.writeByte(CONFIRMATION).writeBoolean(hasOtherWrites);
+      case Reply.Mismatch(int stepIndex) -> output.writeByte(MISMATCH).writeInt(stepIndex);
+      case Reply.DrawnValues(long[] values) -> writeLongs(output.writeByte(DRAWN_VALUES), values);
     }
     output.writeBoolean(reply.error() != null);
     if (reply.error() != null) {
@@ -85,8 +108,36 @@ final class MessageCodec {
         readBytes(input),
         readString(input),
         input.readLong(),
-        input.readBoolean() ? readDescription(input) : null,
+        readDetail(input),
         input.readBoolean() ? readError(input) : null);
+  }
+
+  private static Reply.@Nullable Detail readDetail(ByteBuf input) {
+    int type = input.readByte();
+    return switch (type) {
+      case NO_DETAIL -> null;
+      case DESCRIPTION -> readDescription(input);
+      case RECORDING -> new Reply.Recording(readLongs(input));
+      case CONFIRMATION -> new Reply.Confirmation(input.readBoolean());
+      case MISMATCH -> new Reply.Mismatch(input.readInt());
+      case DRAWN_VALUES -> new Reply.DrawnValues(readLongs(input));
+      default -> throw new CorruptedFrameException("invalid reply detail type " + type);
+    };
+  }
+
+  static void writeLongs(ByteBuf output, long[] values) {
+    output.writeInt(values.length);
+    for (long value : values) {
+      output.writeLong(value);
+    }
+  }
+
+  static long[] readLongs(ByteBuf input) {
+    long[] values = new long[input.readInt()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = input.readLong();
+    }
+    return values;
   }
 
   static void writeError(ByteBuf output, SqlException error) {

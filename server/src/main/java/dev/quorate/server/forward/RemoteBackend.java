@@ -38,10 +38,10 @@ final class RemoteBackend implements Backend {
   private final int streamId;
   private final StateSynchronizer state;
 
-  /** The replies that the coordinator still owes, in order. */
-  private final Deque<CompletableFuture<Reply>> owedReplies = new ArrayDeque<>(1);
+  /** The replies that have not arrived, in order. */
+  private final Deque<CompletableFuture<Reply>> pendingReplies = new ArrayDeque<>(1);
 
-  /** The replies, owed or not, to the prefetched requests that the session has not submitted. */
+  /** The replies, pending or not, to the prefetched requests that the session has not submitted. */
   private final Deque<CompletableFuture<Reply>> prefetchedReplies = new ArrayDeque<>(1);
 
   private int nextRequestFlags = OPENS_SESSION;
@@ -83,7 +83,7 @@ final class RemoteBackend implements Backend {
       commitReply = null;
       return completedFuture(earlyReply);
     }
-    if (channel.isClosed()) {
+    if (channel.isLost()) {
       return completedFuture(
           request instanceof Request.Settle ? Reply.createInDoubt() : Reply.createLost());
     }
@@ -108,7 +108,9 @@ final class RemoteBackend implements Backend {
       boolean mayCommit = --remainingCount == 0 && replies != null;
       ByteBuf frames = channel.beginFrame(FrameType.PREFETCH, streamId);
       MessageCodec.writeRequest(
-          frames, mayCommit ? request.withFlag(Request.Execute.COMMIT_IF_PREDICTED) : request);
+          frames,
+          mayCommit ? request.withFlag(Request.Execute.COMMIT_IF_PREDICTED) : request,
+          state);
       channel.endFrame(frames);
       prefetchedReplies.add(expectReply());
     }
@@ -121,7 +123,7 @@ final class RemoteBackend implements Backend {
 
   @Override
   public void interrupt(SqlException reason) {
-    if (!channel.isClosed()) {
+    if (!channel.isLost()) {
       ByteBuf frames = channel.beginFrame(FrameType.INTERRUPT, streamId);
       MessageCodec.writeError(frames, reason);
       channel.endFrame(frames);
@@ -154,7 +156,7 @@ final class RemoteBackend implements Backend {
 
   /** Answers the outstanding request, if any, whose real reply will never come. */
   void abandonRequest() {
-    if (owedReplies.isEmpty()) {
+    if (pendingReplies.isEmpty()) {
       return;
     }
     if (predictedPipeline != null) {
@@ -164,7 +166,7 @@ final class RemoteBackend implements Backend {
       // one.
       commitReply = Reply.createInDoubt();
       deliverReply(prediction.createReply());
-    } else if (lastSentRequest == Step.COMMIT || lastSentRequest instanceof Request.Settle) {
+    } else if (lastSentRequest != null && lastSentRequest.mayCommit()) {
       deliverReply(Reply.createInDoubt());
     } else {
       deliverReply(Reply.createLost());
@@ -196,8 +198,8 @@ final class RemoteBackend implements Backend {
 
   /** The outcome comes first, since the predicted replies are true only if it is a commit. */
   private void settlePipeline(PredictedPipeline pipeline) {
-    List<CompletableFuture<Reply>> lostReplies = List.copyOf(owedReplies);
-    owedReplies.clear();
+    List<CompletableFuture<Reply>> lostReplies = List.copyOf(pendingReplies);
+    pendingReplies.clear();
     var _ =
         pipeline
             .settlement()
@@ -232,7 +234,7 @@ final class RemoteBackend implements Backend {
     }
     state.writeModes(frames, isFirst);
     state.writeChanges(frames);
-    MessageCodec.writeRequest(frames, request);
+    MessageCodec.writeRequest(frames, request, state);
     if (prediction != null) {
       prediction.write(frames);
     }
@@ -243,15 +245,15 @@ final class RemoteBackend implements Backend {
 
   private CompletableFuture<Reply> expectReply() {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    owedReplies.add(reply);
+    pendingReplies.add(reply);
     return reply;
   }
 
   private void deliverReply(Reply reply) {
-    CompletableFuture<Reply> awaited = owedReplies.remove();
+    CompletableFuture<Reply> awaited = pendingReplies.remove();
     lastSentRequest = null;
     if (!ForwardedSession.allowsPrefetch(reply)) {
-      while (owedReplies.poll() != null) {
+      while (pendingReplies.poll() != null) {
         prefetchedReplies.removeLast();
       }
     }

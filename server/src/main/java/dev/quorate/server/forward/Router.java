@@ -4,6 +4,7 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one event loop's {@link Route} to the current coordinator. It is confined to that loop. */
 // Each callback only updates this router, and throws nothing.
 @SuppressWarnings("FutureReturnValueIgnored")
-public final class Router {
+public final class Router implements Routes {
   private static final long RECONNECT_DELAY_MILLIS = 50;
 
   /** Bounds the wait where a coordinator is known but its forwarding channel cannot be opened. */
@@ -52,15 +53,12 @@ public final class Router {
     this.eventLoop = eventLoop;
   }
 
-  /** Returns the route, or null while there is none. */
+  @Override
   public @Nullable Route getRoute() {
     return route;
   }
 
-  /**
-   * Waits for a route, through an election if need be. The result fails with 57P03 once the node
-   * has no quorum; the caller may also fail it, to stop waiting.
-   */
+  @Override
   public CompletableFuture<Route> awaitRoute() {
     if (route != null) {
       return CompletableFuture.completedFuture(route);
@@ -82,6 +80,28 @@ public final class Router {
     CompletableFuture<Route> waiter = new CompletableFuture<>();
     waiters.add(waiter);
     return waiter;
+  }
+
+  @Override
+  public boolean supportsReplay() {
+    return node.getClusterVersion().isAtLeast(ClusterVersion.V2);
+  }
+
+  @Override
+  public boolean isReplicaLagging() {
+    return services.database().isLagging();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitDelay(long delayMillis) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    eventLoop.schedule(() -> elapsed.complete(null), delayMillis, TimeUnit.MILLISECONDS);
+    return elapsed;
+  }
+
+  @Override
+  public long readNanos() {
+    return System.nanoTime();
   }
 
   /** Returns for how long this event loop has had no working coordinator, or 0 if it has one. */
@@ -115,7 +135,7 @@ public final class Router {
     if (view.quorumLost()) {
       failWaiters();
     } else if (coordinator != null && route == null) {
-      publishRoute(state -> openLocalBackend(state, coordinator));
+      publishRoute(new LocalRoute(this, coordinator));
     } else {
       connectIfNeeded();
     }

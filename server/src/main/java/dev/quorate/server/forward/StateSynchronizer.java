@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Keeps a session's state and its copy on the coordinator equal. Each end has a synchronizer, and
@@ -69,11 +68,7 @@ final class StateSynchronizer {
     }
     if (hasNewSequences) {
       sharedSequences = state.getSequenceValues();
-      long[] values = sharedSequences.toArray();
-      output.writeInt(values.length);
-      for (long value : values) {
-        output.writeLong(value);
-      }
+      MessageCodec.writeLongs(output, sharedSequences.toArray());
     }
   }
 
@@ -85,15 +80,11 @@ final class StateSynchronizer {
   void readChanges(ByteBuf input) {
     int changes = input.readByte();
     if ((changes & SETTINGS_CHANGED) != 0) {
-      sharedSettings = readSettings(input, getUser());
+      sharedSettings = readSettings(input);
       state.setSessionSettings(sharedSettings);
     }
     if ((changes & SEQUENCES_CHANGED) != 0) {
-      long[] values = new long[input.readInt()];
-      for (int index = 0; index < values.length; index++) {
-        values[index] = input.readLong();
-      }
-      sharedSequences = SequenceValues.fromArray(values);
+      sharedSequences = SequenceValues.fromArray(MessageCodec.readLongs(input));
       state.setSequenceValues(sharedSequences);
     }
     if ((changes & IRREVERSIBLE_EFFECT) != 0) {
@@ -105,7 +96,7 @@ final class StateSynchronizer {
   void writeModes(ByteBuf output, boolean isFirstRequest) {
     if (isFirstRequest) {
       output.writeLong(state.getTransactionTimestamp());
-      writeString(output, getIsolationName());
+      writeString(output, state.getIsolationName());
     }
     output.writeBoolean(state.isReadOnly()).writeBoolean(state.isInTransactionBlock());
     output.writeLong(state.getStatementTimestamp());
@@ -115,7 +106,7 @@ final class StateSynchronizer {
     if (isFirstRequest) {
       state.beginTransaction(input.readLong());
     }
-    String isolationName = isFirstRequest ? readString(input) : getIsolationName();
+    String isolationName = isFirstRequest ? readString(input) : state.getIsolationName();
     state.setTransactionModes(isolationName, input.readBoolean(), input.readBoolean());
     state.setStatementTimestamp(input.readLong());
   }
@@ -128,17 +119,17 @@ final class StateSynchronizer {
     return !state.getSequenceValues().equals(sharedSequences);
   }
 
-  private String getIsolationName() {
-    return Objects.requireNonNull(state.findSetting("transaction_isolation"));
-  }
-
   private String getUser() {
     return state.getSettings().getEnvironment().authenticatedUser().name();
   }
 
   private void writeSettings(ByteBuf output) {
     sharedSettings = state.getSessionSettings();
-    List<Map<String, String>> maps = sharedSettings.toMaps();
+    writeSettings(output, sharedSettings);
+  }
+
+  static void writeSettings(ByteBuf output, SessionSettings settings) {
+    List<Map<String, String>> maps = settings.toMaps();
     output.writeByte(maps.size());
     for (Map<String, String> map : maps) {
       output.writeInt(map.size());
@@ -147,6 +138,10 @@ final class StateSynchronizer {
         writeString(output, value);
       });
     }
+  }
+
+  SessionSettings readSettings(ByteBuf input) {
+    return readSettings(input, getUser());
   }
 
   private static SessionSettings readSettings(ByteBuf input, String user) {

@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -42,17 +43,6 @@ final class BufferedResult implements AutoCloseable {
     this.isScrollable = isScrollable;
   }
 
-  /** Returns the number of DataRow messages in {@code messages}. */
-  static int countRows(byte[] messages) {
-    int rowCount = 0;
-    for (int offset = 0;
-        offset < messages.length;
-        offset += RowSpool.getMessageSize(messages, offset)) {
-      rowCount += messages[offset] == BackendEncoder.DATA_ROW ? 1 : 0;
-    }
-    return rowCount;
-  }
-
   boolean isRunning() {
     return isRunning;
   }
@@ -80,7 +70,7 @@ final class BufferedResult implements AutoCloseable {
     byte[] messages = reply.requireSuccess().output();
     ByteArrayOutputStream rows = new ByteArrayOutputStream(messages.length);
     for (int offset = 0, size; offset < messages.length; offset += size) {
-      size = RowSpool.getMessageSize(messages, offset);
+      size = Reply.getMessageSize(messages, offset);
       if (messages[offset] == BackendEncoder.DATA_ROW) {
         rows.write(messages, offset, size);
       } else {
@@ -88,7 +78,7 @@ final class BufferedResult implements AutoCloseable {
       }
     }
     if (rows.size() > 0) {
-      spool.append(rows.toByteArray(), countRows(messages));
+      spool.append(rows.toByteArray(), reply.countRows());
     }
     isComplete = !isRunning;
     tag = reply.tag();

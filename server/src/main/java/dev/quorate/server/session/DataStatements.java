@@ -52,9 +52,7 @@ final class DataStatements {
       if (canPrefetch) {
         session.block.handleUnknownOutcome(reply);
       }
-      boolean isWhole =
-          rowLimit == 0
-              || (!reply.isIntermediate() && BufferedResult.countRows(reply.output()) < rowLimit);
+      boolean isWhole = rowLimit == 0 || (!reply.isIntermediate() && reply.countRows() < rowLimit);
       if (isWhole) {
         return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
       }
@@ -159,6 +157,7 @@ final class DataStatements {
                 SqlException error = reply.error();
                 if (canRetry
                     && !session.state.hasIrreversibleEffect()
+                    && session.transaction.mayRepeatStatement()
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE) {
                   return session

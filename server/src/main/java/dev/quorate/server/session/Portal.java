@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to its parameters, by Bind or DECLARE, and how far it has run. */
 final class Portal {
-  private static final int VALUE_OVERHEAD_BYTES = 24;
-
   final PreparedStatement prepared;
   final Formats resultFormats;
   Parameters parameters;
@@ -47,14 +45,6 @@ final class Portal {
 
   CompletableFuture<?> bindArguments() {
     return argumentBinder == null ? Steps.DONE : argumentBinder.get();
-  }
-
-  long countParameterBytes() {
-    long sizeBytes = 0;
-    for (byte[] value : parameters.values()) {
-      sizeBytes += value == null ? 0 : VALUE_OVERHEAD_BYTES + value.length;
-    }
-    return sizeBytes;
   }
 
   Request.Execute createRequest(int flags, int rowLimit) {

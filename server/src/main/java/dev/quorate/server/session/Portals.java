@@ -46,7 +46,7 @@ final class Portals {
 
   /** Returns whether {@code portal} reserves memory, which can fail, even if it is unnamed. */
   static boolean isLarge(Portal portal) {
-    return portal.countParameterBytes() > MAX_UNRESERVED_BYTES || portal.prepared.isLong();
+    return portal.parameters.countBytes() > MAX_UNRESERVED_BYTES || portal.prepared.isLong();
   }
 
   /** Adds {@code portal}. The unnamed portal must have been closed first. */
@@ -65,7 +65,7 @@ final class Portals {
     if (!name.isEmpty() || isLarge(portal)) {
       portal.reservation =
           memory.reserve(
-              portal.prepared.getStatement(), name.length() + portal.countParameterBytes());
+              portal.prepared.getStatement(), name.length() + portal.parameters.countBytes());
     }
     portal.number = nextNumber++;
     if (name.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.execution.Reply;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.IOException;
@@ -45,11 +46,6 @@ final class RowSpool implements AutoCloseable {
 
   RowSpool(SessionServices services) {
     this.services = services;
-  }
-
-  /** Returns the size of the backend message that starts at {@code offset}. */
-  static int getMessageSize(byte[] messages, int offset) {
-    return 1 + ByteBuffer.wrap(messages).getInt(offset + 1);
   }
 
   long getRowCount() {
@@ -159,7 +155,7 @@ final class RowSpool implements AutoCloseable {
     loadedOffsets = new int[chunk.rowCount() + 1];
     for (int index = 0; index < chunk.rowCount(); index++) {
       int offset = loadedOffsets[index];
-      loadedOffsets[index + 1] = offset + getMessageSize(loadedBytes, offset);
+      loadedOffsets[index + 1] = offset + Reply.getMessageSize(loadedBytes, offset);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.forward.Router;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -91,10 +92,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     output = new ClientOutput(channel, state, timer);
     transaction =
         new RoutedTransaction(
-            state,
-            router,
-            eventLoop,
-            new LocalBackend(services.execution(), eventLoop, state, null));
+            state, router, new LocalBackend(services.execution(), eventLoop, state, null));
     block = new TransactionBlock(state, transaction, portals, output);
     messages = new MessageHandler(this, isSuperuser);
   }
@@ -210,7 +208,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** A client that is slow to read a result on this node holds no locks, so it gets no timeout. */
   @Override
   public long getClientTimeoutMillis() {
-    boolean isLimited = block.isOpen() && (transaction.isOnCoordinator() || !output.isStalled());
+    boolean isLimited = block.isOpen() && (transaction.isReadWrite() || !output.isStalled());
     return isLimited ? state.getSettings().getIdleInTransactionTimeoutMillis() : 0;
   }
 
@@ -220,6 +218,30 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new SqlException(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
             "terminating connection due to idle-in-transaction timeout"));
+  }
+
+  @Override
+  public boolean hasDeferredLocks() {
+    return !isBusy && transaction.hasDeferredLocks();
+  }
+
+  /** Messages wait meanwhile, as they would have behind the write whose lock is taken now. */
+  @Override
+  public boolean tryTakeDeferredLocks() {
+    if (router.getRoute() == null) {
+      return false;
+    }
+    isBusy = true;
+    transaction
+        .takeDeferredLocks()
+        .whenComplete((_, _) -> {
+          isBusy = false;
+          clearCancel();
+          if (input.peek() != null || terminationReason != null) {
+            runStepsIfIdle();
+          }
+        });
+    return true;
   }
 
   @Override

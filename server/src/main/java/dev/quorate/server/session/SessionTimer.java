@@ -20,9 +20,18 @@ final class SessionTimer {
     void handleStatementTimeout();
 
     boolean trySendKeepAlive();
+
+    boolean hasDeferredLocks();
+
+    /** Returns false if there is no coordinator to take them on. */
+    boolean tryTakeDeferredLocks();
   }
 
   private static final long NEVER = Long.MAX_VALUE;
+
+  /** A shorter time would make every transaction take its locks early under overload. */
+  private static final long LOCK_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final EventLoop eventLoop;
@@ -31,6 +40,7 @@ final class SessionTimer {
   private long statementDeadline = NEVER;
   private long keepAliveDeadline = NEVER;
   private long clientDeadline = NEVER;
+  private long lockDeadline = NEVER;
   private boolean isWaitingForClient;
   private boolean isCountedAsWaiting;
   private long taskDeadline = NEVER;
@@ -68,11 +78,13 @@ final class SessionTimer {
   void endClientWait() {
     isWaitingForClient = false;
     clientDeadline = NEVER;
+    lockDeadline = NEVER;
   }
 
   /** Ends the keep-alive messages, since the session has answered everything. */
   void startIdle() {
     stopKeepAlives();
+    lockDeadline = listener.hasDeferredLocks() ? readClock() + LOCK_DEFERRAL_NANOS : NEVER;
     startClientWait();
   }
 
@@ -93,7 +105,9 @@ final class SessionTimer {
   }
 
   private void scheduleTask() {
-    long deadline = Math.min(statementDeadline, Math.min(keepAliveDeadline, clientDeadline));
+    long deadline =
+        Math.min(
+            Math.min(statementDeadline, lockDeadline), Math.min(keepAliveDeadline, clientDeadline));
     if (deadline < taskDeadline) {
       if (task != null) {
         task.cancel(false);
@@ -120,6 +134,12 @@ final class SessionTimer {
     if (statementDeadline <= now) {
       statementDeadline = NEVER;
       listener.handleStatementTimeout();
+    }
+    if (lockDeadline <= now) {
+      lockDeadline = NEVER;
+      if (listener.hasDeferredLocks() && !listener.tryTakeDeferredLocks()) {
+        lockDeadline = now + LOCK_DEFERRAL_NANOS;
+      }
     }
     if (clientDeadline <= now) {
       clientDeadline = NEVER;

@@ -8,6 +8,7 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.server.execution.StatementMemory;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;
@@ -129,7 +130,8 @@ public final class SqlServer implements AutoCloseable {
             node.getDatabase(),
             new WorkerPool(),
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
-            new StatementMemory(heapBytes / 4));
+            new StatementMemory(heapBytes / 4),
+            ReplayCounters.register(node.getMeterRegistry()));
     int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 8);
     return new SessionServices(
         execution,

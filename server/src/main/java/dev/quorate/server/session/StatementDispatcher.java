@@ -10,6 +10,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.StatementSource;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;

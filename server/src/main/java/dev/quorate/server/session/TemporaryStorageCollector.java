@@ -7,6 +7,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.forward.Router;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.builtin.TemporaryStorageFunctions;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryStorage;
@@ -99,8 +100,7 @@ final class TemporaryStorageCollector implements AutoCloseable {
             registry.getFirstProcessId(),
             SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
     RoutedTransaction transaction =
-        new RoutedTransaction(
-            state, router, eventLoop, new LocalBackend(execution, eventLoop, state, null));
+        new RoutedTransaction(state, router, new LocalBackend(execution, eventLoop, state, null));
     StatementSource source = new StatementSource(sql, new int[0], 0, null);
     return transaction
         .submitOrStart(

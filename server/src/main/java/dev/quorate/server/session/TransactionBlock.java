@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.TransactionStatement.Modes;

@@ -130,8 +130,18 @@ class FailoverTest {
   }
 
   @Test
-  void commitInDoubtThatWasLostGetsSerializationFailure() throws Exception {
+  void commitInDoubtThatWasLostIsReplayed() throws Exception {
     execute(connection, "BEGIN; " + INCREMENT);
+    Future<?> commit = startStalledCommit("COMMIT");
+    cluster.failOverTo(COORDINATOR);
+
+    commit.get();
+    assertCounter(1);
+  }
+
+  @Test
+  void commitInDoubtThatWasLostGetsSerializationFailureIfItsIdIsKnown() throws Exception {
+    execute(connection, "BEGIN; SELECT pg_current_xact_id(); " + INCREMENT);
     Future<?> commit = startStalledCommit("COMMIT");
     cluster.failOverTo(COORDINATOR);
 
@@ -297,7 +307,7 @@ class FailoverTest {
 
   @Test
   void silentNodeLosesItsLocks() throws Exception {
-    execute(connection, "BEGIN; " + INCREMENT);
+    execute(connection, "BEGIN; " + INCREMENT + " RETURNING n");
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     cluster.getNode(FOLLOWER).pauseUntil(resumption);
     try {

@@ -2,12 +2,12 @@ package dev.quorate.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.server.execution.Backend;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.Router;
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
@@ -26,13 +26,12 @@ class RoutedTransactionTest {
       TestNode node = cluster.getNode(TestCluster.FOLLOWER);
       EventLoop eventLoop = node.getEventLoopGroup().next();
       ExecutionServices services =
-          new ExecutionServices(null, node.getDatabase(), null, null, null);
+          new ExecutionServices(null, node.getDatabase(), null, null, null, null);
       SessionState state =
           new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
-      Backend readBackend = new LocalBackend(services, eventLoop, state, null);
+      LocalBackend readBackend = new LocalBackend(services, eventLoop, state, null);
       RoutedTransaction transaction =
-          new RoutedTransaction(
-              state, new Router(node, services, eventLoop), eventLoop, readBackend);
+          new RoutedTransaction(state, new Router(node, services, eventLoop), readBackend);
       transaction.close();
 
       assertThat(transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, false))
@@ -46,7 +45,7 @@ class RoutedTransactionTest {
     SessionState state =
         new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
     AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
-    ExecutionServices services = new ExecutionServices(null, null, null, null, null);
+    ExecutionServices services = new ExecutionServices(null, null, null, null, null, null);
 
     new LocalBackend(services, Runnable::run, state, null).close();
     assertThat(state.findResource(AdvisoryLocks.class)).isSameAs(locks);

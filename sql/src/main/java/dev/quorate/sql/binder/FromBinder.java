@@ -137,7 +137,10 @@ final class FromBinder {
     ComputedScan scan =
         new ComputedScan(
             relation.name(),
-            context -> rowSource.getRows(ExecutionContext.from(context)),
+            context -> {
+              context.forbidReplay();
+              return rowSource.getRows(ExecutionContext.from(context));
+            },
             new RowLayout(slots));
     return new Result(
         new LogicalNode.Planned(scan, slots, false),

@@ -23,7 +23,7 @@ public final class SequenceFunctions implements Extension {
   public void defineFunctions(FunctionRegistry.Builder builder) {
     builder
         .define("nextval(regclass) int8")
-        .markVolatile()
+        .markReplayableVolatile()
         .asUnary((context, oid) -> getNextValue(ExecutionContext.from(context), (Long) oid));
     builder
         .define("currval(regclass) int8")
@@ -61,10 +61,7 @@ public final class SequenceFunctions implements Extension {
   public static long advance(ExecutionContext context, Sequence sequence) {
     long value;
     try {
-      value =
-          context
-              .getTransaction()
-              .nextSequenceValue(sequence.storageId(), sequence.toStorageRange());
+      value = context.nextSequenceValue(sequence.storageId(), sequence.toStorageRange());
     } catch (TransactionException e) {
       if (e.getReason() != TransactionException.Reason.SEQUENCE_EXHAUSTED) {
         throw e;

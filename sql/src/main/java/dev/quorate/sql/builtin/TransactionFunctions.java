@@ -27,11 +27,11 @@ public final class TransactionFunctions implements Extension {
       FunctionRegistry.Builder builder, String idType, String currentName, String statusName) {
     builder
         .define(currentName + "() " + idType)
-        .markVolatile()
+        .markReplayableVolatile()
         .asNary((context, _) -> getTransaction(context).revealId());
     builder
         .define(currentName + "_if_assigned() " + idType)
-        .markVolatile()
+        .markReplayableVolatile()
         .asNary((context, _) -> findAssignedId(getTransaction(context)));
     builder
         .define(statusName + "(" + idType + ") text")

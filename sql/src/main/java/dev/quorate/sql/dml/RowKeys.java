@@ -27,7 +27,7 @@ public final class RowKeys {
 
   public byte[] createKey(ExecutionContext context, Object[] row) {
     return primaryKey == null
-        ? codec.encode(new Object[] {context.getTransaction().nextSequenceValue(tableOid, ROW_IDS)})
+        ? codec.encode(new Object[] {context.nextSequenceValue(tableOid, ROW_IDS)})
         : primaryKey.checkLength(codec.encodeRow(row, positions));
   }
 

@@ -37,7 +37,10 @@ final class BinaryFunctions {
     }
     // The second name is that of the uuid-ossp extension, which TypeORM uses in column defaults.
     for (String name : List.of("gen_random_uuid", "uuid_generate_v4")) {
-      registry.define(name + "() uuid").markVolatile().asNary((_, _) -> UUID.randomUUID());
+      registry
+          .define(name + "() uuid")
+          .markReplayableVolatile()
+          .asNary((context, _) -> generateUuid(context));
     }
     registry.define("encode(bytea, text) text").as(BinaryFunctions::encode);
     registry.define("decode(text, text) bytea").as(BinaryFunctions::decode);
@@ -178,5 +181,12 @@ final class BinaryFunctions {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private static UUID generateUuid(FunctionContext context) {
+    UUID generated = UUID.randomUUID();
+    return new UUID(
+        context.getVolatileValue(VolatileSource.UUID, generated::getMostSignificantBits),
+        context.getVolatileValue(VolatileSource.UUID, generated::getLeastSignificantBits));
   }
 }

@@ -35,8 +35,9 @@ final class DateTimeFunctions {
         .asNary((context, _) -> context.getStatementTimestamp());
     registry
         .define("clock_timestamp() timestamptz")
-        .markVolatile()
-        .asNary((_, _) -> DateTimes.readClock());
+        .markReplayableVolatile()
+        .asNary(
+            (context, _) -> context.getVolatileValue(VolatileSource.CLOCK, DateTimes::readClock));
     for (String type : List.of("date", "timestamp", "timestamptz")) {
       registry.define("isfinite(" + type + ") bool").as((Long value) -> DateTimes.isFinite(value));
     }

@@ -45,8 +45,12 @@ final class FloatFunctions {
     registerTrigonometry(registry);
     registry
         .define("random() float8")
-        .markVolatile()
-        .asNary((_, _) -> ThreadLocalRandom.current().nextDouble());
+        .markReplayableVolatile()
+        .asNary((context, _) ->
+            Double.longBitsToDouble(
+                context.getVolatileValue(
+                    VolatileSource.RANDOM,
+                    () -> Double.doubleToRawLongBits(ThreadLocalRandom.current().nextDouble()))));
     registry
         .define("width_bucket(float8, float8, float8, int4) int4")
         .asNary((_, arguments) ->

@@ -1,6 +1,7 @@
 package dev.quorate.sql.function;
 
 import dev.quorate.sql.type.TypeContext;
+import java.util.function.LongSupplier;
 
 /**
  * The state of the running statement that built-in functions read. Functions registered by other
@@ -16,4 +17,14 @@ public interface FunctionContext extends TypeContext {
    * or to move it off the event loop.
    */
   void chargeWork(int units);
+
+  /**
+   * Returns the next value of {@code generator}, or in a replay the one that it returned before.
+   */
+  default long getVolatileValue(VolatileSource source, LongSupplier generator) {
+    return generator.getAsLong();
+  }
+
+  /** Precedes an effect or a result that running the statement on another node would not repeat. */
+  default void forbidReplay() {}
 }

@@ -42,6 +42,7 @@ public final class FunctionDeclaration {
   private final Consumer<FunctionDefinition> registry;
   private Volatility volatility = Volatility.IMMUTABLE;
   private boolean isStrict = true;
+  private boolean forbidsReplay;
   private @Nullable Comparison comparison;
 
   FunctionDeclaration(Signature signature, Consumer<FunctionDefinition> registry) {
@@ -58,7 +59,14 @@ public final class FunctionDeclaration {
     return withVolatility(Volatility.STABLE);
   }
 
+  /** A statement that calls the function runs once, and in a read-write transaction not locally. */
   public FunctionDeclaration markVolatile() {
+    forbidsReplay = true;
+    return markReplayableVolatile();
+  }
+
+  /** Is {@link #markVolatile} for a function that a replay either repeats or detects as changed. */
+  public FunctionDeclaration markReplayableVolatile() {
     return withVolatility(Volatility.VOLATILE);
   }
 
@@ -117,6 +125,32 @@ public final class FunctionDeclaration {
   public void asPolymorphic(Kind kind, Function<List<DataType>, ? extends Implementation> factory) {
     registry.accept(
         new FunctionDefinition(
-            signature, kind, volatility, isStrict && kind != Kind.AGGREGATE, comparison, factory));
+            signature,
+            kind,
+            volatility,
+            isStrict && kind != Kind.AGGREGATE,
+            comparison,
+            forbidsReplay ? factory.andThen(FunctionDeclaration::guardAgainstReplay) : factory));
+  }
+
+  private static Implementation guardAgainstReplay(Implementation implementation) {
+    return switch (implementation) {
+      case Implementation.Unary body ->
+          (Implementation.Unary) (context, argument) -> body.call(forbidReplay(context), argument);
+      case Implementation.Binary body ->
+          (Implementation.Binary)
+              (context, left, right) -> body.call(forbidReplay(context), left, right);
+      case Implementation.Nary body ->
+          (Implementation.Nary) (context, arguments) -> body.call(forbidReplay(context), arguments);
+      case Implementation.SetReturning body ->
+          (Implementation.SetReturning)
+              (context, arguments) -> body.open(forbidReplay(context), arguments);
+      default -> throw new IllegalArgumentException("an aggregate cannot be volatile");
+    };
+  }
+
+  private static FunctionContext forbidReplay(FunctionContext context) {
+    context.forbidReplay();
+    return context;
   }
 }

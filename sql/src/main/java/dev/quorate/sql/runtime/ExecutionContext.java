@@ -9,11 +9,13 @@ import dev.quorate.sql.executor.MemoryPool;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.KeyReader;
+import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
@@ -22,6 +24,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one attempt at a statement works with. One thread at a time uses it. */
@@ -321,6 +324,23 @@ public final class ExecutionContext implements QueryContext {
   @Override
   public long getStatementTimestamp() {
     return session.getStatementTimestamp();
+  }
+
+  /** Draws from a sequence, unless a replay has supplied the value. */
+  public long nextSequenceValue(long sequenceId, SequenceRange range) {
+    return session
+        .getVolatileValues()
+        .getNext(sequenceId, () -> transaction.nextSequenceValue(sequenceId, range));
+  }
+
+  @Override
+  public long getVolatileValue(VolatileSource source, LongSupplier generator) {
+    return session.getVolatileValues().getNext(-1L - source.ordinal(), generator);
+  }
+
+  @Override
+  public void forbidReplay() {
+    session.getVolatileValues().forbidReplay();
   }
 
   @Override

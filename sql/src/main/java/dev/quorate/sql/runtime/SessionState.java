@@ -28,6 +28,7 @@ public final class SessionState implements TypeContext {
   private final String databaseName;
   private final int processId;
 
+  private final VolatileValues volatileValues = new VolatileValues();
   private final List<Resource> resources = new ArrayList<>();
 
   /** Reverts the changes of the running transaction to {@link #resources}, oldest first. */
@@ -80,6 +81,10 @@ public final class SessionState implements TypeContext {
 
   public void setSequenceValues(SequenceValues newValues) {
     sequenceValues = newValues;
+  }
+
+  public VolatileValues getVolatileValues() {
+    return volatileValues;
   }
 
   public Checkpoint createCheckpoint() {
@@ -165,6 +170,16 @@ public final class SessionState implements TypeContext {
 
   public long getStatementTimestamp() {
     return statementTimestamp;
+  }
+
+  /** Returns the value of {@code transaction_isolation}. */
+  public String getIsolationName() {
+    return isolationName;
+  }
+
+  /** Returns whether the transaction runs at the default level, as REPEATABLE READ also does. */
+  public boolean isSerializable() {
+    return !isolationName.startsWith("read ");
   }
 
   public boolean isReadOnly() {

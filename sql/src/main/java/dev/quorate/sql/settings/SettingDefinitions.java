@@ -100,6 +100,12 @@ public final class SettingDefinitions {
         "notice",
         "enum",
         (name, value) -> SettingValues.normalizeChoice(name, value, MESSAGE_LEVELS));
+    define(
+        "quorate.local_execution",
+        "auto",
+        "enum",
+        (name, value) ->
+            SettingValues.normalizeChoice(name, value, List.of("auto", "always", "off")));
     define("statement_timeout", "0", "integer", SettingValues::normalizeDuration);
     define("lock_timeout", "0", "integer", SettingValues::normalizeDuration);
     define(

@@ -47,6 +47,7 @@ public final class Settings {
   private final String planCacheMode;
   private final long statementTimeoutMillis;
   private final long lockTimeoutMillis;
+  private final LocalExecutionMode localExecutionMode;
   private final long idleInTransactionTimeoutMillis;
   private final String defaultIsolationName;
   private final boolean defaultReadOnly;
@@ -80,6 +81,8 @@ public final class Settings {
     planCacheMode = get("plan_cache_mode");
     statementTimeoutMillis = getMillis("statement_timeout");
     lockTimeoutMillis = getMillis("lock_timeout");
+    localExecutionMode =
+        LocalExecutionMode.valueOf(get("quorate.local_execution").toUpperCase(Locale.ROOT));
     idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
     defaultIsolationName = get("default_transaction_isolation");
     defaultReadOnly = get("default_transaction_read_only").equals("on");
@@ -154,6 +157,10 @@ public final class Settings {
 
   public long getStatementTimeoutMillis() {
     return statementTimeoutMillis;
+  }
+
+  public LocalExecutionMode getLocalExecutionMode() {
+    return localExecutionMode;
   }
 
   public long getLockTimeoutMillis() {

@@ -1,10 +1,14 @@
 package dev.quorate.transaction.engine;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.RowStore;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.TermLog;
@@ -93,7 +97,8 @@ public final class Coordinator implements AutoCloseable {
   }
 
   /** Begins a transaction with a reserved ID, which no other transaction may have used. */
-  public Transaction begin(long transactionId, Isolation isolation, LockGroup lockGroup) {
+  public CoordinatedTransaction begin(
+      long transactionId, Isolation isolation, LockGroup lockGroup) {
     checkTerm(transactionId);
     return isolation == Isolation.READ_COMMITTED
         ? new ReadCommittedTransaction(this, transactionId, lockGroup)
@@ -101,11 +106,16 @@ public final class Coordinator implements AutoCloseable {
   }
 
   /**
-   * Decides a transaction of this term whose session has lost track of it: unless its commit record
-   * is already appended, it can never commit. The result fails if the term ends first.
+   * Decides a transaction of this or an earlier term whose session has lost track of it: unless its
+   * commit record is already appended, it can never commit. The result fails if the term ends
+   * first.
    */
   public CompletableFuture<Outcome> settle(long transactionId) {
     try {
+      if (TransactionIds.getTerm(transactionId) < term) {
+        // The opening event decided it, so the answer waits for no quorum and no disk write.
+        return findOutcome(transactionId);
+      }
       checkTerm(transactionId);
       synchronized (commitMutex) {
         fencedIds.add(transactionId);
@@ -139,6 +149,35 @@ public final class Coordinator implements AutoCloseable {
     drain = null;
     if (current != null) {
       current.finished().complete(null);
+    }
+  }
+
+  /**
+   * Draws sequence values for a {@link LocalTransaction} that sees {@code schemaVersion}. The
+   * result completes when they are durably reserved, and fails if a schema change may concern the
+   * sequence.
+   */
+  public CompletableFuture<long[]> drawSequenceValues(
+      LocalTransaction.SequenceDemand demand, long schemaVersion) {
+    checkOpen();
+    checkSchemaStable(schemaVersion);
+    long[] values = new long[demand.count()];
+    CompletableFuture<?> reservation = BaseTransaction.COMPLETED;
+    for (int index = 0; index < values.length; index++) {
+      Sequences.Draw draw = sequences.draw(demand.sequenceId(), demand.range());
+      values[index] = draw.value();
+      reservation = draw.reservation().durability;
+    }
+    // In place of a table lock: a schema change that starts after this check sees the draws.
+    checkSchemaStable(schemaVersion);
+    CompletableFuture<?> barrier = joinBarriers(reservation, BaseTransaction.COMPLETED);
+    return barrier == null ? completedFuture(values) : barrier.thenApply(_ -> values);
+  }
+
+  private void checkSchemaStable(long schemaVersion) {
+    // In this order, because a schema change commits before it releases its table locks.
+    if (rows.hasStrongTableLocker() || history.getLast().schemaVersion != schemaVersion) {
+      throw TransactionException.createNeedsCoordinator();
     }
   }
 

@@ -7,6 +7,7 @@ import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.RowStoreDirectory;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.ReadIndex;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.TermLog;
@@ -20,11 +21,8 @@ import dev.quorate.transaction.control.MemoryLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One node's replica of the data: it applies the committed log, and starts transactions. */
@@ -39,13 +37,15 @@ public final class Database implements AutoCloseable {
   /** How long a read waits for this node to apply the log up to its read index. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How long a local transaction waits for that, before it goes to the coordinator instead. */
+  private static final Duration MAX_LOCAL_LAG = Duration.ofMillis(250);
+
   private final RowStoreDirectory directory;
   private final ReadIndex readIndex;
   private final long maxUnstagedCost;
 
-  /** The reads that wait for an LSN to be applied. */
-  @GuardedBy("applyWaiters")
-  private final TreeMap<Long, CompletableFuture<Void>> applyWaiters = new TreeMap<>();
+  private final ApplyWaiters readWaiters = new ApplyWaiters(APPLY_TIMEOUT);
+  private final ApplyWaiters localWaiters = new ApplyWaiters(MAX_LOCAL_LAG);
 
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
@@ -66,6 +66,7 @@ public final class Database implements AutoCloseable {
     this.maxUnstagedCost = maxUnstagedCost;
     applier = new Applier(store, maxUnstagedCost);
     snapshot = applier.getSnapshot();
+    notifyWaiters();
   }
 
   /** Opens or creates a replica; {@code memoryBytes} is the row store's budget, off the heap. */
@@ -82,6 +83,17 @@ public final class Database implements AutoCloseable {
   /** Begins a transaction that reads this replica, at a read index taken by its first statement. */
   public Transaction beginReadOnly(Isolation isolation) {
     return new ReadOnlyTransaction(this, isolation, this::awaitReadIndex);
+  }
+
+  /** Begins a read-write transaction on this replica; its first statement fails if that lags. */
+  public LocalTransaction beginLocal() {
+    return new BufferingTransaction(
+        this, () -> readIndex.requestReadLsn().thenCompose(localWaiters::awaitApplied));
+  }
+
+  /** Returns whether this replica is so far behind that transactions should not wait for it. */
+  public boolean isLagging() {
+    return localWaiters.isOverdue();
   }
 
   /** Begins a transaction that reads this replica at once, so it may miss acknowledged commits. */
@@ -211,23 +223,7 @@ public final class Database implements AutoCloseable {
 
   /** Completes when this replica holds every commit acknowledged before the call. */
   private CompletableFuture<?> awaitReadIndex() {
-    return readIndex.requestReadLsn().thenCompose(this::awaitApplied);
-  }
-
-  private CompletableFuture<Void> awaitApplied(Long lsn) {
-    synchronized (applyWaiters) {
-      if (snapshot.state().appliedLsn() >= lsn) {
-        return CompletableFuture.completedFuture(null);
-      }
-      CompletableFuture<Void> waiter = applyWaiters.get(lsn);
-      if (waiter == null || waiter.isDone()) {
-        waiter =
-            new CompletableFuture<Void>()
-                .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        applyWaiters.put(lsn, waiter);
-      }
-      return waiter;
-    }
+    return readIndex.requestReadLsn().thenCompose(readWaiters::awaitApplied);
   }
 
   @GuardedBy("this")
@@ -244,13 +240,7 @@ public final class Database implements AutoCloseable {
   private void publishSnapshot() {
     AppliedSnapshot previous = snapshot;
     snapshot = applier.getSnapshot();
-    List<CompletableFuture<Void>> ready;
-    synchronized (applyWaiters) {
-      var applied = applyWaiters.headMap(snapshot.state().appliedLsn(), true);
-      ready = new ArrayList<>(applied.values());
-      applied.clear();
-    }
-    ready.forEach(waiter -> waiter.complete(null));
+    notifyWaiters();
     previous.rows().close();
   }
 
@@ -261,6 +251,12 @@ public final class Database implements AutoCloseable {
       coordinator.releaseRows();
       coordinator = null;
     }
+  }
+
+  private void notifyWaiters() {
+    long appliedLsn = snapshot.state().appliedLsn();
+    readWaiters.advanceTo(appliedLsn);
+    localWaiters.advanceTo(appliedLsn);
   }
 
   private RowStore acquireStore() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one node's applied rows, at or after a confirmed read index. It holds nothing but a row
  * store snapshot, so it never aborts, never blocks a writer, and outlives any coordinator.
  */
-final class ReadOnlyTransaction extends BaseTransaction {
+sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransaction {
   private final Database database;
   private final Isolation isolation;
   private final Supplier<CompletableFuture<?>> readBarrier;
@@ -87,7 +87,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
     needsSnapshot |= isolation == Isolation.READ_COMMITTED;
   }
 
-  private AppliedSnapshot getSnapshot() {
+  final AppliedSnapshot getSnapshot() {
     return Objects.requireNonNull(snapshot, "no statement is running");
   }
 
@@ -264,11 +264,6 @@ final class ReadOnlyTransaction extends BaseTransaction {
   }
 
   @Override
-  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
-    throw refuseWrite();
-  }
-
-  @Override
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
     // Applied rows are durable.
@@ -354,7 +349,7 @@ final class ReadOnlyTransaction extends BaseTransaction {
     throw refuseWrite();
   }
 
-  private static TransactionException refuseWrite() {
+  TransactionException refuseWrite() {
     return new TransactionException(
         Reason.READ_ONLY, "cannot write, lock or take an ID in a read-only transaction");
   }

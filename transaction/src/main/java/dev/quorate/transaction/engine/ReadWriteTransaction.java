@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
@@ -44,7 +45,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction on the coordinator: snapshot reads, locked writes, and validation at commit. */
-sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedTransaction {
+sealed class ReadWriteTransaction extends BaseTransaction implements CoordinatedTransaction
+    permits ReadCommittedTransaction {
   private record Savepoint(int writeCount, HeldLocks.Position lockPosition) {}
 
   /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
@@ -230,7 +232,9 @@ sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedT
   @Override
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
-    statements.getSnapshot().dependOnPendingChanges(key, writes, columnMask, givesSameReply);
+    if (!statements.expectsCommit()) {
+      statements.getSnapshot().dependOnPendingChanges(key, writes, columnMask, givesSameReply);
+    }
   }
 
   @Override
@@ -267,6 +271,16 @@ sealed class ReadWriteTransaction extends BaseTransaction permits ReadCommittedT
   public void deleteForMove(byte[] key) {
     delete(key);
     writes.markLastAsMove();
+  }
+
+  @Override
+  public boolean repeatAccesses(byte[] accessLog) {
+    return AccessLog.repeat(accessLog, this);
+  }
+
+  @Override
+  public void expectCommit() {
+    statements.expectCommit();
   }
 
   @Override

@@ -66,6 +66,8 @@ final class StatementRunner {
   /** Whether the running statement has had an attempt that ended in a wait. */
   private boolean isSuspended;
 
+  private boolean expectsCommit;
+
   StatementRunner(
       Coordinator coordinator,
       ReadWriteTransaction transaction,
@@ -170,7 +172,18 @@ final class StatementRunner {
     coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
   }
 
+  void expectCommit() {
+    expectsCommit = true;
+  }
+
+  boolean expectsCommit() {
+    return expectsCommit;
+  }
+
   private void logStatement() {
+    if (expectsCommit && memory.getUsedBytes() <= BULK_BYTES) {
+      return;
+    }
     while (writes.hasUnloggedChanges()) {
       writes.logEvent();
       if (writes.hasUnloggedChanges()) {

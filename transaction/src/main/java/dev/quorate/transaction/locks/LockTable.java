@@ -38,6 +38,11 @@ public abstract class LockTable<E extends Lock> {
 
   protected abstract E createEntry(Key key);
 
+  /** Returns whether a transaction holds or requests a table lock that conflicts with writing. */
+  public boolean hasStrongTableLocker() {
+    return strongTableLockerCount.get() != 0;
+  }
+
   long allocateWaitNumber() {
     return lastWaitNumber.incrementAndGet();
   }

@@ -72,7 +72,7 @@ public final class Sequences {
         : new SequenceState(ByteBuffer.wrap(stored).getLong(), stored[Long.BYTES] != 0);
   }
 
-  Draw draw(long sequenceId, SequenceRange range) {
+  public Draw draw(long sequenceId, SequenceRange range) {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
       long value = getNextValue(sequence.state, range);

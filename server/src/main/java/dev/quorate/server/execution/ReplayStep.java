@@ -1,0 +1,82 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.SessionSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request with everything else that decides its reply, so that a coordinator can run it later, or
+ * again.
+ *
+ * @param volatileValues see {@link VolatileValues}
+ * @param accessLog see {@link CoordinatedTransaction#repeatAccesses}
+ * @param expectedReply the reply of an earlier execution, if there was one
+ * @param writesRows whether a local execution wrote anything
+ * @param hasProvisionalValues whether {@code volatileValues} were taken behind a deferred lock. If
+ *     that lock turns out to be contended they are taken anew, so that they follow the lock's
+ *     order.
+ */
+public record ReplayStep(
+    Request request,
+    SessionSettings settings,
+    long statementTimestamp,
+    long[] volatileValues,
+    byte @Nullable [] accessLog,
+    @Nullable ReplyDigest expectedReply,
+    boolean writesRows,
+    boolean hasProvisionalValues) {
+
+  /** Returns a step for a request that has not run, in the present state of {@code session}. */
+  public static ReplayStep of(Request request, SessionState session) {
+    return new ReplayStep(
+        request,
+        session.getSessionSettings(),
+        session.getStatementTimestamp(),
+        VolatileValues.NONE,
+        null,
+        null,
+        false,
+        false);
+  }
+
+  public ReplayStep withValues(long[] values, boolean areProvisional) {
+    return new ReplayStep(
+        request,
+        settings,
+        statementTimestamp,
+        values,
+        null,
+        null,
+        false,
+        areProvisional && values.length > 0);
+  }
+
+  /** Returns this step after an execution that gave {@code reply}. */
+  public ReplayStep withResult(Reply reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
+    return new ReplayStep(
+        request,
+        settings,
+        statementTimestamp,
+        volatileValues,
+        newAccessLog,
+        ReplyDigest.of(reply),
+        wroteRows,
+        hasProvisionalValues);
+  }
+
+  /** Returns whether submitting {@link #request} by itself is the same as replaying this step. */
+  public boolean isPlain() {
+    return expectedReply == null && volatileValues.length == 0;
+  }
+
+  /** Returns about how much heap the step retains, which also bounds its encoding. */
+  public long estimateBytes() {
+    long sizeBytes = 256L + Long.BYTES * (long) volatileValues.length;
+    sizeBytes += accessLog == null ? 0 : accessLog.length;
+    if (request instanceof Request.Execute execute) {
+      sizeBytes += execute.source().text().length() + execute.parameters().countBytes();
+    }
+    return sizeBytes;
+  }
+}

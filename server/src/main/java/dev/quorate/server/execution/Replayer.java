@@ -1,0 +1,196 @@
+package dev.quorate.server.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.SequenceValues;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.transaction.CoordinatedTransaction;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs one {@link Request.Replay} on the coordinator. A step whose recorded reads still hold is
+ * repeated from its access log; any other is executed, and must give the reply that its client saw.
+ */
+final class Replayer {
+  private static final Reply REPEATED = Reply.createComplete(new Reply.Confirmation(false));
+
+  private final LocalBackend backend;
+  private final SqlEngine engine;
+  private final SessionState session;
+  private final CoordinatedTransaction transaction;
+  private final Request.Replay replay;
+
+  // The state of the session when the request was made, which the answered steps replace meanwhile.
+  private final SessionSettings settings;
+  private final long statementTimestamp;
+  private final boolean isReadOnly;
+
+  private int stepIndex;
+
+  /** Whether a step that writes was executed, so that it may have met other rows than before. */
+  private boolean hasOtherWrites;
+
+  private boolean hasNewValues;
+
+  Replayer(
+      LocalBackend backend,
+      SqlEngine engine,
+      SessionState session,
+      CoordinatedTransaction transaction,
+      Request.Replay replay) {
+    this.backend = backend;
+    this.engine = engine;
+    this.session = session;
+    this.transaction = transaction;
+    this.replay = replay;
+    settings = session.getSessionSettings();
+    statementTimestamp = session.getStatementTimestamp();
+    isReadOnly = session.isReadOnly();
+  }
+
+  CompletableFuture<Reply> run() {
+    if (replay.mayCommit()) {
+      transaction.expectCommit();
+    }
+    return runRemainingSteps();
+  }
+
+  private CompletableFuture<Reply> runRemainingSteps() {
+    for (; stepIndex < replay.answered().size(); stepIndex++) {
+      CompletableFuture<Reply> pending = runAnsweredStep(replay.answered().get(stepIndex));
+      if (!pending.isDone() || pending.resultNow().error() != null) {
+        return pending.thenCompose(this::continueAfter);
+      }
+    }
+    ReplayStep last = replay.last();
+    return last == null ? completedFuture(createConfirmation()) : runLastStep(last);
+  }
+
+  private CompletableFuture<Reply> continueAfter(Reply reply) {
+    SqlException error = reply.error();
+    if (error == null) {
+      stepIndex++;
+      return runRemainingSteps();
+    }
+    Reply outcome = reply.status() == Status.LOST ? reply : createAbort(error);
+    return backend.dispatch(Request.Step.ROLLBACK).thenApply(_ -> outcome);
+  }
+
+  private CompletableFuture<Reply> runAnsweredStep(ReplayStep step) {
+    if (!(step.request() instanceof Request.Execute execute)) {
+      backend.createReplayedSavepoint(transaction);
+      return completedFuture(Reply.COMPLETE);
+    }
+    boolean takesNewValues = takesNewValues(step);
+    SequenceValues sequenceValues = session.getSequenceValues();
+    setStatementState(step.settings(), step.statementTimestamp(), false);
+    return runStatement(step, execute, true, takesNewValues)
+        .thenApply(reply -> {
+          setStatementState(settings, statementTimestamp, isReadOnly);
+          if (!takesNewValues) {
+            // The session has these already, and perhaps those of later steps.
+            session.setSequenceValues(sequenceValues);
+          }
+          return reply;
+        });
+  }
+
+  private CompletableFuture<Reply> runLastStep(ReplayStep step) {
+    if (!(step.request() instanceof Request.Execute execute)) {
+      return backend.dispatch(step.request());
+    }
+    boolean takesNewValues = takesNewValues(step);
+    // Another replay would not know the values that replaced the recorded ones of answered steps.
+    boolean isReplayable = !hasNewValues;
+    return runStatement(step, execute, false, takesNewValues)
+        .thenApply(reply -> {
+          ReplyDigest expected = step.expectedReply();
+          boolean isConfirmed =
+              reply.detail() instanceof Reply.Confirmation
+                  || (expected != null
+                      && !step.writesRows()
+                      && !takesNewValues
+                      && expected.matches(reply));
+          if (isConfirmed) {
+            return createConfirmation();
+          }
+          return isReplayable ? reply : reply.withDetail(null);
+        });
+  }
+
+  private CompletableFuture<Reply> runStatement(
+      ReplayStep step, Request.Execute execute, boolean isAnswered, boolean takesNewValues) {
+    byte[] accessLog = takesNewValues ? null : step.accessLog();
+    long[] values = takesNewValues ? VolatileValues.NONE : step.volatileValues();
+    return backend
+        .startStatement(
+            transaction,
+            execute.source(),
+            isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS),
+            statement -> {
+              if (accessLog != null && transaction.repeatAccesses(accessLog)) {
+                // The reply is that of a durable snapshot, whichever pending commits survive.
+                statement.waiveReplyBarrier();
+                return REPEATED;
+              }
+              if (isAnswered) {
+                statement.forbidStreaming(Reply.MISMATCH_ERROR);
+              }
+              Reply reply =
+                  new ExecuteAttempt(
+                          execute, execute.source().resolve(engine), transaction, statement)
+                      .run(engine, session, values);
+              if (isAnswered && !requireNonNull(step.expectedReply()).matches(reply)) {
+                throw Reply.MISMATCH_ERROR;
+              }
+              return reply;
+            })
+        .thenApply(reply -> {
+          boolean isRepeated = reply.detail() instanceof Reply.Confirmation;
+          ReplayCounters counters = backend.getReplayCounters();
+          (isRepeated ? counters.repeatedSteps() : counters.executedSteps()).increment();
+          hasOtherWrites |= step.writesRows() && !isRepeated;
+          hasNewValues |= takesNewValues;
+          return reply;
+        });
+  }
+
+  private boolean takesNewValues(ReplayStep step) {
+    return hasOtherWrites && step.hasProvisionalValues();
+  }
+
+  private void setStatementState(SessionSettings newSettings, long timestamp, boolean readOnly) {
+    session.setSessionSettings(newSettings);
+    session.setStatementTimestamp(timestamp);
+    session.setTransactionModes(
+        session.getIsolationName(), readOnly, session.isInTransactionBlock());
+  }
+
+  private Reply createConfirmation() {
+    return Reply.createComplete(new Reply.Confirmation(hasOtherWrites));
+  }
+
+  /**
+   * An error that comes from the rows is another reply than the client saw; others are reported.
+   */
+  private Reply createAbort(SqlException error) {
+    boolean isFromRows =
+        switch (error.getState().getCode().substring(0, 2)) {
+          case "40" -> error.equals(Reply.MISMATCH_ERROR);
+          case "53", "54", "55", "57", "58", "XX" -> false;
+          default -> true;
+        };
+    if (!isFromRows) {
+      return Reply.createFailure(Status.ABORTED, error);
+    }
+    backend.getReplayCounters().mismatches().increment();
+    return Reply.createFailure(Status.ABORTED, Reply.MISMATCH_ERROR)
+        .withDetail(new Reply.Mismatch(stepIndex));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.quorate.server.forward;
+
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.ReplyDigest;
+import dev.quorate.server.execution.Request;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.SequenceRange;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes the requests of local execution. */
+final class ReplayCodec {
+  // The flags of a step.
+  private static final int HAS_OWN_SETTINGS = 1;
+  private static final int HAS_ACCESS_LOG = 2;
+  private static final int HAS_EXPECTED_REPLY = 4;
+  private static final int WRITES_ROWS = 8;
+  private static final int HAS_PROVISIONAL_VALUES = 16;
+
+  private ReplayCodec() {}
+
+  static void writeReplay(ByteBuf output, Request.Replay replay, StateSynchronizer state) {
+    output.writeLong(replay.transactionId()).writeInt(replay.answered().size());
+    for (ReplayStep step : replay.answered()) {
+      writeStep(output, step, state);
+    }
+    output.writeBoolean(replay.last() != null);
+    if (replay.last() != null) {
+      writeStep(output, replay.last(), state);
+    }
+  }
+
+  static Request.Replay readReplay(ByteBuf input, StateSynchronizer state) {
+    long transactionId = input.readLong();
+    List<ReplayStep> answered = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      answered.add(readStep(input, state));
+    }
+    return new Request.Replay(
+        transactionId, answered, input.readBoolean() ? readStep(input, state) : null);
+  }
+
+  static void writeDraw(ByteBuf output, Request.DrawSequenceValues draw) {
+    SequenceRange range = draw.demand().range();
+    output.writeLong(draw.demand().sequenceId());
+    output.writeLong(range.start()).writeLong(range.increment());
+    output.writeLong(range.minimum()).writeLong(range.maximum()).writeBoolean(range.cycle());
+    output.writeInt(draw.demand().count()).writeLong(draw.term()).writeLong(draw.schemaVersion());
+  }
+
+  static Request.DrawSequenceValues readDraw(ByteBuf input) {
+    long sequenceId = input.readLong();
+    SequenceRange range =
+        new SequenceRange(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readBoolean());
+    return new Request.DrawSequenceValues(
+        new LocalTransaction.SequenceDemand(sequenceId, range, input.readInt()),
+        input.readLong(),
+        input.readLong());
+  }
+
+  private static void writeStep(ByteBuf output, ReplayStep step, StateSynchronizer state) {
+    boolean hasOwnSettings = !step.settings().equals(state.getState().getSessionSettings());
+    byte[] accessLog = step.accessLog();
+    ReplyDigest expectedReply = step.expectedReply();
+    output.writeByte(
+        (hasOwnSettings ? HAS_OWN_SETTINGS : 0)
+            | (accessLog == null ? 0 : HAS_ACCESS_LOG)
+            | (expectedReply == null ? 0 : HAS_EXPECTED_REPLY)
+            | (step.writesRows() ? WRITES_ROWS : 0)
+            | (step.hasProvisionalValues() ? HAS_PROVISIONAL_VALUES : 0));
+    MessageCodec.writeRequest(output, step.request(), state);
+    if (hasOwnSettings) {
+      StateSynchronizer.writeSettings(output, step.settings());
+    }
+    MessageCodec.writeLongs(output.writeLong(step.statementTimestamp()), step.volatileValues());
+    if (accessLog != null) {
+      MessageCodec.writeBytes(output, accessLog);
+    }
+    if (expectedReply != null) {
+      MessageCodec.writeString(output, expectedReply.tag());
+      MessageCodec.writeBytes(output, expectedReply.output());
+    }
+  }
+
+  private static ReplayStep readStep(ByteBuf input, StateSynchronizer state) {
+    int flags = input.readByte();
+    return new ReplayStep(
+        MessageCodec.readRequest(input, state),
+        (flags & HAS_OWN_SETTINGS) != 0
+            ? state.readSettings(input)
+            : state.getState().getSessionSettings(),
+        input.readLong(),
+        MessageCodec.readLongs(input),
+        (flags & HAS_ACCESS_LOG) != 0 ? MessageCodec.readBytes(input) : null,
+        (flags & HAS_EXPECTED_REPLY) != 0
+            ? new ReplyDigest(MessageCodec.readString(input), MessageCodec.readBytes(input))
+            : null,
+        (flags & WRITES_ROWS) != 0,
+        (flags & HAS_PROVISIONAL_VALUES) != 0);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.quorate.server.forward;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the sessions of one event loop know of the cluster and of time. It is confined to that loop.
+ */
+public interface Routes {
+  /** Returns the route, or null while there is none. */
+  @Nullable Route getRoute();
+
+  /**
+   * Waits for a route, through an election if need be. The result fails with 57P03 once the node
+   * has no quorum; the caller may also fail it, to stop waiting.
+   */
+  CompletableFuture<Route> awaitRoute();
+
+  /** Returns whether every member understands {@link Request.Replay}. */
+  boolean supportsReplay();
+
+  /** Returns whether this node's replica is too far behind to run transactions on. */
+  boolean isReplicaLagging();
+
+  /** Completes on the event loop after {@code delayMillis}. */
+  CompletableFuture<?> awaitDelay(long delayMillis);
+
+  /** Reads a monotonic clock. */
+  long readNanos();
+}

@@ -1,0 +1,433 @@
+package dev.quorate.server.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.server.execution.Backend;
+import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.Pipeline;
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.forward.Route;
+import dev.quorate.server.forward.Routes;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SequenceValues;
+import dev.quorate.sql.runtime.SessionState;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's part on the coordinator. It opens the transaction there when that is first needed,
+ * sends the record ahead of each request, settles a commit in doubt, and rebuilds a lost
+ * transaction by replay.
+ *
+ * <pre>
+ * UNOPENED --first request--> OPEN --commit in doubt--> SETTLING
+ *     ^                        |                           |
+ *     +--replayable------------+---lost, or settled as aborted
+ *                              +--otherwise--> ABORTED
+ * </pre>
+ */
+final class CoordinatorLink {
+  private enum State {
+    /** No coordinator has the transaction, and no earlier ID of it can commit. */
+    UNOPENED,
+    OPEN,
+    /** The transaction's ID may have committed. Nothing is sent until its outcome is final. */
+    SETTLING,
+    /** The transaction did not and will not commit. */
+    ABORTED
+  }
+
+  private enum Scope {
+    /** The request belongs to no transaction. */
+    SESSION,
+    /** The request needs the transaction, but none of its statements. */
+    TRANSACTION,
+    /** The request follows every answered one. */
+    RECORD
+  }
+
+  /** One request, through all of its attempts. */
+  private static final class Call {
+    final Scope scope;
+    final @Nullable ReplayStep step;
+    final SessionState.Checkpoint checkpoint;
+    int retryCount;
+    int conflictCount;
+
+    Call(Scope scope, @Nullable ReplayStep step, SessionState.Checkpoint checkpoint) {
+      this.scope = scope;
+      this.step = step;
+      this.checkpoint = checkpoint;
+    }
+  }
+
+  /** A deposed coordinator answers at once, until this node learns of the change. */
+  private static final long RETRY_DELAY_MILLIS = 5;
+
+  private static final int MAX_RETRY_COUNT = 2_000;
+  private static final int MAX_CONFLICT_RETRY_COUNT = 3;
+
+  private final SessionState session;
+  private final Routes routes;
+  private final CrashCounter crashes = new CrashCounter();
+
+  private @Nullable Route route;
+  private @Nullable Backend backend;
+  private State state = State.UNOPENED;
+  private ReplayRecord record = new ReplayRecord();
+
+  /** The ID of the open transaction, or 0 while it has no effects and the coordinator chose it. */
+  private long transactionId;
+
+  /** Whether the transaction's first statement commits parts of its work as it runs. */
+  private boolean commitsInSteps;
+
+  private @Nullable CompletableFuture<?> interruptibleWait;
+  private @Nullable SqlException interruptReason;
+  private boolean isClosed;
+
+  CoordinatorLink(SessionState session, Routes routes) {
+    this.session = session;
+    this.routes = routes;
+  }
+
+  ReplayRecord getRecord() {
+    return record;
+  }
+
+  long getTransactionId() {
+    return transactionId;
+  }
+
+  boolean isUnopened() {
+    return state == State.UNOPENED;
+  }
+
+  boolean holdsSessionLocks() {
+    return backend != null && backend.holdsSessionLocks();
+  }
+
+  /** Returns whether the session's advisory locks ended with their coordinator or channel. */
+  boolean hasLostSessionLocks() {
+    return !Objects.equals(route, routes.getRoute()) && holdsSessionLocks();
+  }
+
+  boolean mayRepeatStatement() {
+    return crashes.allowsRepetition();
+  }
+
+  /** Sends the unsent steps and then {@code last}, if any. The reply is never in doubt. */
+  CompletableFuture<Reply> send(@Nullable ReplayStep last) {
+    if (state == State.UNOPENED) {
+      commitsInSteps =
+          last != null
+              && last.request() instanceof Request.Execute execute
+              && execute.source().commitsInSteps();
+    }
+    return attempt(new Call(Scope.RECORD, last, session.createCheckpoint()));
+  }
+
+  /** Opens the transaction, and binds it to its ID: a replay would need another. */
+  CompletableFuture<Reply> revealId() {
+    return attempt(createCall(Scope.TRANSACTION, Step.REVEAL_ID))
+        .whenComplete((_, _) -> record.forbidReplay());
+  }
+
+  CompletableFuture<Reply> drawSequenceValues(Request.DrawSequenceValues request) {
+    return attempt(createCall(Scope.SESSION, request));
+  }
+
+  /** See {@link Backend#prefetch}. */
+  void prefetch(Supplier<Pipeline> lookahead) {
+    if (state == State.OPEN) {
+      long pipelineId = transactionId;
+      getBackend().prefetch(lookahead, pipelineId, () -> settle(pipelineId, 0));
+    }
+  }
+
+  boolean hasPrefetched() {
+    return state == State.OPEN && getBackend().hasPrefetched();
+  }
+
+  /** Rolls back the transaction, if it is open, and prepares for the next one. */
+  CompletableFuture<?> rollback() {
+    CompletableFuture<?> ended = abort();
+    reset();
+    return ended;
+  }
+
+  /** Prepares for the next transaction, after the reply to a commit. */
+  void reset() {
+    state = State.UNOPENED;
+    record = new ReplayRecord();
+    transactionId = 0;
+  }
+
+  @Nullable SqlException getInterruptReason() {
+    return interruptReason;
+  }
+
+  void clearInterrupt() {
+    interruptReason = null;
+  }
+
+  /** Fails the current request, unless its commit record is appended or is being settled. */
+  void interrupt(SqlException reason) {
+    interruptReason = reason;
+    if (interruptibleWait != null) {
+      interruptibleWait.completeExceptionally(reason);
+    } else if (state == State.OPEN) {
+      getBackend().interrupt(reason);
+    }
+  }
+
+  /** Releases what the session holds on the coordinator, its open transaction included. */
+  void disconnect() {
+    Backend closing = backend;
+    backend = null;
+    route = null;
+    if (state == State.OPEN) {
+      state = State.ABORTED;
+    }
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    disconnect();
+  }
+
+  private Call createCall(Scope scope, Request request) {
+    return new Call(scope, ReplayStep.of(request, session), session.createCheckpoint());
+  }
+
+  private CompletableFuture<Reply> attempt(Call call) {
+    if (state == State.ABORTED || isClosed) {
+      return completedFuture(Reply.createLost());
+    }
+    if (state == State.OPEN) {
+      return submit(call, false);
+    }
+    if (interruptReason != null) {
+      return completedFuture(Reply.createFailure(Status.FAILED, interruptReason));
+    }
+    Route current = routes.getRoute();
+    if (current == null) {
+      return attemptAfter(routes.awaitRoute(), call);
+    }
+    if (hasLostSessionLocks()) {
+      state = State.ABORTED;
+      return completedFuture(Reply.createLost());
+    }
+    if (!current.equals(route)) {
+      disconnect();
+      route = current;
+      backend = current.openBackend(session);
+    }
+    if (call.scope == Scope.SESSION) {
+      return submit(call, false);
+    }
+    if (needsReplay(call)) {
+      transactionId = current.takeTransactionId();
+      if (transactionId == 0) {
+        return attemptAfter(current.awaitTransactionIds(), call);
+      }
+    }
+    state = State.OPEN;
+    getBackend().beginTransaction();
+    return submit(call, true);
+  }
+
+  private CompletableFuture<Reply> attemptAfter(CompletableFuture<?> wait, Call call) {
+    interruptibleWait = wait;
+    return wait.handle(
+            (_, failure) -> {
+              interruptibleWait = null;
+              return failure == null
+                  ? attempt(call)
+                  : completedFuture(
+                      Reply.createFailure(Status.FAILED, Errors.toSqlException(failure)));
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private boolean needsReplay(Call call) {
+    return switch (call.scope) {
+      case SESSION -> false;
+      case TRANSACTION -> true;
+      case RECORD -> call.step == null || !call.step.isPlain() || record.hasUnsentSteps();
+    };
+  }
+
+  private CompletableFuture<Reply> submit(Call call, boolean isFirst) {
+    List<ReplayStep> answered =
+        call.scope == Scope.RECORD && record.hasUnsentSteps() ? record.getUnsentSteps() : List.of();
+    Request request =
+        needsReplay(call)
+            ? new Request.Replay(transactionId, answered, call.step)
+            : requireNonNull(call.step).request();
+    Route target = requireNonNull(route, "route");
+    CompletableFuture<Reply> pending = getBackend().submit(request);
+    if (call.step != null && call.step.request() instanceof Request.Execute) {
+      pending = crashes.observe(pending, target, routes);
+    }
+    return pending.thenCompose(reply ->
+        switch (reply.status() == Status.FAILED && request.mayCommit()
+            ? Status.ABORTED
+            : reply.status()) {
+          case IN_DOUBT -> settleCommit(call);
+          case LOST -> recover(call, reply);
+          case ABORTED -> handleAbort(call, answered, reply, isFirst);
+          default -> {
+            recordSuccess(call, reply);
+            yield completedFuture(reply);
+          }
+        });
+  }
+
+  private void recordSuccess(Call call, Reply reply) {
+    if (call.scope == Scope.RECORD) {
+      record.markAllSent();
+      if (call.step != null && call.step.request() != Step.CREATE_SAVEPOINT) {
+        transactionId = Math.max(transactionId, reply.value());
+      }
+    }
+  }
+
+  private CompletableFuture<Reply> handleAbort(
+      Call call, List<ReplayStep> answered, Reply reply, boolean isFirst) {
+    if (reply.detail() instanceof Reply.Mismatch(int stepIndex)) {
+      ReplayStep step = answered.get(stepIndex);
+      if (step.writesRows()
+          && step.request() instanceof Request.Execute execute
+          && execute.source().parsed() instanceof SqlStatement statement) {
+        statement.getLockDeferral().recordMisprediction();
+      }
+    } else if (isFirst
+        && requireNonNull(reply.error()).getState().getCode().startsWith("40")
+        && call.conflictCount++ < MAX_CONFLICT_RETRY_COUNT) {
+      // A deadlock or a conflict within this one request, whose locks no client has relied on.
+      return recover(call, reply);
+    }
+    state = State.ABORTED;
+    return completedFuture(reply);
+  }
+
+  private CompletableFuture<Reply> settleCommit(Call call) {
+    if (transactionId == 0) {
+      return recover(call, Reply.createLost());
+    }
+    state = State.SETTLING;
+    return settle(transactionId, 0)
+        .thenCompose(outcome -> {
+          if (outcome.status() == Status.LOST) {
+            return recover(call, outcome);
+          }
+          if (record.hasProvisionalValues()) {
+            // The lost reply may have replaced them, and currval must not give a value of no row.
+            session.setSequenceValues(SequenceValues.EMPTY);
+          }
+          return completedFuture(outcome);
+        });
+  }
+
+  /** Follows {@code failure}, which shows that the transaction's present ID can never commit. */
+  private CompletableFuture<Reply> recover(Call call, Reply failure) {
+    boolean isRetried =
+        record.isReplayable()
+            && !commitsInSteps
+            && crashes.allowsRepetition()
+            && call.retryCount++ < MAX_RETRY_COUNT;
+    CompletableFuture<?> aborted = abort();
+    if (!isRetried) {
+      return aborted.thenApply(_ -> commitsInSteps ? createPartialBuildReply() : failure);
+    }
+    state = State.UNOPENED;
+    transactionId = 0;
+    record.markAllUnsent();
+    return aborted
+        .thenCompose(_ -> routes.awaitDelay(RETRY_DELAY_MILLIS))
+        .thenCompose(_ -> {
+          session.rollBackToSavepoint(0);
+          session.restore(call.checkpoint);
+          return attempt(call);
+        });
+  }
+
+  /** Rolls back the transaction, if it is open, and fails its later requests. */
+  CompletableFuture<?> abort() {
+    boolean isOpen = state == State.OPEN;
+    state = State.ABORTED;
+    return isOpen ? getBackend().submit(Step.ROLLBACK) : completedFuture(null);
+  }
+
+  /** Returns the reply that the commit of {@code inDoubtId} would have had. */
+  private CompletableFuture<Reply> settle(long inDoubtId, int retryCount) {
+    if (isClosed || retryCount == MAX_RETRY_COUNT) {
+      return completedFuture(createUnknownOutcome(inDoubtId));
+    }
+    return routes
+        .awaitRoute()
+        .thenCompose(current -> {
+          Backend settler =
+              current.openBackend(
+                  new SessionState(
+                      session.getDatabaseName(),
+                      session.getProcessId(),
+                      session.getSessionSettings()));
+          return settler
+              .submit(new Request.Settle(inDoubtId))
+              .whenComplete((_, _) -> settler.close());
+        })
+        .thenCompose(reply ->
+            reply.status() == Status.IN_DOUBT
+                ? routes
+                    .awaitDelay(RETRY_DELAY_MILLIS)
+                    .thenCompose(_ -> settle(inDoubtId, retryCount + 1))
+                : completedFuture(reply))
+        .exceptionally(_ -> createUnknownOutcome(inDoubtId));
+  }
+
+  private Backend getBackend() {
+    return requireNonNull(backend, "backend");
+  }
+
+  /** A second run would add another index, or with IF NOT EXISTS accept the invalid one. */
+  private static Reply createPartialBuildReply() {
+    return Reply.createFailure(
+        Status.FAILED,
+        new SqlException(
+                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the coordinator changed or became unreachable during CREATE INDEX CONCURRENTLY")
+            .with(
+                SqlException.Field.HINT,
+                "The index may exist and be invalid. Drop it before retrying."));
+  }
+
+  private static Reply createUnknownOutcome(long inDoubtId) {
+    return Reply.createFailure(
+        Status.FAILED,
+        new SqlException(
+                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the outcome of transaction "
+                    + inDoubtId
+                    + " is unknown, because this node cannot reach a coordinator")
+            .with(SqlException.Field.DETAIL, "Transaction ID: " + inDoubtId)
+            .with(
+                SqlException.Field.HINT,
+                "Run SELECT pg_xact_status('" + inDoubtId + "') on any node before retrying."));
+  }
+}

@@ -1,0 +1,215 @@
+package dev.quorate.server.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SequenceValues;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.LocalExecutionMode;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.LocalTransaction.SequenceDemand;
+import dev.quorate.transaction.LocalTransaction.StatementEffects;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the statements of one transaction on this node, and says what each needs next. */
+final class LocalExecution {
+  /** What became of a statement. */
+  sealed interface Result {}
+
+  /** The client may have {@code reply} now. */
+  record Answered(Reply reply) implements Result {}
+
+  /**
+   * The client may have {@code reply} once the coordinator has confirmed {@code step}.
+   *
+   * @param sequenceValues those of the session if it does
+   */
+  record Unconfirmed(ReplayStep step, Reply reply, SequenceValues sequenceValues)
+      implements Result {}
+
+  /**
+   * The statement has no effect here. The coordinator must run {@code step}, and all later ones.
+   */
+  record HandedOver(ReplayStep step) implements Result {}
+
+  /** One is the norm. More are needed only if the placeholders led the statement astray. */
+  private static final int MAX_FETCH_COUNT = 3;
+
+  private final SessionState session;
+  private final LocalBackend backend;
+  private final CoordinatorLink link;
+  private final LocalTransaction transaction;
+
+  LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
+    this.session = session;
+    this.backend = backend;
+    this.link = link;
+    transaction = backend.beginLocalTransaction();
+  }
+
+  /** Returns whether {@code request} is to try running locally. Call it once for each request. */
+  static boolean admit(Request request, LocalExecutionMode mode) {
+    if (mode == LocalExecutionMode.OFF) {
+      return false;
+    }
+    return switch (request) {
+      case Request.Execute execute ->
+          execute.source().parsed() instanceof SqlStatement statement
+              && statement.isDataStatement()
+              && statement.getText().length() <= StatementSource.MAX_INLINE_LENGTH
+              && (statement.getKind() == StatementKind.READ
+                  || statement.getLockDeferral().countExecution()
+                  || mode == LocalExecutionMode.ALWAYS);
+      case Request.Describe _ -> true;
+      default -> request == Step.CREATE_SAVEPOINT;
+    };
+  }
+
+  /** Makes the backend's transaction a read-only one with the same snapshot. */
+  void continueReadOnly() {
+    transaction.forbidWrites();
+  }
+
+  /** Runs a request that {@link #admit} has accepted. */
+  CompletableFuture<Result> run(Request request) {
+    ReplayStep step = ReplayStep.of(request, session);
+    if (!link.getRecord().hasRoomFor(step)) {
+      return completedFuture(new HandedOver(step));
+    }
+    if (request == Step.CREATE_SAVEPOINT) {
+      return completedFuture(
+          new Answered(Reply.createComplete(link.getRecord().addUnsentSavepoint(step))));
+    }
+    if (request instanceof Request.Execute execute) {
+      return execute(execute, step, 0);
+    }
+    return backend
+        .submit(request)
+        .thenApply(reply -> reply.error() == null ? new Answered(reply) : handOver(step));
+  }
+
+  private CompletableFuture<Result> execute(
+      Request.Execute request, ReplayStep step, int fetchCount) {
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
+    return backend
+        .executeLocally(transaction, request, step.volatileValues())
+        .thenCompose(reply -> {
+          StatementEffects effects = transaction.getStatementEffects();
+          boolean needsValues = effects.needsId() || !effects.sequenceDemands().isEmpty();
+          if (reply.status() == Reply.Status.TEMPLATE_REJECTED) {
+            return completedFuture(new Answered(reply));
+          }
+          // The coordinator's execution leaves its own deferred checks.
+          session.rollBackTo(checkpoint);
+          if (!needsValues && reply.detail() instanceof Reply.Recording(long[] values)) {
+            ReplayStep executed =
+                addValues(step, values)
+                    .withResult(reply, effects.accessLog(), effects.writesRows());
+            if (link.getRecord().hasRoomFor(executed)) {
+              return completedFuture(decide(request, executed, reply, effects, checkpoint));
+            }
+          }
+          // An error may come from the snapshot's age, so only the coordinator reports one.
+          transaction.undoStatement();
+          session.restore(checkpoint);
+          return needsValues && fetchCount < MAX_FETCH_COUNT && link.getInterruptReason() == null
+              ? fetchValues(request, step, effects, 0, fetchCount + 1)
+              : completedFuture(handOver(step));
+        });
+  }
+
+  /** Fetches the demands of {@code effects} from {@code demandIndex} on, and executes again. */
+  private CompletableFuture<Result> fetchValues(
+      Request.Execute request,
+      ReplayStep step,
+      StatementEffects effects,
+      int demandIndex,
+      int fetchCount) {
+    if (link.getInterruptReason() != null) {
+      return completedFuture(handOver(step));
+    }
+    if (effects.needsId()) {
+      return link.revealId()
+          .thenCompose(reply -> {
+            if (reply.error() != null) {
+              return completedFuture(new Answered(reply));
+            }
+            transaction.setId(link.getTransactionId());
+            return execute(request, step, fetchCount);
+          });
+    }
+    if (demandIndex == effects.sequenceDemands().size()) {
+      return execute(request, step, fetchCount);
+    }
+    SequenceDemand demand = effects.sequenceDemands().get(demandIndex);
+    return link.drawSequenceValues(
+            new Request.DrawSequenceValues(
+                demand, transaction.getSnapshotTerm(), transaction.getSchemaVersion()))
+        .thenCompose(reply -> {
+          if (!(reply.detail() instanceof Reply.DrawnValues(long[] drawn))) {
+            return completedFuture(isUnavailable(reply) ? new Answered(reply) : handOver(step));
+          }
+          long[] values =
+              VolatileValues.appendDraws(step.volatileValues(), demand.sequenceId(), drawn);
+          return fetchValues(
+              request, addValues(step, values), effects, demandIndex + 1, fetchCount);
+        });
+  }
+
+  /**
+   * A reply goes out at once unless it is likely to change before the commit: it reports a lock,
+   * the absence of a target row, or data that depends on a row which others may be changing.
+   */
+  private Result decide(
+      Request.Execute request,
+      ReplayStep step,
+      Reply reply,
+      StatementEffects effects,
+      SessionState.Checkpoint checkpoint) {
+    ReplayRecord record = link.getRecord();
+    SqlStatement statement = requireNonNull(request.source().parsed());
+    boolean reportsLock =
+        statement.getKind() == StatementKind.WRITE
+            && effects.readsRows()
+            && !(effects.writesRows() && statement.getLockDeferral().isAllowed());
+    boolean followsRowLock =
+        effects.locksStoredRow()
+            || (record.hasDeferredRowLocks()
+                && (effects.readsRows() || step.hasProvisionalValues()));
+    if (reportsLock || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {
+      SequenceValues sequenceValues = session.getSequenceValues();
+      session.restore(checkpoint);
+      return new Unconfirmed(step, reply, sequenceValues);
+    }
+    record.addUnsent(step, effects.locksStoredRow());
+    return new Answered(reply);
+  }
+
+  private ReplayStep addValues(ReplayStep step, long[] values) {
+    return values.length == 0
+        ? step
+        : step.withValues(values, link.getRecord().hasDeferredRowLocks());
+  }
+
+  private Result handOver(ReplayStep step) {
+    SqlException reason = link.getInterruptReason();
+    return reason == null
+        ? new HandedOver(step)
+        : new Answered(Reply.createFailure(Reply.Status.FAILED, reason));
+  }
+
+  private static boolean isUnavailable(Reply reply) {
+    return requireNonNull(reply.error()).getState() == SqlState.CANNOT_CONNECT_NOW;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.quorate.server.routing;
+
+import dev.quorate.server.execution.ReplayStep;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The answered requests of one transaction, in order. The coordinator's transaction has run a
+ * prefix of them. The others are always kept; the prefix is kept while a replay could rebuild it.
+ */
+final class ReplayRecord {
+  private static final int MAX_STEP_COUNT = 128;
+  private static final long MAX_BYTES = 256 << 10;
+
+  private final List<ReplayStep> steps = new ArrayList<>();
+  private int sentCount;
+  private long sizeBytes;
+  private int savepointCount;
+  private boolean isReplayable = true;
+  private boolean hasWrites;
+  private boolean hasProvisionalValues;
+  private boolean hasDeferredRowLocks;
+
+  boolean hasRoomFor(ReplayStep step) {
+    return steps.size() < MAX_STEP_COUNT && sizeBytes + step.estimateBytes() <= MAX_BYTES;
+  }
+
+  /** Adds a step that this node has answered by itself. */
+  void addUnsent(ReplayStep step, boolean locksStoredRow) {
+    steps.add(step);
+    sizeBytes += step.estimateBytes();
+    hasWrites |= step.writesRows();
+    hasProvisionalValues |= step.hasProvisionalValues();
+    hasDeferredRowLocks |= locksStoredRow;
+  }
+
+  /** Adds a savepoint, and returns its handle for {@link Request.RollbackToSavepoint}. */
+  int addUnsentSavepoint(ReplayStep step) {
+    addUnsent(step, false);
+    return - ++savepointCount;
+  }
+
+  /** Adds a step that the coordinator has run, after all earlier ones. */
+  void addSent(ReplayStep step) {
+    hasWrites |= step.writesRows();
+    if (isReplayable && hasRoomFor(step)) {
+      addUnsent(step, false);
+      sentCount++;
+    } else {
+      forbidReplay();
+    }
+  }
+
+  boolean hasUnsentSteps() {
+    return sentCount < steps.size();
+  }
+
+  List<ReplayStep> getUnsentSteps() {
+    return List.copyOf(steps.subList(sentCount, steps.size()));
+  }
+
+  void markAllSent() {
+    sentCount = steps.size();
+    hasDeferredRowLocks = false;
+  }
+
+  /** Follows the loss of the coordinator's transaction. The record must be replayable. */
+  void markAllUnsent() {
+    sentCount = 0;
+  }
+
+  void discardUnsentSteps() {
+    steps.subList(sentCount, steps.size()).clear();
+  }
+
+  /** Declares that no other transaction could take the place of the coordinator's. */
+  void forbidReplay() {
+    isReplayable = false;
+    steps.subList(0, sentCount).clear();
+    sentCount = 0;
+  }
+
+  boolean isReplayable() {
+    return isReplayable;
+  }
+
+  /** Returns whether a statement that ran on this node has written. */
+  boolean hasWrites() {
+    return hasWrites;
+  }
+
+  boolean hasUnsentWrites() {
+    for (int index = sentCount; index < steps.size(); index++) {
+      if (steps.get(index).writesRows()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** See {@link ReplayStep#hasProvisionalValues}. */
+  boolean hasProvisionalValues() {
+    return hasProvisionalValues;
+  }
+
+  /** Returns whether an unsent step has changed a stored row, which others may be changing too. */
+  boolean hasDeferredRowLocks() {
+    return hasDeferredRowLocks;
+  }
+}

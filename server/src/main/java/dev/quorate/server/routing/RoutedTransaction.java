@@ -1,0 +1,409 @@
+package dev.quorate.server.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Pipeline;
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.forward.Routes;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one session, one after another, and where their requests run. It is confined
+ * to the session's event loop.
+ *
+ * <pre>
+ * IDLE --+--> READ_ONLY ----------------------------+--> IDLE
+ *        +--> LOCAL --+--> STALE -------------------+
+ *        |            +-------------> COMMITTING ---+
+ *        |            v hand-over         ^
+ *        +-------> FORWARDED -------------+
+ * </pre>
+ */
+public final class RoutedTransaction {
+  private enum State {
+    IDLE,
+    /** Requests run on this node's replica, and cannot write. */
+    READ_ONLY,
+    /** Statements run on this node's replica, and reach the coordinator later, by replay. */
+    LOCAL,
+    /**
+     * The coordinator refused the hand-over, because rows that the transaction had read have
+     * changed. It has not written, and can still end as a read-only transaction at its snapshot.
+     */
+    STALE,
+    /** Each request goes to the coordinator. */
+    FORWARDED,
+    COMMITTING
+  }
+
+  private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
+
+  private final SessionState session;
+  private final Routes routes;
+  private final LocalBackend replicaBackend;
+  private final CoordinatorLink link;
+
+  private State state = State.IDLE;
+
+  /** Present in states {@code LOCAL} and {@code STALE}. */
+  private @Nullable LocalExecution local;
+
+  /** The reply to the next request, after a failure that no request was waiting for. */
+  private @Nullable Reply unreportedFailure;
+
+  /** Set by a conflict, so that the retry takes real locks and cannot lose the same race. */
+  private boolean forwardsNextTransaction;
+
+  private boolean isClosed;
+
+  /** {@code replicaBackend} has no coordinator. */
+  public RoutedTransaction(SessionState session, Routes routes, LocalBackend replicaBackend) {
+    this.session = session;
+    this.routes = routes;
+    this.replicaBackend = replicaBackend;
+    link = new CoordinatorLink(session, routes);
+  }
+
+  public boolean isStarted() {
+    return state != State.IDLE;
+  }
+
+  /** Returns whether a transaction is open that holds, or may come to hold, locks. */
+  public boolean isReadWrite() {
+    return state == State.LOCAL || state == State.FORWARDED;
+  }
+
+  /** Returns the ID of the open transaction, or 0 if it has none yet. */
+  public long getTransactionId() {
+    return link.getTransactionId();
+  }
+
+  /** Returns whether the session's advisory locks ended with their coordinator or channel. */
+  public boolean hasLostSessionLocks() {
+    return link.hasLostSessionLocks();
+  }
+
+  /** Returns false if the last statement may be what made coordinators fail. */
+  public boolean mayRepeatStatement() {
+    return link.mayRepeatStatement();
+  }
+
+  /** Sends a request of a transaction that has started. */
+  public CompletableFuture<Reply> submit(Request request) {
+    return dispatch(request, isReadWrite() && admitLocally(request));
+  }
+
+  private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
+    link.clearInterrupt();
+    if (isClosed || unreportedFailure != null) {
+      return completedFuture(takeFailure());
+    }
+    return switch (state) {
+      case IDLE, COMMITTING -> completedFuture(Reply.createLost());
+      case READ_ONLY -> replicaBackend.submit(request);
+      case LOCAL ->
+          mayRunLocally
+              ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
+              : handOver(ReplayStep.of(request, session));
+      case STALE -> submitToStaleSnapshot(request);
+      case FORWARDED -> forward(ReplayStep.of(request, session));
+    };
+  }
+
+  /**
+   * Sends {@code request}, starting a transaction if none is open.
+   *
+   * @param expectsNoWrites whether a transaction that starts now is to try being read-only
+   */
+  public CompletableFuture<Reply> submitOrStart(Request request, boolean expectsNoWrites) {
+    if (state != State.IDLE) {
+      return submit(request);
+    }
+    if (isClosed) {
+      return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
+    }
+    return expectsNoWrites ? startReadOnly(request) : startReadWrite(request);
+  }
+
+  /** See {@link Backend#prefetch}. */
+  public void prefetch(Supplier<Pipeline> lookahead) {
+    if (state == State.FORWARDED) {
+      link.prefetch(lookahead);
+    }
+  }
+
+  public boolean hasPrefetched() {
+    return link.hasPrefetched();
+  }
+
+  /** Runs {@code request} in a read-only transaction of its own; none may be open. */
+  public CompletableFuture<Reply> submitOutsideTransaction(Request request) {
+    state = State.READ_ONLY;
+    replicaBackend.beginTransaction();
+    return submit(request).thenCompose(reply -> rollback().thenApply(_ -> reply));
+  }
+
+  /** Ends the statement that sent the last intermediate reply, and returns its final reply. */
+  public CompletableFuture<Reply> stopStatement() {
+    return submit(Step.STOP)
+        .thenCompose(reply -> reply.isIntermediate() ? stopStatement() : completedFuture(reply));
+  }
+
+  /** Returns whether the client has been told of a write whose locks are not taken yet. */
+  public boolean hasDeferredLocks() {
+    return state == State.LOCAL && link.getRecord().hasUnsentWrites();
+  }
+
+  /** Takes the deferred locks between requests. A failure becomes the reply to the next one. */
+  public CompletableFuture<?> takeDeferredLocks() {
+    link.clearInterrupt();
+    return link.send(null)
+        .thenCompose(reply -> {
+          if (acceptConfirmation(reply)) {
+            return COMPLETED;
+          }
+          leaveLocalState(State.FORWARDED);
+          unreportedFailure = noteConflict(reply);
+          return link.abort().thenApply(_ -> reply);
+        });
+  }
+
+  /** Ends the transaction. The reply is never {@link Status#IN_DOUBT}. */
+  public CompletableFuture<Reply> commit() {
+    link.clearInterrupt();
+    if (state == State.IDLE) {
+      return COMPLETED;
+    }
+    if (isClosed || unreportedFailure != null) {
+      Reply failure = takeFailure();
+      return rollback().thenApply(_ -> failure);
+    }
+    ReplayRecord record = link.getRecord();
+    if (state != State.FORWARDED && !record.hasWrites()) {
+      // Every reply is true of one snapshot, so the transaction is serialized there.
+      if (link.isUnopened()) {
+        return rollback().thenApply(_ -> Reply.COMPLETE);
+      }
+      record.discardUnsentSteps();
+    }
+    leaveLocalState(State.COMMITTING);
+    return link.send(ReplayStep.of(Step.COMMIT, session))
+        .thenApply(reply -> {
+          state = State.IDLE;
+          link.reset();
+          return noteConflict(reply);
+        });
+  }
+
+  public CompletableFuture<?> rollback() {
+    if (state == State.IDLE || state == State.COMMITTING) {
+      return COMPLETED;
+    }
+    unreportedFailure = null;
+    if (state == State.READ_ONLY) {
+      state = State.IDLE;
+      return isClosed ? COMPLETED : replicaBackend.submit(Step.ROLLBACK);
+    }
+    leaveLocalState(State.IDLE);
+    return link.rollback();
+  }
+
+  /** Fails the running or waiting request, unless it has appended a commit record. */
+  public void interrupt(SqlException reason) {
+    replicaBackend.interrupt(reason);
+    link.interrupt(reason);
+  }
+
+  /** Releases what the session holds beyond a transaction, here and on the coordinator. */
+  public void releaseResources() {
+    replicaBackend.close();
+    link.disconnect();
+  }
+
+  public void close() {
+    isClosed = true;
+    interrupt(createClosedError());
+    replicaBackend.close();
+    link.close();
+  }
+
+  private CompletableFuture<Reply> startReadOnly(Request request) {
+    state = State.READ_ONLY;
+    replicaBackend.beginTransaction();
+    return submit(request)
+        // Only planning finds that a read writes, as through a view that calls nextval.
+        .thenCompose(reply ->
+            isRefusedWrite(reply)
+                ? rollback().thenCompose(_ -> submitOrStart(request, false))
+                : completedFuture(reply));
+  }
+
+  private CompletableFuture<Reply> startReadWrite(Request request) {
+    // An autocommit statement costs one request either way, and is cheaper to run once.
+    boolean isLocal =
+        !request.hasFlag(Request.Execute.COMMIT_FOLLOWS)
+            && admitLocally(request)
+            && !forwardsNextTransaction
+            && routes.supportsReplay()
+            && !routes.isReplicaLagging()
+            && !link.holdsSessionLocks();
+    forwardsNextTransaction = false;
+    state = isLocal ? State.LOCAL : State.FORWARDED;
+    local = isLocal ? new LocalExecution(session, replicaBackend, link) : null;
+    return dispatch(request, isLocal);
+  }
+
+  /**
+   * Forwarded statements pass here too, so that all of a transaction's become frequent together.
+   */
+  private boolean admitLocally(Request request) {
+    return session.isSerializable()
+        && LocalExecution.admit(request, session.getSettings().getLocalExecutionMode());
+  }
+
+  private CompletableFuture<Reply> handOver(ReplayStep step) {
+    boolean isRead =
+        !(step.request() instanceof Request.Execute execute)
+            || (execute.source().parsed() instanceof SqlStatement statement
+                && statement.getKind() == StatementKind.READ);
+    if (!isRead || link.getRecord().hasWrites() || !link.isUnopened()) {
+      leaveLocalState(State.FORWARDED);
+      return forward(step);
+    }
+    return link.send(step)
+        .thenCompose(reply -> {
+          if (reply.detail() instanceof Reply.Mismatch && !isClosed) {
+            link.reset();
+            requireNonNull(local).continueReadOnly();
+            state = State.STALE;
+            return submitToStaleSnapshot(step.request());
+          }
+          leaveLocalState(State.FORWARDED);
+          return completedFuture(recordForwarded(step, reply));
+        });
+  }
+
+  private CompletableFuture<Reply> submitToStaleSnapshot(Request request) {
+    if (request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint) {
+      return COMPLETED;
+    }
+    return replicaBackend
+        .submit(request)
+        .thenApply(reply -> {
+          if (!isRefusedWrite(reply)) {
+            return reply;
+          }
+          forwardsNextTransaction = true;
+          return Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR);
+        });
+  }
+
+  /** Returns whether a statement tried to write on the replica, where its client allows writing. */
+  private boolean isRefusedWrite(Reply reply) {
+    SqlException error = reply.error();
+    return error != null
+        && error.getState() == SqlState.READ_ONLY_SQL_TRANSACTION
+        && !session.isReadOnly();
+  }
+
+  private CompletableFuture<Reply> handleLocalResult(LocalExecution.Result result) {
+    return switch (result) {
+      case LocalExecution.Answered(Reply reply) -> completedFuture(reply);
+      case LocalExecution.HandedOver(ReplayStep step) -> handOver(step);
+      case LocalExecution.Unconfirmed unconfirmed ->
+          link.send(unconfirmed.step()).thenApply(reply -> handleConfirmation(unconfirmed, reply));
+    };
+  }
+
+  private Reply handleConfirmation(LocalExecution.Unconfirmed unconfirmed, Reply reply) {
+    if (!acceptConfirmation(reply)) {
+      leaveLocalState(State.FORWARDED);
+      return recordForwarded(unconfirmed.step(), reply);
+    }
+    if (unconfirmed.step().volatileValues().length > 0) {
+      session.setSequenceValues(unconfirmed.sequenceValues());
+    }
+    link.getRecord().addSent(unconfirmed.step());
+    return unconfirmed.reply();
+  }
+
+  /** Returns whether {@code reply} confirms a replay. */
+  private boolean acceptConfirmation(Reply reply) {
+    if (!(reply.detail() instanceof Reply.Confirmation(boolean hasOtherWrites))) {
+      return false;
+    }
+    if (hasOtherWrites) {
+      // This node's buffer no longer shows what the transaction has written.
+      leaveLocalState(State.FORWARDED);
+      if (link.getRecord().hasProvisionalValues()) {
+        link.getRecord().forbidReplay();
+      }
+    }
+    return true;
+  }
+
+  private CompletableFuture<Reply> forward(ReplayStep step) {
+    return link.send(step).thenApply(reply -> recordForwarded(step, reply));
+  }
+
+  /** Returns {@code reply}, after recording what a replay needs to repeat it. */
+  private Reply recordForwarded(ReplayStep step, Reply reply) {
+    Request request = step.request();
+    boolean hasNoEffect =
+        reply.status() == Status.TEMPLATE_REJECTED
+            || (request instanceof Request.Describe && reply.error() == null);
+    if (hasNoEffect) {
+      return reply;
+    }
+    // An autocommit statement is run again instead, since its client has seen nothing.
+    if (reply.detail() instanceof Reply.Recording(long[] values)
+        && request instanceof Request.Execute
+        && session.isInTransactionBlock()
+        && routes.supportsReplay()) {
+      link.getRecord().addSent(step.withValues(values, false).withResult(reply, null, false));
+    } else {
+      link.getRecord().forbidReplay();
+    }
+    return noteConflict(reply);
+  }
+
+  private Reply noteConflict(Reply reply) {
+    forwardsNextTransaction |= reply.detail() instanceof Reply.Mismatch;
+    return reply;
+  }
+
+  private void leaveLocalState(State next) {
+    if (local != null && next == State.FORWARDED) {
+      replicaBackend.getReplayCounters().handOvers().increment();
+    }
+    if (local != null && !isClosed) {
+      // It releases the snapshot at once.
+      var _ = replicaBackend.submit(Step.ROLLBACK);
+    }
+    local = null;
+    state = next;
+  }
+
+  private Reply takeFailure() {
+    Reply failure = unreportedFailure;
+    unreportedFailure = null;
+    return failure == null ? Reply.createLost() : failure;
+  }
+
+  private static SqlException createClosedError() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the session ended");
+  }
+}

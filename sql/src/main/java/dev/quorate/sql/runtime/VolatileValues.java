@@ -1,0 +1,107 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.transaction.TransactionException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that a session's running statement takes from sequences and other generators. They are
+ * recorded so that a replay can supply them, and so give the same reply.
+ *
+ * <p>An array of values holds pairs of source and value, in the order of use. A source is a
+ * sequence's ID, or negative for a {@link VolatileSource}.
+ */
+public final class VolatileValues {
+  public static final long[] NONE = {};
+
+  private static final int MAX_LENGTH = 1_024;
+
+  private long[] supplied = NONE;
+
+  /** The indexes of the pairs of {@link #supplied} that the attempt has used. */
+  private final BitSet usedPairs = new BitSet(0);
+
+  private long[] recorded = NONE;
+  private int recordedLength;
+  private boolean isReplayable;
+  private boolean requiresReplay;
+
+  /**
+   * Starts an attempt at a statement.
+   *
+   * @param suppliedValues the values that it uses before it generates any
+   * @param isLocal whether it must fail instead of doing what a replay would not repeat
+   */
+  public void startAttempt(long[] suppliedValues, boolean isLocal) {
+    supplied = suppliedValues;
+    usedPairs.clear();
+    recorded = NONE;
+    recordedLength = 0;
+    isReplayable = true;
+    requiresReplay = isLocal;
+  }
+
+  /** Makes whatever runs before the next attempt, such as a deferred check, generate its values. */
+  public void endAttempt() {
+    supplied = NONE;
+    isReplayable = false;
+    requiresReplay = false;
+  }
+
+  /** Returns the values that the attempt has used, or null if it cannot be replayed. */
+  public long @Nullable [] getRecording() {
+    if (!isReplayable) {
+      return null;
+    }
+    return recordedLength == recorded.length ? recorded : Arrays.copyOf(recorded, recordedLength);
+  }
+
+  /** Returns {@code values} followed by {@code drawn}, which are from {@code sequenceId}. */
+  public static long[] appendDraws(long[] values, long sequenceId, long[] drawn) {
+    long[] extended = Arrays.copyOf(values, values.length + 2 * drawn.length);
+    for (int index = 0; index < drawn.length; index++) {
+      extended[values.length + 2 * index] = sequenceId;
+      extended[values.length + 2 * index + 1] = drawn[index];
+    }
+    return extended;
+  }
+
+  long getNext(long source, LongSupplier generator) {
+    int pair = usedPairs.nextClearBit(0);
+    while (2 * pair < supplied.length && supplied[2 * pair] != source) {
+      pair = usedPairs.nextClearBit(pair + 1);
+    }
+    long value;
+    if (2 * pair < supplied.length) {
+      usedPairs.set(pair);
+      value = supplied[2 * pair + 1];
+    } else {
+      value = generator.getAsLong();
+    }
+    if (isReplayable) {
+      record(source, value);
+    }
+    return value;
+  }
+
+  void forbidReplay() {
+    isReplayable = false;
+    if (requiresReplay) {
+      throw TransactionException.createNeedsCoordinator();
+    }
+  }
+
+  private void record(long source, long value) {
+    if (recordedLength == MAX_LENGTH) {
+      forbidReplay();
+      return;
+    }
+    if (recordedLength == recorded.length) {
+      recorded = Arrays.copyOf(recorded, Math.max(2, 2 * recordedLength));
+    }
+    recorded[recordedLength++] = source;
+    recorded[recordedLength++] = value;
+  }
+}

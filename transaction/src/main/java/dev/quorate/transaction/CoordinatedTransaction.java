@@ -1,0 +1,19 @@
+package dev.quorate.transaction;
+
+/**
+ * A read-write transaction on the coordinator, which can take over from a {@link LocalTransaction}.
+ */
+public interface CoordinatedTransaction extends Transaction {
+  /**
+   * Within a statement, repeats the reads and locks of {@code accessLog}. If the schema and every
+   * value are the recorded ones, executing the statement would have the recorded writes, so it
+   * makes them and returns true. Otherwise it writes nothing.
+   */
+  boolean repeatAccesses(byte[] accessLog);
+
+  /**
+   * Declares that no successful reply leaves the server before the commit, which is about to
+   * follow. Small writes then wait for the commit record, and the reply barrier covers only errors.
+   */
+  void expectCommit();
+}

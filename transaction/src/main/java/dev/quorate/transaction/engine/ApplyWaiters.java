@@ -1,0 +1,62 @@
+package dev.quorate.transaction.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The reads that wait, for a limited time, until this replica has applied an LSN. Thread-safe. */
+final class ApplyWaiters {
+  private final Duration timeout;
+
+  @GuardedBy("this")
+  private final TreeMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
+
+  private volatile long appliedLsn;
+  private volatile long overdueLsn;
+
+  ApplyWaiters(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Returns a future that callers share, and that fails after the timeout. */
+  CompletableFuture<Void> awaitApplied(Long lsn) {
+    synchronized (this) {
+      if (appliedLsn >= lsn) {
+        return completedFuture(null);
+      }
+      CompletableFuture<Void> waiter = waiters.get(lsn);
+      if (waiter == null || waiter.isDone()) {
+        waiter = new CompletableFuture<Void>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        waiter.exceptionally(_ -> {
+          overdueLsn = lsn;
+          return null;
+        });
+        waiters.put(lsn, waiter);
+      }
+      return waiter;
+    }
+  }
+
+  /** Returns whether an LSN whose wait timed out is still not applied. */
+  boolean isOverdue() {
+    return appliedLsn < overdueLsn;
+  }
+
+  /** Ends the waits up to {@code lsn}, whose snapshot has been published. */
+  void advanceTo(long lsn) {
+    List<CompletableFuture<Void>> ready;
+    synchronized (this) {
+      appliedLsn = lsn;
+      var applied = waiters.headMap(lsn, true);
+      ready = new ArrayList<>(applied.values());
+      applied.clear();
+    }
+    ready.forEach(waiter -> waiter.complete(null));
+  }
+}

@@ -1,0 +1,341 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.SequenceRange;
+import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.versions.RangeRead;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Adds buffered writes and the recording of accesses to a snapshot of this node's replica. */
+final class BufferingTransaction extends ReadOnlyTransaction implements LocalTransaction {
+  /** Writes are searched linearly. */
+  private static final int MAX_WRITE_COUNT = 512;
+
+  private static final int MAX_LOG_BYTES = 128 << 10;
+
+  private record Write(byte[] key, long changedMask, byte @Nullable [] value) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private final AccessLog log = new AccessLog();
+  private long id;
+  private boolean isReadOnly;
+
+  /** The index of the first write of the running or last statement. */
+  private int statementStart;
+
+  /** Snapshot reads see the writes before this index. */
+  private int exposedCount;
+
+  // The effects of the running or last attempt.
+  private boolean isRecording;
+  private boolean isLogComplete;
+  private boolean readsRows;
+  private boolean locksKeys;
+  private boolean locksStoredRow;
+  private boolean needsId;
+  private long writtenBytes;
+  private List<SequenceDemand> demands = List.of();
+
+  BufferingTransaction(Database database, Supplier<CompletableFuture<?>> readBarrier) {
+    super(database, Isolation.SERIALIZABLE, readBarrier);
+  }
+
+  @Override
+  <T extends @Nullable Object> T runAttempts(Supplier<T> attempt) {
+    statementStart = writes.size();
+    exposedCount = statementStart;
+    readsRows = false;
+    locksKeys = false;
+    locksStoredRow = false;
+    needsId = false;
+    writtenBytes = 0;
+    demands = List.of();
+    try {
+      return super.runAttempts(attempt);
+    } catch (RuntimeException | StackOverflowError e) {
+      undoStatement();
+      if (isRecording && e instanceof WouldBlockException wait && !wait.isDiskRead()) {
+        control.endStatement();
+        throw refuseWrite();
+      }
+      throw e;
+    } finally {
+      isRecording = false;
+    }
+  }
+
+  @Override
+  public void startRecording() {
+    if (isBlocking()) {
+      throw refuseWrite();
+    }
+    isRecording = true;
+    isLogComplete = true;
+    log.start(getSnapshot());
+  }
+
+  @Override
+  public StatementEffects getStatementEffects() {
+    if (isLogComplete) {
+      for (int index = statementStart; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        log.addWrite(write.key(), write.changedMask(), write.value());
+      }
+    }
+    byte[] accessLog = isLogComplete ? log.toBytes() : null;
+    isLogComplete = false;
+    return new StatementEffects(
+        accessLog,
+        readsRows,
+        locksKeys,
+        locksStoredRow,
+        writes.size() > statementStart,
+        demands,
+        needsId);
+  }
+
+  @Override
+  public void undoStatement() {
+    writes.subList(statementStart, writes.size()).clear();
+    isLogComplete = false;
+  }
+
+  @Override
+  public long getSnapshotTerm() {
+    return getSnapshot().state().appliedTerm();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key, long columnMask) {
+    int index = findWrite(key, exposedCount);
+    byte[] value = read(key, index);
+    if (isRecording && index < statementStart) {
+      readsRows = true;
+      log.addRead(key, columnMask, value);
+    }
+    return value;
+  }
+
+  /** Reads that only SKIP LOCKED makes depend on the coordinator's locks. */
+  @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    throw refuseWrite();
+  }
+
+  /** A scan's predicate cannot travel, so the coordinator executes the statement again. */
+  @Override
+  KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
+    for (int index = 0; index < exposedCount; index++) {
+      byte[] key = writes.get(index).key();
+      if (Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0) {
+        throw refuseWrite();
+      }
+    }
+    readsRows |= isRecording;
+    isLogComplete = false;
+    return super.openCursor(from, to, reverse, read, owner);
+  }
+
+  @Override
+  public byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    int index = findWrite(key, writes.size());
+    return recordLock(key, mode, revealedMask, index, read(key, index));
+  }
+
+  @Override
+  public byte @Nullable [] lockAndReread(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    int index = findWrite(key, writes.size());
+    return recordLock(
+        key, mode, revealedMask, index, index < 0 ? snapshotValue : writes.get(index).value());
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value, long changedMask) {
+    addWrite(new Write(key, changedMask, value), value.length);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    addWrite(new Write(key, ColumnMasks.ALL, null), 0);
+  }
+
+  /** The log has no entry for a move, which READ COMMITTED statements must be able to follow. */
+  @Override
+  public void deleteForMove(byte[] key) {
+    delete(key);
+    isLogComplete = false;
+  }
+
+  @Override
+  public void requestRerun() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public boolean isWrittenByStatement(byte[] key) {
+    return writes.size() > statementStart && findWrite(key, writes.size()) >= statementStart;
+  }
+
+  @Override
+  public void exposeWrites() {
+    exposedCount = writes.size();
+  }
+
+  /** The constraint check that follows scans, so the coordinator repeats it on the newest rows. */
+  @Override
+  public void refreshSnapshot() {
+    isLogComplete = false;
+  }
+
+  /** The caller keeps a deferred check, which the coordinator must also have. */
+  @Override
+  public void reserveMemory(long sizeBytes) {
+    isLogComplete = false;
+  }
+
+  @Override
+  public void lockTable(long tableId, TableLockMode mode) {
+    if (mode.compareTo(isReadOnly ? TableLockMode.READ : TableLockMode.WRITE) > 0) {
+      throw refuseWrite();
+    }
+    if (isRecording) {
+      log.addTableLock(tableId, mode);
+    }
+  }
+
+  @Override
+  public void forbidRerun() {
+    refuseIfRecording();
+    super.forbidRerun();
+  }
+
+  @Override
+  public int startSubstatement() {
+    refuseIfRecording();
+    return super.startSubstatement();
+  }
+
+  @Override
+  public @Nullable SequenceState getSequenceState(long sequenceId) {
+    refuseIfRecording();
+    return super.getSequenceState(sequenceId);
+  }
+
+  /** Counts the draw, and returns a placeholder that a stored row is unlikely to have. */
+  @Override
+  public long nextSequenceValue(long sequenceId, SequenceRange range) {
+    List<SequenceDemand> counted = new ArrayList<>(demands);
+    int index = 0;
+    while (index < counted.size() && counted.get(index).sequenceId() != sequenceId) {
+      index++;
+    }
+    int earlierCount = index < counted.size() ? counted.remove(index).count() : 0;
+    counted.add(new SequenceDemand(sequenceId, range, earlierCount + 1));
+    demands = counted;
+    return range.increment() > 0 ? range.maximum() - earlierCount : range.minimum() + earlierCount;
+  }
+
+  @Override
+  public void setId(long transactionId) {
+    id = transactionId;
+  }
+
+  /** A replay has another ID, so the result of the statement is no function of its reads. */
+  @Override
+  public long revealId() {
+    if (isReadOnly) {
+      throw refuseWrite();
+    }
+    needsId = id == 0;
+    isLogComplete = false;
+    return id;
+  }
+
+  @Override
+  public boolean hasEffects() {
+    return id != 0 || !writes.isEmpty();
+  }
+
+  @Override
+  public void forbidWrites() {
+    isReadOnly = true;
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  @Override
+  TransactionException refuseWrite() {
+    return isReadOnly ? super.refuseWrite() : TransactionException.createNeedsCoordinator();
+  }
+
+  /** Returns the value of the write at {@code index}, or for -1 that of the snapshot. */
+  private byte @Nullable [] read(byte[] key, int index) {
+    byte[] value = index < 0 ? super.get(key, ColumnMasks.ALL) : writes.get(index).value();
+    checkLogSize(value == null ? 0 : value.length);
+    return value;
+  }
+
+  private byte @Nullable [] recordLock(
+      byte[] key, LockMode mode, long revealedMask, int writeIndex, byte @Nullable [] value) {
+    checkLogSize(value == null ? 0 : value.length);
+    countWork(1);
+    readsRows = true;
+    locksKeys = true;
+    locksStoredRow |= writeIndex < 0 && value != null && mode != LockMode.KEY_SHARE;
+    if (writeIndex < statementStart) {
+      log.addLock(key, mode, revealedMask, value);
+    } else {
+      log.addLockOfWrittenKey(key, mode);
+    }
+    return value;
+  }
+
+  private void addWrite(Write write, int valueBytes) {
+    countWork(1);
+    writtenBytes += write.key().length + valueBytes;
+    checkLogSize(0);
+    if (isReadOnly || writes.size() == MAX_WRITE_COUNT) {
+      throw refuseWrite();
+    }
+    writes.add(write);
+  }
+
+  private void refuseIfRecording() {
+    if (isRecording) {
+      throw refuseWrite();
+    }
+  }
+
+  private void checkLogSize(int addedBytes) {
+    if (isRecording && addedBytes > MAX_LOG_BYTES - log.getSizeBytes() - writtenBytes) {
+      throw refuseWrite();
+    }
+  }
+
+  /** Returns the index of the last write of {@code key} before {@code endIndex}, or -1. */
+  private int findWrite(byte[] key, int endIndex) {
+    int index = endIndex - 1;
+    while (index >= 0 && !Arrays.equals(writes.get(index).key(), key)) {
+      index--;
+    }
+    return index;
+  }
+}

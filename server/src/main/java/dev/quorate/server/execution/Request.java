@@ -1,6 +1,7 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.pgwire.Formats;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.transaction.LocalTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ public sealed interface Request {
   /** Returns whether this is an {@link Execute} with {@code flag}. */
   default boolean hasFlag(int flag) {
     return false;
+  }
+
+  /** Returns the statement of an {@link Execute} that this node has parsed, and otherwise null. */
+  default @Nullable SqlStatement findStatement() {
+    return null;
   }
 
   /** Returns whether a lost reply to this request leaves an outcome unknown. */
@@ -81,6 +87,11 @@ public sealed interface Request {
     public Execute withFlag(int flag) {
       return new Execute(
           source, parameters, resultFormats, expectedTypeOids, rowLimit, flags | flag);
+    }
+
+    @Override
+    public @Nullable SqlStatement findStatement() {
+      return source.parsed();
     }
 
     @Override

@@ -311,9 +311,8 @@ final class CoordinatorLink {
       Call call, List<ReplayStep> answered, Reply reply, boolean isFirst) {
     if (reply.detail() instanceof Reply.Mismatch(int stepIndex)) {
       ReplayStep step = answered.get(stepIndex);
-      if (step.writesRows()
-          && step.request() instanceof Request.Execute execute
-          && execute.source().parsed() instanceof SqlStatement statement) {
+      SqlStatement statement = step.request().findStatement();
+      if (step.writesRows() && statement != null) {
         statement.getLockDeferral().recordMisprediction();
       }
     } else if (isFirst

@@ -63,17 +63,15 @@ final class LocalExecution {
     if (mode == LocalExecutionMode.OFF) {
       return false;
     }
-    return switch (request) {
-      case Request.Execute execute ->
-          execute.source().parsed() instanceof SqlStatement statement
-              && statement.isDataStatement()
-              && statement.getText().length() <= StatementSource.MAX_INLINE_LENGTH
-              && (statement.getKind() == StatementKind.READ
-                  || statement.getLockDeferral().countExecution()
-                  || mode == LocalExecutionMode.ALWAYS);
-      case Request.Describe _ -> true;
-      default -> request == Step.CREATE_SAVEPOINT;
-    };
+    SqlStatement statement = request.findStatement();
+    if (statement == null) {
+      return request instanceof Request.Describe || request == Step.CREATE_SAVEPOINT;
+    }
+    return statement.isDataStatement()
+        && statement.getText().length() <= StatementSource.MAX_INLINE_LENGTH
+        && (statement.getKind() == StatementKind.READ
+            || statement.getLockDeferral().countExecution()
+            || mode == LocalExecutionMode.ALWAYS);
   }
 
   /** Makes the backend's transaction a read-only one with the same snapshot. */

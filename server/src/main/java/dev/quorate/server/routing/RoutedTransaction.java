@@ -275,10 +275,8 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> handOver(ReplayStep step) {
-    boolean isRead =
-        !(step.request() instanceof Request.Execute execute)
-            || (execute.source().parsed() instanceof SqlStatement statement
-                && statement.getKind() == StatementKind.READ);
+    SqlStatement statement = step.request().findStatement();
+    boolean isRead = statement == null || statement.getKind() == StatementKind.READ;
     if (!isRead || link.getRecord().hasWrites() || !link.isUnopened()) {
       leaveLocalState(State.FORWARDED);
       return forward(step);

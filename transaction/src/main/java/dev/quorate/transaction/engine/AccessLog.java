@@ -79,6 +79,8 @@ final class AccessLog {
     ByteBuffer input = ByteBuffer.wrap(log);
     long snapshotTerm = input.getLong();
     long snapshotLsn = input.getLong();
+    // The coordinator knows nothing of the writes of other terms, so it must read their keys.
+    long knownLsn = snapshotTerm == transaction.coordinator.getTerm() ? snapshotLsn : -1;
     if (input.getLong() != transaction.getSchemaVersion()) {
       return false;
     }
@@ -97,8 +99,8 @@ final class AccessLog {
           if (!Arrays.equals(
               value,
               operation == Operation.READ
-                  ? transaction.get(key, argument)
-                  : transaction.getForUpdate(key, LOCK_MODES[mode], argument))) {
+                  ? transaction.repeatRead(key, argument, value, knownLsn)
+                  : transaction.repeatLock(key, LOCK_MODES[mode], argument, value, knownLsn))) {
             return false;
           }
         }

@@ -211,6 +211,33 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
     Snapshot current = statements.startOperation();
     RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
+    return readLocked(current, entry, snapshotValue, mode, revealedMask);
+  }
+
+  /** Is {@link #get} for a key that had {@code knownValue} at {@code knownLsn} of this term. */
+  byte @Nullable [] repeatRead(
+      byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
+    Key hashedKey = new Key(key);
+    if (!coordinator.rows.isUnchangedSince(hashedKey, coordinator.rows.find(hashedKey), knownLsn)) {
+      return get(key, columnMask);
+    }
+    statements.startOperation().recordKey(hashedKey, columnMask);
+    return knownValue;
+  }
+
+  /** Is {@link #getForUpdate} for a key as in {@link #repeatRead}. */
+  byte @Nullable [] repeatLock(
+      byte[] key, LockMode mode, long revealedMask, byte @Nullable [] knownValue, long knownLsn) {
+    Snapshot current = statements.startOperation();
+    RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
+    if (coordinator.rows.isUnchangedSince(entry.key, entry, knownLsn)) {
+      entry.offerBaseValue(knownValue);
+    }
+    return readLocked(current, entry, RowEntry.UNKNOWN, mode, revealedMask);
+  }
+
+  private byte @Nullable [] readLocked(
+      Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
     Version newest = entry.newest;
     if (newest != null && writes.isOwn(newest)) {
       // The write may be derived from undurable commits that no reply has revealed yet.

@@ -208,13 +208,14 @@ public final class History {
   }
 
   private void pruneUpTo(Commit horizon) {
+    long appliedLsn = currentView.applied.state().appliedLsn();
     while (lastPruned.sequence < horizon.sequence) {
       Commit commit = Objects.requireNonNull(lastPruned.next);
       // A transaction that still refers to a pruned commit must not keep all later ones alive.
       lastPruned.next = null;
       for (Change change : commit.changes) {
         if (change instanceof Version version) {
-          rows.prune(version);
+          rows.prune(version, appliedLsn);
         }
       }
       commit.releaseChanges();

@@ -58,7 +58,7 @@ public final class RowEntry extends Lock {
     return baseValue;
   }
 
-  synchronized void offerBaseValue(byte @Nullable [] value) {
+  public synchronized void offerBaseValue(byte @Nullable [] value) {
     if (isUnknown(baseValue)) {
       baseValue = value;
     }

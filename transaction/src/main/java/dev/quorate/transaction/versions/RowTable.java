@@ -3,11 +3,21 @@ package dev.quorate.transaction.versions;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.locks.LockOwner;
 import dev.quorate.transaction.locks.LockTable;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link RowEntry}s of one term. One lookup finds both the lock and the versions of a key. */
 public final class RowTable extends LockTable<RowEntry> {
+  private static final int STAMP_COUNT = 1 << 19;
+
+  /**
+   * By the hash of a key, an LSN at or after every pruned write of that key. It extends the history
+   * to the whole term in constant memory; a collision only costs a read. Prunes run one at a time.
+   */
+  private final AtomicLongArray writeStamps = new AtomicLongArray(STAMP_COUNT);
+
   public RowTable(Supplier<Stream<LockOwner>> openOwners) {
     super(openOwners);
   }
@@ -22,10 +32,26 @@ public final class RowTable extends LockTable<RowEntry> {
     return (RowEntry) owner.acquire(key, mode);
   }
 
-  void prune(Version version) {
+  /**
+   * Returns true only if no one has written {@code key} since {@code lsn}, which is of this term.
+   *
+   * @param entry the key's entry, if it has one
+   */
+  public boolean isUnchangedSince(Key key, @Nullable RowEntry entry, long lsn) {
+    // In this order, because a version is stamped before it leaves its chain.
+    return (entry == null || entry.newest == null) && writeStamps.get(getStampIndex(key)) <= lsn;
+  }
+
+  /** Removes {@code version}, which the row store holds as of {@code appliedLsn}. */
+  void prune(Version version, long appliedLsn) {
+    writeStamps.lazySet(getStampIndex(version.entry.key), appliedLsn);
     synchronized (version.entry) {
       version.entry.prune(version);
       removeIfUnused(version.entry);
     }
+  }
+
+  private static int getStampIndex(Key key) {
+    return key.hashCode() & (STAMP_COUNT - 1);
   }
 }

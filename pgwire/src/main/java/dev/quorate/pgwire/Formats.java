@@ -13,6 +13,11 @@ public final class Formats {
     this.binary = binary;
   }
 
+  /** Returns one code for each element of {@code isBinary}. */
+  public static Formats of(boolean[] isBinary) {
+    return new Formats(isBinary.clone());
+  }
+
   /** Reads a 16-bit count followed by that many 16-bit codes. */
   public static Formats read(ByteBuf input) {
     int count = input.readUnsignedShort();

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.ddl.LiteralMigration;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
@@ -125,8 +126,11 @@ public final class SqlEngine {
   /** Stores {@link ClusterVersion#NEWEST}, in a statement of its own. The caller commits. */
   public void raiseClusterVersion(Transaction transaction) {
     transaction.runStatement(() -> {
-      CatalogEditor editor =
-          catalogStore.startEditing(transaction, MigrationTransactions.createSession());
+      SessionState session = MigrationTransactions.createSession();
+      CatalogEditor editor = catalogStore.startEditing(transaction, session);
+      if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
+        LiteralMigration.run(editor, createContext(session, transaction));
+      }
       Migration.raiseClusterVersion(editor);
       editor.publish();
       return null;

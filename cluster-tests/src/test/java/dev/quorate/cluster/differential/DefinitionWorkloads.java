@@ -87,11 +87,11 @@ final class DefinitionWorkloads {
           CREATE_SCHEMAS
               + """
               CREATE SEQUENCE counter;
-              CREATE TABLE p (id int PRIMARY KEY, a int, b int, x int);
+              CREATE TABLE p (id int PRIMARY KEY, unused int, a int, b int, x int);
               CREATE TABLE q (id int PRIMARY KEY, a int, c int);
               CREATE TABLE second.p (id int, d int, x int);
               CREATE VIEW inner_view AS SELECT id, b FROM p;
-              INSERT INTO p VALUES (1, 1, 2, 0), (2, 3, 1, 1), (3, 1, 4, 2);
+              INSERT INTO p VALUES (1, 9, 1, 2, 0), (2, 9, 3, 1, 1), (3, 9, 1, 4, 2);
               INSERT INTO q VALUES (1, 1, 1), (2, 2, 5), (4, 3, 0);
               INSERT INTO second.p VALUES (1, 3, 0), (2, 0, 5), (5, 6, 2)
               """);

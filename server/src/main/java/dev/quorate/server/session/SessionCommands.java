@@ -146,15 +146,19 @@ final class SessionCommands {
       return completedFuture(Parameters.NONE);
     }
     StringJoiner sql = new StringJoiner(", ", "SELECT ", "");
+    boolean[] isBinary = new boolean[typeOids.length];
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
+      // The text of a float is rounded if extra_float_digits is not positive.
+      isBinary[index] = type != null && type.hasFloats();
       String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());
       sql.add("(" + SqlPrinter.print(arguments.get(index)) + ")" + cast);
     }
+    Formats formats = Formats.of(isBinary);
     return dispatcher
         .parseStatement(sql.toString(), NO_TYPES)
         .thenCompose(query -> {
-          Portal portal = new Portal(query, Parameters.NONE, Formats.TEXT);
+          Portal portal = new Portal(query, Parameters.NONE, formats);
           return dataStatements
               .start(portal, 0, 0, false)
               .thenApply(reply -> dataStatements.attachResult(portal, reply, false));
@@ -165,9 +169,7 @@ final class SessionCommands {
               .fill(Long.MAX_VALUE)
               .thenCompose(_ ->
                   result.readAt(
-                      1,
-                      row ->
-                          parameters[0] = new Parameters(Formats.TEXT, DataRows.readValues(row))))
+                      1, row -> parameters[0] = new Parameters(formats, DataRows.readValues(row))))
               .whenComplete((_, _) -> result.close())
               .thenApply(_ -> parameters[0]);
         });

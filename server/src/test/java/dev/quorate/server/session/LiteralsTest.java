@@ -83,6 +83,16 @@ class LiteralsTest {
     }
   }
 
+  @Test
+  void argumentOfExecuteIsNotRounded() throws IOException {
+    try (WireClient client = connect()) {
+      client.query(
+          "SET extra_float_digits = 0; PREPARE s(int, float8) AS SELECT $1, $2 = 1::float8 / 3");
+
+      assertThat(client.query("EXECUTE s(7, 1::float8 / 3)")).contains("D(7,t)");
+    }
+  }
+
   private static WireClient connect() throws IOException {
     return new WireClient(cluster.getPort(TestCluster.FOLLOWER));
   }

@@ -5,9 +5,12 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -31,6 +34,24 @@ public record TypedLiteral(Expr.Literal literal, List<DataType> types) {
     InputContext input = new InputContext(context);
     parseAll(literal.text(), input);
     return input.dependsOnSession();
+  }
+
+  /** Returns whether the literal has a word such as {@code now} or {@code today}. */
+  public boolean followsClock() {
+    record Clock(long timestamp) implements TypeContext {
+      @Override
+      public ZoneId getTimeZone() {
+        return ZoneOffset.UTC;
+      }
+
+      @Override
+      public long getTransactionTimestamp() {
+        return timestamp;
+      }
+    }
+    long nextDay = DateTimes.MICROSECONDS_PER_DAY + 1;
+    return !parseAll(literal.text(), new Clock(0))
+        .equals(parseAll(literal.text(), new Clock(nextDay)));
   }
 
   /** Returns text that has, in a stored expression, the value that it has in {@code context}. */

@@ -25,6 +25,10 @@ public sealed interface Constraint extends CatalogObject {
    */
   record Check(int oid, String name, List<Integer> columns, String expression, boolean validated)
       implements Constraint {
+    public Check withExpression(String newExpression) {
+      return new Check(oid, name, columns, newExpression, validated);
+    }
+
     @Override
     public Check withName(String newName) {
       return new Check(oid, newName, columns, expression, validated);

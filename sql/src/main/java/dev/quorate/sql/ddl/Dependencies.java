@@ -111,7 +111,8 @@ final class Dependencies {
           dependents.add(Item.of(member));
         }
       }
-    } else if (object instanceof Sequence || object instanceof EnumType) {
+    } else if (item.part() == Part.WHOLE
+        && (object instanceof Relation || object instanceof EnumType)) {
       dependents.addAll(findUsers(object));
     }
     for (View view : catalog.list(View.class)) {
@@ -184,7 +185,10 @@ final class Dependencies {
         .anyMatch(text -> StoredExpressions.findColumns(table, text).contains(position));
   }
 
-  /** Returns the columns, expressions and views that use the sequence or enum {@code object}. */
+  /**
+   * Returns the columns, expressions and views that name the relation or enum {@code object} in a
+   * constant or as a type.
+   */
   private List<Item> findUsers(CatalogObject object) {
     List<Item> users = new ArrayList<>();
     for (Table table : catalog.list(Table.class)) {

@@ -121,12 +121,8 @@ final class StoredExpressions {
     List<Constraint> constraints = new ArrayList<>(table.constraints());
     constraints.replaceAll(constraint ->
         constraint instanceof Constraint.Check check
-            ? new Constraint.Check(
-                check.oid(),
-                check.name(),
-                check.columns(),
-                SqlPrinter.print(rewriter.apply(Parser.parseExpression(check.expression()))),
-                check.validated())
+            ? check.withExpression(
+                SqlPrinter.print(rewriter.apply(Parser.parseExpression(check.expression()))))
             : constraint);
     return table
         .withColumns(columns)

@@ -14,15 +14,16 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Gives the date, time and OID alias literals of a definition their types and their values. */
 final class StoredLiterals {
-  private final ExecutionContext context;
+  private final Function<TypedLiteral, Expr> replacer;
   private final IdentityHashMap<String, TypedLiteral> literalsByText = new IdentityHashMap<>();
   private final Set<Expr> addedCasts = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private StoredLiterals(ExecutionContext context) {
-    this.context = context;
+  private StoredLiterals(Function<TypedLiteral, Expr> replacer) {
+    this.replacer = replacer;
   }
 
   /**
@@ -30,7 +31,14 @@ final class StoredLiterals {
    * The cast keeps the literal's type when ALTER TABLE changes that of a column.
    */
   static <T> T resolve(T tree, List<TypedLiteral> literals, ExecutionContext context) {
-    StoredLiterals rewriter = new StoredLiterals(context);
+    return replace(tree, literals, typed -> resolveLiteral(typed, context));
+  }
+
+  /**
+   * Returns {@code tree} with each of {@code literals} as a cast of what {@code replacer} gives.
+   */
+  static <T> T replace(T tree, List<TypedLiteral> literals, Function<TypedLiteral, Expr> replacer) {
+    StoredLiterals rewriter = new StoredLiterals(replacer);
     literals.forEach(typed -> rewriter.literalsByText.put(typed.literal().text(), typed));
     return Trees.rewrite(tree, rewriter::rewriteNode);
   }
@@ -39,7 +47,7 @@ final class StoredLiterals {
     return switch (node) {
       case Expr.Literal literal -> {
         TypedLiteral typed = literalsByText.get(literal.text());
-        yield typed == null ? literal : resolveLiteral(typed);
+        yield typed == null ? literal : addCast(replacer.apply(typed), typed.types());
       }
       case Expr.Cast(Expr.Cast inner, TypeName type, Position position)
           when addedCasts.contains(inner) ->
@@ -51,18 +59,21 @@ final class StoredLiterals {
     };
   }
 
-  private Expr resolveLiteral(TypedLiteral typed) {
+  static Expr resolveLiteral(TypedLiteral typed, ExecutionContext context) {
     Expr.Literal literal = typed.literal();
     DataType type = typed.types().getFirst();
-    DataType scalarType = type.isArray() ? type.getElementType() : type;
     // NameTranslator rewrites the name of an object, which also changes when that is renamed.
-    if (!Types.isOidAlias(scalarType)) {
-      literal = new Expr.Literal(literal.kind(), typed.resolveText(context), literal.position());
+    return Types.isOidAlias(type.isArray() ? type.getElementType() : type)
+        ? literal
+        : new Expr.Literal(literal.kind(), typed.resolveText(context), literal.position());
+  }
+
+  private Expr addCast(Expr value, List<DataType> types) {
+    if (types.size() > 1) {
+      return value;
     }
-    if (typed.types().size() > 1) {
-      return literal;
-    }
-    Expr cast = new Expr.Cast(literal, Parser.parseTypeName(type.toString()), literal.position());
+    Expr cast =
+        new Expr.Cast(value, Parser.parseTypeName(types.getFirst().toString()), value.position());
     addedCasts.add(cast);
     return cast;
   }

@@ -16,7 +16,6 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.table.TableLayout;
-import dev.quorate.sql.type.Representation;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -73,9 +72,7 @@ record BoundIndex(
   private static boolean mayFormatFloat(Scalar node) {
     return node instanceof Call
         && node.type().getCategory() != TypeCategory.NUMERIC
-        && node.getChildren().stream()
-            .map(child -> child.type().isArray() ? child.type().getElementType() : child.type())
-            .anyMatch(type -> type.getRepresentation() == Representation.DOUBLE);
+        && node.getChildren().stream().anyMatch(child -> child.type().hasFloats());
   }
 
   private static List<OrderKey> bindKeys(

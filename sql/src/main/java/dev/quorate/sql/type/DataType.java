@@ -134,6 +134,11 @@ public final class DataType {
   }
 
   /** Returns whether this is smallint, integer or bigint. */
+  /** Returns whether this is a floating-point type, or an array of one. */
+  public boolean hasFloats() {
+    return (isArray() ? getElementType() : this).getRepresentation() == Representation.DOUBLE;
+  }
+
   public boolean isInteger() {
     return is(Types.INT4) || is(Types.INT8) || is(Types.INT2);
   }

@@ -109,3 +109,38 @@ SELECT * FROM aliased, qualified, whole_row
   1|2|2|3|{"id":1,"depth":3,"height":4}
 SELECT to_json(b) FROM box b (x, y)
   {"id":1,"depth":3,"height":4}
+-- A regclass constant depends on its relation.
+CREATE TABLE target (self regclass DEFAULT 'target'); CREATE VIEW pointer AS SELECT 'target'::regclass AS relation
+DROP TABLE target
+  ERROR 2BP01
+DROP VIEW pointer; DROP TABLE target
+-- Every view has a definition, and functions that read a setting cannot be indexed.
+SELECT bool_and(definition <> '') FROM pg_views
+  t
+CREATE TABLE setting_dependent (at timestamptz, span interval, value float8)
+CREATE INDEX ON setting_dependent ((at || ''))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (('' || span))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (concat(at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (format('%s', span))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (to_jsonb(at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (jsonb_build_array(at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (array_to_string(ARRAY[at], ''))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (quote_literal(at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent ((at + span))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (extract(hour FROM at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (date_trunc('day', at))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent (to_char(at, 'HH'))
+  ERROR 42P17
+CREATE INDEX ON setting_dependent ((at > '2026-06-01'::date))
+  ERROR 42P17

@@ -178,9 +178,11 @@ public final class Scope {
   }
 
   Scalar bindWholeRow(Source source) {
-    source.columns().forEach(this::recordUse);
-    List<BoundColumn> columns =
-        hasRelationRow(source) ? source.relationColumns() : source.columns();
+    List<BoundColumn> columns = source.relationColumns();
+    if (!hasRelationRow(source)) {
+      columns = source.columns();
+      columns.forEach(this::recordUse);
+    }
     List<Scalar> values = BoundColumn.getValues(columns);
     if (source.isScalar()) {
       return values.getFirst();
@@ -201,9 +203,7 @@ public final class Scope {
       return parent.hasRelationRow(source);
     }
     return source.relation() != null
-        && (source.columns().equals(source.relationColumns())
-            || level.tree == null
-            || Trees.findAll(level.tree, Expr.FieldSelect.class).isEmpty());
+        && (level.tree == null || Trees.findAll(level.tree, Expr.FieldSelect.class).isEmpty());
   }
 
   void recordUse(BoundColumn column) {

@@ -185,6 +185,23 @@ class ClientsIT {
             "SELECT name, country, credit FROM customer ORDER BY id"));
   }
 
+  @Test
+  void dumpOfAlteredViewsRestoresInBothDatabases(@TempDir Path directory) throws Exception {
+    String query = "SELECT * FROM revenue, settlement, balance, counter";
+    postgres.runPsql("-f", "altered_views.sql");
+    String expected = postgres.runPsql("-c", query);
+    quorate.runPsql("-f", "altered_views.sql");
+    assertThat(quorate.runPsql("-c", query)).isEqualTo(expected);
+    String dump = directory.resolve("dump.sql").toString();
+    quorate.runProgram(PostgresServer.findProgram("pg_dump"), "-f", dump);
+
+    for (Endpoint endpoint : List.of(postgres, quorate)) {
+      endpoint.dropAllObjects();
+      endpoint.runPsql("-f", dump);
+      assertThat(endpoint.runPsql("-c", query)).isEqualTo(expected);
+    }
+  }
+
   private static String runSysbench(String command) throws IOException, InterruptedException {
     return quorate.runProgram(
         "sysbench",

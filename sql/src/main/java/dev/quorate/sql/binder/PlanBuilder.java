@@ -130,17 +130,17 @@ final class PlanBuilder {
   private void requireFunctionalDependency(Slot slot, List<Scalar> keys) {
     String name = slot.name();
     for (Source source : scope.sources) {
-      boolean isInWholeRow =
+      boolean isInRow =
           slot.equals(source.presence())
               || BoundColumn.getValues(source.relationColumns()).contains(slot);
-      if (isInWholeRow && isPrimaryKeyGrouped(source, keys)) {
+      if (isInRow && isPrimaryKeyGrouped(source, keys)) {
+        if (scope.statement.resolvedNames != null) {
+          scope.statement.resolvedNames.recordGroupedTable(source);
+        }
         return;
       }
       for (BoundColumn column : source.columns()) {
         if (source.name() != null && column.value().equals(slot)) {
-          if (isPrimaryKeyGrouped(source, keys)) {
-            return;
-          }
           name = source.name() + "." + column.name();
         }
       }

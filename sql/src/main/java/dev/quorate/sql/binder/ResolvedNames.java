@@ -6,14 +6,18 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,7 @@ final class ResolvedNames {
   private final Map<Integer, Source> relations = new HashMap<>();
   private final Map<Integer, Name> references = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
+  private final Set<Table> groupedTables = new LinkedHashSet<>();
   private boolean hasPositionalColumns;
 
   /**
@@ -92,6 +97,15 @@ final class ResolvedNames {
   /** Returns whether the text would take in added columns even with its stars expanded. */
   boolean hasPositionalColumns() {
     return hasPositionalColumns;
+  }
+
+  Set<Table> getGroupedTables() {
+    return groupedTables;
+  }
+
+  /** Records that the text reads an ungrouped column of a table whose primary key is grouped. */
+  void recordGroupedTable(Source source) {
+    groupedTables.add((Table) Objects.requireNonNull(source.relation()));
   }
 
   void recordRelation(FromItem.Relation item, Source source) {

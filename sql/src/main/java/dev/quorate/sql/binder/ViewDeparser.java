@@ -12,7 +12,10 @@ import dev.quorate.sql.binder.ResolvedNames.Name;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
@@ -66,6 +69,21 @@ public final class ViewDeparser {
       if (firstOidsByName.computeIfAbsent(name, _ -> reference.oid()) != reference.oid()) {
         newReferenceNames.put(new RelationName(name, reference.oid()), createUnusedName(name));
       }
+    }
+  }
+
+  /** Returns the tables whose primary keys make the GROUP BY clauses of {@code view} valid. */
+  public static Set<Table> findGroupedTables(View view, ExecutionContext context) {
+    try {
+      return view.query().contains(" GROUP BY ")
+          ? new ResolvedNames(view, context).getGroupedTables()
+          : Set.of();
+    } catch (SqlException e) {
+      if (e.getState() == SqlState.QUERY_CANCELED) {
+        throw e;
+      }
+      // An earlier release let the key be dropped. That must not make the catalog unreadable.
+      return Set.of();
     }
   }
 

@@ -44,7 +44,7 @@ final class ColumnTypeChange {
           .with(
               SqlException.Field.DETAIL, "Column \"" + column.name() + "\" is a generated column.");
     }
-    Dependencies dependencies = new Dependencies(context.getCatalog());
+    Dependencies dependencies = new Dependencies(context.createExecutionContext());
     for (Item dependent : dependencies.findDependents(Item.ofColumn(table, position))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

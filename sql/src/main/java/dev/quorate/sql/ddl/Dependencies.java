@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
@@ -14,6 +15,7 @@ import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,9 +55,11 @@ final class Dependencies {
   }
 
   private final Catalog catalog;
+  private final ExecutionContext context;
 
-  Dependencies(Catalog catalog) {
-    this.catalog = catalog;
+  Dependencies(ExecutionContext context) {
+    this.context = context;
+    this.catalog = context.getCatalog();
   }
 
   /** Returns what is dropped with {@code item} even without CASCADE. */
@@ -124,6 +128,14 @@ final class Dependencies {
                           && reference.usedColumns().contains(item.partId()))))) {
         dependents.add(Item.of(view));
       }
+    }
+    if (item.part() == Part.INDEX
+        && object instanceof Table table
+        && table.getIndex(item.partId()).isPrimary()) {
+      catalog.list(View.class).stream()
+          .filter(view -> ViewDeparser.findGroupedTables(view, context).contains(table))
+          .map(Item::of)
+          .forEach(dependents::add);
     }
     for (Catalog.Referrer referrer : catalog.getReferrers(item.oid())) {
       if (item.part() == Part.WHOLE

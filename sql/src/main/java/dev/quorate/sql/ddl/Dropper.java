@@ -35,7 +35,7 @@ final class Dropper {
 
   private Dropper(DdlContext context) {
     this.context = context;
-    dependencies = new Dependencies(context.getCatalog());
+    dependencies = new Dependencies(context.createExecutionContext());
   }
 
   static void drop(DdlContext context, DdlStatement.Drop statement) {

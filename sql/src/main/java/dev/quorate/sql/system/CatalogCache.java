@@ -1,7 +1,7 @@
 package dev.quorate.sql.system;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.quorate.sql.catalog.Catalog;
 import java.util.function.Function;
 
@@ -11,18 +11,14 @@ import java.util.function.Function;
 final class CatalogCache<V> {
   private static final int MAX_VERSION_COUNT = 4;
 
-  private final LoadingCache<Catalog, V> values;
+  private final Cache<Catalog, V> values =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .maximumSize(MAX_VERSION_COUNT)
+          .executor(Runnable::run)
+          .build();
 
-  CatalogCache(Function<Catalog, V> loader) {
-    values =
-        Caffeine.newBuilder()
-            .weakKeys()
-            .maximumSize(MAX_VERSION_COUNT)
-            .executor(Runnable::run)
-            .build(loader::apply);
-  }
-
-  V get(Catalog catalog) {
-    return values.get(catalog);
+  V get(Catalog catalog, Function<Catalog, V> loader) {
+    return values.get(catalog, loader);
   }
 }

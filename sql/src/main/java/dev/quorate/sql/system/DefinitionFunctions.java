@@ -42,7 +42,7 @@ final class DefinitionFunctions {
   private record TableAndConstraint(Table table, Constraint constraint) {}
 
   private static final CatalogCache<Map<Integer, TableAndConstraint>> CONSTRAINTS_BY_OID =
-      new CatalogCache<>(DefinitionFunctions::indexConstraints);
+      new CatalogCache<>();
 
   private DefinitionFunctions() {}
 
@@ -127,7 +127,10 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printConstraint(Call call) {
-    TableAndConstraint found = CONSTRAINTS_BY_OID.get(call.getCatalog()).get(call.getInt(0));
+    TableAndConstraint found =
+        CONSTRAINTS_BY_OID
+            .get(call.getCatalog(), DefinitionFunctions::indexConstraints)
+            .get(call.getInt(0));
     return found == null
         ? null
         : createPrinter(call, 1).printConstraint(found.table(), found.constraint());

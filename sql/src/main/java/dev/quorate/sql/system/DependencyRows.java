@@ -8,6 +8,7 @@ import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
@@ -18,6 +19,8 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +31,19 @@ final class DependencyRows {
   private static final char AUTOMATIC = 'a';
   private static final char INTERNAL = 'i';
 
+  private final ExecutionContext context;
+  private final NameResolver storedNames;
   private final RowWriter rows;
 
-  private DependencyRows(RowWriter rows) {
+  private DependencyRows(ExecutionContext context, RowWriter rows) {
+    this.context = context;
+    this.storedNames = NameResolver.forStoredExpressions(context.getCatalog());
     this.rows = rows;
   }
 
-  static void writeDependencies(Catalog catalog, RowWriter rows) {
-    DependencyRows writer = new DependencyRows(rows);
+  static void writeDependencies(ExecutionContext context, RowWriter rows) {
+    Catalog catalog = context.getCatalog();
+    DependencyRows writer = new DependencyRows(context, rows);
     for (EnumType type : catalog.list(EnumType.class)) {
       writer.addDependency(PG_TYPE, type.oid(), NORMAL, PG_NAMESPACE, type.schemaOid());
       writer.addDependency(PG_TYPE, type.arrayOid(), INTERNAL, PG_TYPE, type.oid());
@@ -43,7 +51,6 @@ final class DependencyRows {
     for (Relation relation : catalog.list(Relation.class)) {
       writer.writeRelation(relation);
     }
-    NameResolver storedNames = NameResolver.forStoredExpressions(catalog);
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       writer.addColumnDependencies(
           SystemOids.PG_ATTRDEF,
@@ -51,13 +58,7 @@ final class DependencyRows {
           AUTOMATIC,
           value.table().oid(),
           List.of(value.position()));
-      for (Expr.Cast cast : Trees.findAll(value.expression(), Expr.Cast.class)) {
-        Relation sequence = storedNames.findRegclassConstant(cast);
-        if (sequence != null) {
-          writer.addDependency(
-              SystemOids.PG_ATTRDEF, value.oid(), NORMAL, PG_CLASS, sequence.oid());
-        }
-      }
+      writer.addConstantDependencies(SystemOids.PG_ATTRDEF, value.oid(), value.expression());
     }
   }
 
@@ -73,11 +74,7 @@ final class DependencyRows {
     if (relation instanceof Table table) {
       writeIndexesAndConstraints(table);
     } else if (relation instanceof View view) {
-      addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
-      view.references()
-          .forEach(reference ->
-              addColumnDependencies(
-                  PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns()));
+      writeView(view);
     } else if (relation instanceof Sequence sequence && sequence.owner() != null) {
       Sequence.Owner owner = sequence.owner();
       addColumnDependencies(
@@ -89,6 +86,35 @@ final class DependencyRows {
     }
   }
 
+  private void writeView(View view) {
+    addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
+    for (View.Reference reference : view.references()) {
+      addColumnDependencies(
+          PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());
+    }
+    if (view.query().contains("::regclass")) {
+      addConstantDependencies(PG_REWRITE, view.oid(), Parser.parseQuery(view.query()));
+    }
+    // A dump adds primary keys last, and postpones a view that needs one.
+    for (Table table : ViewDeparser.findGroupedTables(view, context)) {
+      for (Constraint.Unique key : table.getConstraints(Constraint.Unique.class)) {
+        if (key.primary()) {
+          addDependency(PG_REWRITE, view.oid(), NORMAL, PG_CONSTRAINT, key.oid());
+        }
+      }
+    }
+  }
+
+  /** Depends on the relation of each {@code regclass} constant in {@code tree}. */
+  private void addConstantDependencies(int classOid, int objectOid, Object tree) {
+    for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
+      Relation relation = storedNames.findRegclassConstant(cast);
+      if (relation != null) {
+        addDependency(classOid, objectOid, NORMAL, PG_CLASS, relation.oid());
+      }
+    }
+  }
+
   private void writeIndexesAndConstraints(Table table) {
     Set<Integer> constraintIndexOids = new HashSet<>();
     for (Constraint constraint : table.constraints()) {
@@ -97,6 +123,9 @@ final class DependencyRows {
       if (constraint instanceof Constraint.Unique unique) {
         constraintIndexOids.add(unique.indexOid());
         addDependency(PG_CLASS, unique.indexOid(), INTERNAL, PG_CONSTRAINT, unique.oid());
+      } else if (constraint instanceof Constraint.Check check) {
+        addConstantDependencies(
+            PG_CONSTRAINT, check.oid(), Parser.parseExpression(check.expression()));
       } else if (constraint instanceof Constraint.ForeignKey key) {
         addColumnDependencies(
             PG_CONSTRAINT, key.oid(), NORMAL, key.referencedTableOid(), key.referencedColumns());

@@ -32,7 +32,6 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_rewrite", RelationRows::writeViewRules),
           Map.entry("pg_index", ConstraintRows::writeIndexes),
           Map.entry("pg_constraint", ConstraintRows::writeConstraints),
-          Map.entry("pg_depend", DependencyRows::writeDependencies),
           Map.entry("pg_description", Descriptions::writeDescriptions),
           Map.entry("pg_type", TypeRows::writeTypes),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
@@ -66,15 +65,24 @@ public final class SystemCatalogs implements Extension {
   private static VirtualTable.RowSource createRowSource(String tableName, RowWriter.Layout layout) {
     BiConsumer<Catalog, RowWriter> catalogTable = CATALOG_TABLES.get(tableName);
     if (catalogTable != null) {
-      CatalogCache<List<Object[]>> rowsByCatalog =
-          new CatalogCache<>(catalog -> RowWriter.collectRows(layout, catalog, catalogTable));
-      return context -> {
-        CatalogReads.recordWholeCatalog(context.getTransaction());
-        return rowsByCatalog.get(context.getCatalog());
-      };
+      return cacheRows(layout, (context, rows) -> catalogTable.accept(context.getCatalog(), rows));
+    }
+    // It binds views, which needs a context but gives the same result in every session.
+    if (tableName.equals("pg_depend")) {
+      return cacheRows(layout, DependencyRows::writeDependencies);
     }
     BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);
     return context ->
         contextTable == null ? List.of() : RowWriter.collectRows(layout, context, contextTable);
+  }
+
+  private static VirtualTable.RowSource cacheRows(
+      RowWriter.Layout layout, BiConsumer<ExecutionContext, RowWriter> table) {
+    CatalogCache<List<Object[]>> rowsByCatalog = new CatalogCache<>();
+    return context -> {
+      CatalogReads.recordWholeCatalog(context.getTransaction());
+      return rowsByCatalog.get(
+          context.getCatalog(), _ -> RowWriter.collectRows(layout, context, table));
+    };
   }
 }

@@ -133,12 +133,12 @@ public final class DataType {
     return elementType != null;
   }
 
-  /** Returns whether this is smallint, integer or bigint. */
   /** Returns whether this is a floating-point type, or an array of one. */
   public boolean hasFloats() {
     return (isArray() ? getElementType() : this).getRepresentation() == Representation.DOUBLE;
   }
 
+  /** Returns whether this is smallint, integer or bigint. */
   public boolean isInteger() {
     return is(Types.INT4) || is(Types.INT8) || is(Types.INT2);
   }

@@ -144,3 +144,10 @@ CREATE INDEX ON setting_dependent (to_char(at, 'HH'))
   ERROR 42P17
 CREATE INDEX ON setting_dependent ((at > '2026-06-01'::date))
   ERROR 42P17
+-- A view that reads ungrouped columns depends on the primary key.
+CREATE TABLE route (id int PRIMARY KEY, name text); CREATE VIEW route_size AS SELECT name, count(*) FROM route GROUP BY id
+ALTER TABLE route DROP CONSTRAINT route_pkey
+  ERROR 2BP01
+ALTER TABLE route DROP CONSTRAINT route_pkey CASCADE
+SELECT to_regclass('route_size') IS NULL
+  t

@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -19,6 +20,29 @@ import java.util.TreeSet;
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
 final class DatabaseRows {
   private DatabaseRows() {}
+
+  /** Lists the privileges of built-in objects, which cannot change, so that a dump omits them. */
+  static void writeInitialPrivileges(Catalog catalog, RowWriter rows) {
+    for (Schema schema : catalog.list(Schema.class)) {
+      if (schema.isSystem()) {
+        rows.addRow()
+            .set("objoid", schema.oid())
+            .set("classoid", SystemOids.PG_NAMESPACE)
+            .set(
+                "initprivs", AclItems.formatAcl(catalog, schema.acl(), AclItems.SCHEMA_PRIVILEGES));
+      }
+    }
+    for (Relation relation : RelationRows.listRelations(catalog)) {
+      if (relation.oid() < Catalog.FIRST_USER_OID) {
+        rows.addRow()
+            .set("objoid", relation.oid())
+            .set("classoid", SystemOids.PG_CLASS)
+            .set(
+                "initprivs",
+                AclItems.formatAcl(catalog, relation.acl(), AclItems.TABLE_PRIVILEGES));
+      }
+    }
+  }
 
   static void writeNamespaces(Catalog catalog, RowWriter rows) {
     for (Schema schema : catalog.list(Schema.class)) {

@@ -150,7 +150,7 @@ final class RelationRows {
         : relation.acl();
   }
 
-  private static List<Relation> listRelations(Catalog catalog) {
+  static List<Relation> listRelations(Catalog catalog) {
     List<Relation> relations = new ArrayList<>(catalog.listSystemRelations());
     for (Relation relation : catalog.list(Relation.class)) {
       relations.add(relation);

@@ -18,6 +18,7 @@ public final class SystemCatalogs implements Extension {
       Map.ofEntries(
           Map.entry("pg_namespace", DatabaseRows::writeNamespaces),
           Map.entry("pg_default_acl", DatabaseRows::writeDefaultPrivileges),
+          Map.entry("pg_init_privs", DatabaseRows::writeInitialPrivileges),
           Map.entry("pg_authid", DatabaseRows::writeRoles),
           Map.entry("pg_auth_members", DatabaseRows::writeMemberships),
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),

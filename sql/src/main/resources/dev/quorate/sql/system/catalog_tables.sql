@@ -170,3 +170,8 @@ CREATE TABLE pg_opclass (
   oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
   opcintype oid, opcdefault bool, opckeytype oid
 ) WITH (oid = 2616);
+
+CREATE TABLE pg_init_privs (
+  objoid oid, classoid oid, objsubid int4 DEFAULT 0, privtype "char" DEFAULT 'i',
+  initprivs aclitem[]
+) WITH (oid = 3394);

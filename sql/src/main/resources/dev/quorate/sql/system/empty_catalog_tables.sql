@@ -62,10 +62,6 @@ CREATE TABLE pg_inherits (
   inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
 ) WITH (oid = 2611);
 
-CREATE TABLE pg_init_privs (
-  objoid oid, classoid oid, objsubid int4, privtype "char", initprivs aclitem[]
-) WITH (oid = 3394);
-
 CREATE TABLE pg_largeobject (
   loid oid, pageno int4, data bytea
 ) WITH (oid = 2613);

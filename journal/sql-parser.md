@@ -67,7 +67,7 @@ It does not understand the statement, so it is built to fail safely. A parameter
 needs a constant (`varchar($1)`) makes the template invalid, and the original is used. The dangerous
 cases are those that stay valid with another meaning, and they are excluded by name: ordinals after
 `ORDER BY`, `GROUP BY` and `DISTINCT ON`, and a sign, because `-2147483648` is an `integer` while
-`-$1` would negate a `bigint`.
+`-$1` would negate a `bigint`. That list proved incomplete; literal-templates.md has its replacement.
 
 ## Checking it
 

@@ -8,7 +8,6 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.SetCall;
-import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Constant;
@@ -20,8 +19,8 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.JsonArrays;
 import dev.quorate.sql.planner.LogicalNode;
-import dev.quorate.sql.planner.Subquery;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -143,15 +142,17 @@ final class JsonRecords {
     return new Case(type, null, List.of(new NullTest(text, true), value), new Constant(type, null));
   }
 
-  /** Binds a one-dimensional array. */
   private Scalar bindArray(Scalar member, DataType type) {
-    Slot element = scope.statement.slots.allocate(Types.TEXT, "element");
-    SetCall elements =
-        new SetCall(resolveFunction("array_elements_text", List.of(member)), List.of(member));
-    LogicalNode node =
-        new LogicalNode.ProjectSet(
-            LogicalNode.createSingleRow(), List.of(elements), List.of(element), null);
-    return new Subquery(Subplan.Kind.ARRAY, type, node, parseText(element, type.getElementType()));
+    Scalar literal =
+        Constructs.createCall(
+            "array_literal_" + type.getName(),
+            Types.TEXT,
+            List.of(member),
+            (_, values) ->
+                values[0] == null
+                    ? null
+                    : JsonArrays.toArrayLiteral(values[0], type.getElementType()));
+    return parseText(literal, type);
   }
 
   private Scalar parseText(Scalar text, DataType type) {

@@ -1,5 +1,7 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.type.Collation;
+
 /** The functions that need no catalog or session, grouped by subject. */
 final class BuiltinFunctions {
   private BuiltinFunctions() {}
@@ -21,11 +23,18 @@ final class BuiltinFunctions {
     GeneralAggregates.register(registry);
     NumericAggregates.register(registry);
     StatisticalAggregates.register(registry);
-    RegexFunctions.register(registry);
+    registerCollated(registry, Collation.DEFAULT);
     TemplateFunctions.register(registry);
     EnumFunctions.register(registry);
     JsonFunctions.register(registry);
     JsonbFunctions.register(registry);
     JsonBuilders.register(registry);
+  }
+
+  /** Registers the functions whose results depend on the collation of their arguments. */
+  static void registerCollated(FunctionRegistry.Builder registry, Collation collation) {
+    CaseFunctions.register(registry, collation);
+    LikeFunctions.registerIgnoringCase(registry, collation);
+    new RegexFunctions(collation).register(registry);
   }
 }

@@ -12,11 +12,8 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.sql.type.ZonedTimes;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The clock, constructors and arithmetic of dates, times, timestamps and intervals. */
 final class DateTimeFunctions {
@@ -75,13 +72,7 @@ final class DateTimeFunctions {
         Volatility.IMMUTABLE,
         (_, date, interval) -> addToDate((Long) date, (Interval) interval));
     defineAddition(
-        registry,
-        "time",
-        "interval",
-        "time",
-        Volatility.IMMUTABLE,
-        (_, time, interval) ->
-            DateTimes.getTime((Long) time + ((Interval) interval).getRemainingMicroseconds()));
+        registry, "time", "interval", "time", Volatility.IMMUTABLE, DateTimeFunctions::addToTime);
     registry.define("-(date, int4) date").as((Long date, Long days) -> addDays(date, -days));
     registry
         .define("-(date, date) int4")
@@ -99,10 +90,8 @@ final class DateTimeFunctions {
         .define("-(time, interval) time")
         .as((Long time, Interval interval) ->
             DateTimes.getTime(time - interval.getRemainingMicroseconds()));
-    registry
-        .define("overlaps(time, time, time, time) bool")
-        .acceptNulls()
-        .asNary((_, arguments) -> testOverlap(arguments));
+    OverlapFunctions.register(registry, "time", Volatility.IMMUTABLE, DateTimeFunctions::addToTime);
+    OverlapFunctions.registerEndpoints(registry, "timetz");
   }
 
   private static void registerTimestampFunctions(
@@ -144,24 +133,7 @@ final class DateTimeFunctions {
     registry
         .define("date_bin(interval, T, T) T".replace("T", type))
         .as(DateTimeFunctions::findBinStart);
-    registry
-        .define("overlaps(T, T, T, T) bool".replace("T", type))
-        .acceptNulls()
-        .asNary((_, arguments) -> testOverlap(arguments));
-    registry
-        .define("overlaps(T, interval, T, interval) bool".replace("T", type))
-        .withVolatility(volatility)
-        .acceptNulls()
-        .asNary((context, arguments) -> {
-          Object[] endpoints = arguments.clone();
-          for (int start = 0; start < endpoints.length; start += 2) {
-            endpoints[start + 1] =
-                arguments[start] == null || arguments[start + 1] == null
-                    ? null
-                    : add.call(context, arguments[start], arguments[start + 1]);
-          }
-          return testOverlap(endpoints);
-        });
+    OverlapFunctions.register(registry, type, volatility, add);
   }
 
   private static void registerIntervalFunctions(FunctionRegistry.Builder registry) {
@@ -361,19 +333,7 @@ final class DateTimeFunctions {
         timestamp, -Math.floorMod(IntervalArithmetic.addExact(timestamp, -origin), length));
   }
 
-  /** Implements OVERLAPS on two pairs of endpoints. A period with one null endpoint has no end. */
-  private static @Nullable Boolean testOverlap(Object[] endpoints) {
-    Long[] points = Arrays.copyOf(endpoints, endpoints.length, Long[].class);
-    Arrays.sort(points, 0, 2, Comparator.nullsLast(Comparator.naturalOrder()));
-    Arrays.sort(points, 2, 4, Comparator.nullsLast(Comparator.naturalOrder()));
-    if (points[0] == null || points[2] == null) {
-      return null;
-    }
-    int order = points[0].compareTo(points[2]);
-    Long earlierEnd = points[order < 0 ? 1 : 3];
-    if (order != 0 && earlierEnd != null && Math.max(points[0], points[2]) < earlierEnd) {
-      return true;
-    }
-    return (points[1] == null || points[3] == null) ? null : order == 0;
+  private static Object addToTime(FunctionContext context, Object time, Object interval) {
+    return DateTimes.getTime((Long) time + ((Interval) interval).getRemainingMicroseconds());
   }
 }

@@ -1,8 +1,10 @@
 package dev.quorate.sql.function;
 
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,33 +32,7 @@ public final class FunctionRegistry {
     }
   }
 
-  /** How the names start in the families of PostgreSQL's functions that have no implementation. */
-  private static final List<String> UNSUPPORTED_PREFIXES =
-      List.of(
-          "@@",
-          "@?",
-          "jsonb_path_",
-          "json_populate_record",
-          "jsonb_populate_record",
-          "json_to_record",
-          "jsonb_to_record",
-          "to_tsvector",
-          "to_tsquery",
-          "plainto_tsquery",
-          "phraseto_tsquery",
-          "websearch_to_tsquery",
-          "ts_rank",
-          "ts_headline",
-          "xpath",
-          "lo_",
-          "pg_notify",
-          "int4range",
-          "int8range",
-          "numrange",
-          "daterange",
-          "tsrange",
-          "tstzrange",
-          "setseed");
+  private static final FunctionRegistry C_VARIANTS = createVariants(Collation.C);
 
   private final List<FunctionDefinition> definitions;
   private final Map<String, List<FunctionDefinition>> overloadsByName = new HashMap<>();
@@ -79,6 +55,32 @@ public final class FunctionRegistry {
     Builder builder = new Builder();
     BuiltinFunctions.register(builder);
     return builder;
+  }
+
+  /**
+   * Returns the variant of {@code function} for arguments of {@code collation}. Its name differs,
+   * so that no index on the default variant serves it.
+   */
+  public static ResolvedFunction applyCollation(ResolvedFunction function, Collation collation) {
+    List<DataType> types = function.parameterTypes();
+    if (collation != Collation.C) {
+      return function;
+    }
+    List<FunctionDefinition> variants =
+        C_VARIANTS.findOverloads(function.name()).stream()
+            .filter(variant ->
+                Collections.indexOfSubList(variant.signature().getParameterTypes(), types) == 0)
+            .toList();
+    return variants.isEmpty()
+        ? function
+        : new OverloadResolver(function.name() + " COLLATE \"C\"", types, List.of(), false)
+            .resolve(variants);
+  }
+
+  private static FunctionRegistry createVariants(Collation collation) {
+    Builder builder = new Builder();
+    BuiltinFunctions.registerCollated(builder, collation);
+    return builder.build();
   }
 
   /** Returns all functions and operators in registration order, for pg_proc and pg_operator. */
@@ -123,11 +125,6 @@ public final class FunctionRegistry {
   }
 
   private List<FunctionDefinition> findOverloads(String name) {
-    List<FunctionDefinition> overloads = overloadsByName.get(name);
-    if (overloads == null && UNSUPPORTED_PREFIXES.stream().anyMatch(name::startsWith)) {
-      throw SqlException.unsupported(
-          (Character.isLetter(name.charAt(0)) ? "function " : "operator ") + name);
-    }
-    return overloads == null ? List.of() : overloads;
+    return overloadsByName.getOrDefault(name, List.of());
   }
 }

@@ -26,14 +26,15 @@ final class JsonBuilders {
   private JsonBuilders() {}
 
   static void register(FunctionRegistry.Builder registry) {
-    registry
-        .define("row_to_json(record) json")
-        .markStable()
-        .asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
-    registry
-        .define("array_to_json(anyarray) json")
-        .markStable()
-        .asTyped((context, types, arguments) -> convert(context, types.getFirst(), arguments[0]));
+    for (String start : List.of("row_to_json(record", "array_to_json(anyarray")) {
+      registry
+          .define(start + ", pretty bool = false) json")
+          .markStable()
+          .asTyped((context, types, arguments) -> {
+            String json = convert(context, types.getFirst(), arguments[0]);
+            return (Boolean) arguments[1] ? breakTopLevel(json) : json;
+          });
+    }
     for (JsonDialect dialect : JsonDialect.values()) {
       JsonFunctions.define(registry, dialect, "to_J(anyelement) J")
           .markStable()
@@ -109,6 +110,20 @@ final class JsonBuilders {
         .mapToObj(index ->
             (index == 0 || items.get(index).equals("null") ? "" : "\n ") + items.get(index))
         .toList();
+  }
+
+  /** Starts a new line for each element or member of {@code json} after the first. */
+  private static String breakTopLevel(String json) {
+    StringJoiner output =
+        new StringJoiner(",\n ", json.substring(0, 1), json.substring(json.length() - 1));
+    for (JsonDialect.Child child : JsonDialect.JSON.listChildren(json)) {
+      StringBuilder item = new StringBuilder();
+      if (child.key() != null) {
+        JsonText.appendQuoted(item, child.key()).append(':');
+      }
+      output.add(item.append(child.value()));
+    }
+    return output.toString();
   }
 
   private static Object[] getPairs(ArrayValue array) {

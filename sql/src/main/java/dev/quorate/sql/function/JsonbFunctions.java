@@ -89,6 +89,11 @@ final class JsonbFunctions {
                 (Jsonb) arguments[2]));
     registry
         .define(
+            "jsonb_set_lax(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true, null_value_treatment text = use_json_null) jsonb")
+        .acceptNulls()
+        .asNary((_, arguments) -> setNullable(arguments));
+    registry
+        .define(
             "jsonb_insert(jsonb_in jsonb, path text[], replacement jsonb, insert_after bool = false) jsonb")
         .asNary((_, arguments) ->
             edit(
@@ -96,6 +101,28 @@ final class JsonbFunctions {
                 (ArrayValue) arguments[1],
                 (Boolean) arguments[3] ? Edit.INSERT_AFTER : Edit.INSERT_BEFORE,
                 (Jsonb) arguments[2]));
+  }
+
+  private static @Nullable Jsonb setNullable(Object[] arguments) {
+    if (!(arguments[0] instanceof Jsonb json
+        && arguments[1] instanceof ArrayValue path
+        && arguments[3] instanceof Boolean createsMissing)) {
+      return null;
+    }
+    Edit edit = createsMissing ? Edit.REPLACE_OR_CREATE : Edit.REPLACE;
+    if (arguments[2] instanceof Jsonb value && arguments[4] != null) {
+      return edit(json, path, edit, value);
+    }
+    return switch (String.valueOf(arguments[4])) {
+      case "use_json_null" -> edit(json, path, edit, JsonText.parse("null"));
+      case "delete_key" -> edit(json, path, Edit.DELETE, json);
+      case "return_target" -> json;
+      case "raise_exception" ->
+          throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "JSON value must not be null");
+      default ->
+          throw FunctionErrors.createInvalidParameter(
+              "null_value_treatment must be delete_key, return_target, use_json_null or raise_exception");
+    };
   }
 
   /** At the top level alone, an array contains a scalar that is one of its elements. */

@@ -1,7 +1,10 @@
 package dev.quorate.sql.function;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Texts;
 import java.util.List;
 
@@ -20,16 +23,34 @@ final class LikeFunctions {
       registry
           .define("!~~" + signature)
           .asBinary((context, text, pattern) -> !matches(context, (String) text, (String) pattern));
-      registry
-          .define("~~*" + signature)
-          .asBinary((context, text, pattern) ->
-              matchesIgnoringCase(context, (String) text, (String) pattern));
-      registry
-          .define("!~~*" + signature)
-          .asBinary((context, text, pattern) ->
-              !matchesIgnoringCase(context, (String) text, (String) pattern));
     }
     registry.define("like_escape(text, text) text").as(LikeFunctions::replaceEscape);
+    registry
+        .define("~~(bytea, bytea) bool")
+        .asBinary((context, bytes, pattern) -> matches(context, toText(bytes), toText(pattern)));
+    registry
+        .define("!~~(bytea, bytea) bool")
+        .asBinary((context, bytes, pattern) -> !matches(context, toText(bytes), toText(pattern)));
+    registry
+        .define("like_escape(bytea, bytea) bytea")
+        .asBinary((_, pattern, escape) ->
+            replaceEscape(toText(pattern), toText(escape)).getBytes(ISO_8859_1));
+  }
+
+  static void registerIgnoringCase(FunctionRegistry.Builder registry, Collation collation) {
+    for (String type : List.of("text", "bpchar", "name")) {
+      for (String symbol : List.of("~~*", "!~~*")) {
+        boolean isNegated = symbol.startsWith("!");
+        registry
+            .define(symbol + "(" + type + ", text) bool")
+            .asBinary((context, text, pattern) ->
+                isNegated
+                    != matches(
+                        context,
+                        CaseFunctions.toLowerCase((String) text, collation),
+                        CaseFunctions.toLowerCase((String) pattern, collation)));
+      }
+    }
   }
 
   /** Returns the code point of {@code escape}, or -1 if it is empty. */
@@ -41,8 +62,8 @@ final class LikeFunctions {
     return escape.isEmpty() ? -1 : escape.codePointAt(0);
   }
 
-  private static boolean matchesIgnoringCase(FunctionContext context, String text, String pattern) {
-    return matches(context, TextFunctions.toLowerCase(text), TextFunctions.toLowerCase(pattern));
+  private static String toText(Object bytes) {
+    return new String((byte[]) bytes, ISO_8859_1);
   }
 
   /** Only the latest % needs to be retried: an earlier one can never match what it cannot. */
@@ -55,7 +76,7 @@ final class LikeFunctions {
       if (step % STEPS_PER_WORK_UNIT == 0) {
         context.chargeWork(1);
       }
-      char symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : 0;
+      int symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : -1;
       if (symbol == '%') {
         if (patternIndex == pattern.length()) {
           return true;

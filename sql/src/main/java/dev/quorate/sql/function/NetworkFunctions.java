@@ -5,10 +5,13 @@ import static dev.quorate.sql.type.NetworkAddress.decode;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.NetworkAddress;
+import dev.quorate.sql.type.Numerics;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 
-/** The functions and containment operators of inet and cidr. */
+/** The functions and operators of inet and cidr. */
 final class NetworkFunctions {
   private NetworkFunctions() {}
 
@@ -25,6 +28,19 @@ final class NetworkFunctions {
     registry
         .define("set_masklen(cidr, int4) cidr")
         .as((byte[] value, Long length) -> setPrefixLength(value, length).getNetwork().encode());
+    registry
+        .define("+(inet, int8) inet")
+        .as((byte[] value, Long offset) -> addOffset(value, BigInteger.valueOf(offset)));
+    registry
+        .define("+(int8, inet) inet")
+        .as((Long offset, byte[] value) -> addOffset(value, BigInteger.valueOf(offset)));
+    registry
+        .define("-(inet, int8) inet")
+        .as((byte[] value, Long offset) -> addOffset(value, BigInteger.valueOf(offset).negate()));
+    registry
+        .define("-(inet, inet) int8")
+        .as((byte[] left, byte[] right) ->
+            subtractAddresses(NetworkAddress.decode(left), NetworkAddress.decode(right)));
     defineOperator(registry, ">>=", NetworkAddress::contains);
     defineOperator(registry, "<<=", (left, right) -> right.contains(left));
     defineOperator(registry, ">>", (left, right) -> left.contains(right) && !right.contains(left));
@@ -37,6 +53,17 @@ final class NetworkFunctions {
       String declaration,
       Function<NetworkAddress, Object> function) {
     registry.define(declaration).as((byte[] value) -> function.apply(decode(value)));
+  }
+
+  private static byte[] addOffset(byte[] value, BigInteger offset) {
+    return NetworkAddress.decode(value).addOffset(offset).encode();
+  }
+
+  private static long subtractAddresses(NetworkAddress left, NetworkAddress right) {
+    if (left.isIpv4() != right.isIpv4()) {
+      throw FunctionErrors.createInvalidParameter("cannot subtract inet values of different sizes");
+    }
+    return Numerics.toLong(new BigDecimal(left.toNumber().subtract(right.toNumber())), "bigint");
   }
 
   private static void defineOperator(

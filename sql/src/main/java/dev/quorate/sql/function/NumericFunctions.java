@@ -2,12 +2,15 @@ package dev.quorate.sql.function;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Types;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
 
 /** The operators and functions of the type numeric. */
@@ -50,6 +53,10 @@ final class NumericFunctions {
         .define("width_bucket(numeric, numeric, numeric, int4) int4")
         .asNary((_, arguments) ->
             findBucket(arguments[0], arguments[1], arguments[2], (Long) arguments[3]));
+    registry
+        .define("width_bucket(anycompatible, anycompatiblearray) int4")
+        .asTyped((_, types, arguments) ->
+            searchThresholds(types.getFirst(), arguments[0], (ArrayValue) arguments[1]));
     registry.define("lcm" + BINARY).as(NumericFunctions::computeLcm);
     registerRounding(registry);
     registerPowers(registry);
@@ -77,6 +84,30 @@ final class NumericFunctions {
             .divide(high.subtract(low), 0, RoundingMode.DOWN)
             .longValue()
         + 1;
+  }
+
+  /** Returns how many of the ascending {@code thresholds} are at most {@code operand}. */
+  private static long searchThresholds(DataType type, Object operand, ArrayValue thresholds) {
+    if (thresholds.getDimensionCount() > 1) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR, "thresholds must be one-dimensional array");
+    }
+    Object[] elements = thresholds.elements();
+    if (Arrays.asList(elements).contains(null)) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+    }
+    int low = 0;
+    int high = elements.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (type.compare(operand, elements[middle]) < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   private static void registerRounding(FunctionRegistry.Builder registry) {

@@ -53,6 +53,9 @@ final class OverloadResolver {
         candidates.add(candidate);
       }
     }
+    if (candidates.isEmpty() && UnsupportedFunctions.acceptsCall(name, argumentTypes)) {
+      throw SqlException.unsupported((isOperator ? "operator " : "function ") + describeCall());
+    }
     if (candidates.isEmpty()) {
       throw createError(
           SqlState.UNDEFINED_FUNCTION,
@@ -212,14 +215,20 @@ final class OverloadResolver {
     if (definition.comparison() == null) {
       implementation = WorkAccounting.addAccounting(implementation, parameterTypes, resultType);
     }
+    // Calls are equal if their names and types are, so the name includes those of the arguments.
+    String callName = argumentNames.isEmpty() ? name : name + argumentNames;
+    Volatility volatility =
+        name.equals("||") && resultType.is(Types.TEXT)
+            ? TextFormatFunctions.getConcatenationVolatility(parameterTypes)
+            : definition.volatility();
     Function<Implementation, ResolvedFunction> describe =
         code ->
             new ResolvedFunction(
-                name,
+                callName,
                 parameterTypes,
                 resultType,
                 signature.resultName(),
-                definition.volatility(),
+                volatility,
                 definition.isStrict(),
                 code,
                 definition.comparison());
@@ -246,18 +255,18 @@ final class OverloadResolver {
     };
   }
 
-  private SqlException createError(SqlState state, String problem, String hintFormat) {
+  private String describeCall() {
     List<String> names = argumentTypes.stream().map(DataType::getDisplayName).toList();
+    return isOperator
+        ? (names.size() == 2 ? names.getFirst() + " " : "") + name + " " + names.getLast()
+        : name + "(" + String.join(", ", names) + ")";
+  }
+
+  private SqlException createError(SqlState state, String problem, String hintFormat) {
     String message =
         isOperator
-            ? "operator "
-                + problem
-                + ": "
-                + (names.size() == 2 ? names.getFirst() + " " : "")
-                + name
-                + " "
-                + names.getLast()
-            : "function " + name + "(" + String.join(", ", names) + ") " + problem;
+            ? "operator " + problem + ": " + describeCall()
+            : "function " + describeCall() + " " + problem;
     return new SqlException(state, message)
         .with(
             SqlException.Field.HINT,

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.regex.Regex;
 import dev.quorate.sql.regex.RegexMatcher;
 import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
-  private static final PatternCache<List<String>, Regex> PATTERNS =
-      new PatternCache<>(key -> Regex.compile(key.getFirst(), key.getLast()));
+  private final PatternCache<List<String>, Regex> patterns;
 
-  private RegexFunctions() {}
+  RegexFunctions(Collation collation) {
+    patterns = new PatternCache<>(key -> Regex.compile(key.getFirst(), key.getLast(), collation));
+  }
 
-  static void register(FunctionRegistry.Builder registry) {
+  void register(FunctionRegistry.Builder registry) {
     for (String type : List.of("text", "bpchar", "name")) {
       for (String symbol : List.of("~", "~*", "!~", "!~*")) {
         String options = symbol.endsWith("*") ? "i" : "";
@@ -77,8 +79,8 @@ final class RegexFunctions {
         });
   }
 
-  private static void registerSubstrings(FunctionRegistry.Builder registry) {
-    registry.define("substring(text, text) text").asBinary(RegexFunctions::findFirstGroup);
+  private void registerSubstrings(FunctionRegistry.Builder registry) {
+    registry.define("substring(text, text) text").asBinary(this::findFirstGroup);
     registry
         .define("substring(text, text, text) text")
         .asNary((context, arguments) ->
@@ -93,7 +95,7 @@ final class RegexFunctions {
   }
 
   /** Registers the functions that take a start position, and most of them a match number too. */
-  private static void registerPositionalSearches(FunctionRegistry.Builder registry) {
+  private void registerPositionalSearches(FunctionRegistry.Builder registry) {
     String parameters = "(text, text, int4 = 1, ";
     registry
         .define("regexp_count" + parameters + "text = ) int4")
@@ -124,7 +126,7 @@ final class RegexFunctions {
   }
 
   /** Finds match number {@code arguments[3]}. The group number follows the options in arguments. */
-  private static <T> Optional<T> findGroup(
+  private <T> Optional<T> findGroup(
       FunctionContext context,
       Object[] arguments,
       int optionsIndex,
@@ -139,7 +141,7 @@ final class RegexFunctions {
   }
 
   /** Streams the matches from the one-based position {@code arguments[2]}. */
-  private static Stream<RegexMatcher> streamMatchesFrom(
+  private Stream<RegexMatcher> streamMatchesFrom(
       FunctionContext context, Object[] arguments, String options) {
     String text = (String) arguments[0];
     long skippedCount = checkMinimum("start", arguments[2], 1) - 1;
@@ -159,13 +161,13 @@ final class RegexFunctions {
     return (Long) value;
   }
 
-  private static RegexMatcher createMatcher(FunctionContext context, Object[] arguments) {
+  private RegexMatcher createMatcher(FunctionContext context, Object[] arguments) {
     return createMatcher(context, arguments[0], arguments[1], getOptions(arguments, 2));
   }
 
-  private static RegexMatcher createMatcher(
+  private RegexMatcher createMatcher(
       FunctionContext context, Object text, Object pattern, String options) {
-    return PATTERNS
+    return patterns
         .get(List.of((String) pattern, options))
         .createMatcher((String) text, context::chargeWork);
   }
@@ -191,14 +193,13 @@ final class RegexFunctions {
             .toArray());
   }
 
-  private static @Nullable String findFirstGroup(
-      FunctionContext context, Object text, Object pattern) {
+  private @Nullable String findFirstGroup(FunctionContext context, Object text, Object pattern) {
     RegexMatcher matcher = createMatcher(context, text, pattern, "");
     return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
   }
 
   /** An empty match at either end of the text, or directly after a match, does not split it. */
-  private static List<String> split(FunctionContext context, Object[] arguments) {
+  private List<String> split(FunctionContext context, Object[] arguments) {
     String text = (String) arguments[0];
     RegexMatcher matcher = createMatcher(context, arguments);
     List<String> parts = new ArrayList<>();
@@ -228,7 +229,7 @@ final class RegexFunctions {
   }
 
   /** Streams every match if {@code options} has g, and otherwise the first. */
-  private static Stream<RegexMatcher> streamFirstOrAll(
+  private Stream<RegexMatcher> streamFirstOrAll(
       FunctionContext context, Object[] arguments, String options) {
     RegexMatcher matcher =
         createMatcher(context, arguments[0], arguments[1], options.replace("g", ""));

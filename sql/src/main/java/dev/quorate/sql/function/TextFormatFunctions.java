@@ -12,6 +12,7 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -107,6 +108,14 @@ final class TextFormatFunctions {
         .filter(Objects::nonNull)
         .forEachOrdered(part -> Texts.checkLength(output.add(part).length()));
     return output.toString();
+  }
+
+  /** The operator || is as volatile as the casts of its operands to text. */
+  static Volatility getConcatenationVolatility(List<DataType> types) {
+    return types.stream()
+        .map(type -> Casts.resolve(type, Types.TEXT, CastContext.EXPLICIT).volatility())
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   private static Implementation.Unary createTextCast(DataType type) {

@@ -34,11 +34,7 @@ final class TextFunctions {
           .as((String text) -> (long) Texts.countUtf8Bytes(text));
     }
     registry.define("bit_length(text) int4").as((String text) -> 8L * Texts.countUtf8Bytes(text));
-    registry.define("lower(text) text").as(TextFunctions::toLowerCase);
-    registry
-        .define("upper(text) text")
-        .as((String text) -> mapCharacters(text, Character::toUpperCase));
-    registry.define("initcap(text) text").as(TextFunctions::capitalizeWords);
+
     registry
         .define("ascii(text) int4")
         .as((String text) -> text.isEmpty() ? 0L : text.codePointAt(0));
@@ -60,10 +56,6 @@ final class TextFunctions {
   static String concatenate(String left, String right) {
     Texts.checkLength((long) left.length() + right.length());
     return left.concat(right);
-  }
-
-  static String toLowerCase(String text) {
-    return mapCharacters(text, Character::toLowerCase);
   }
 
   /**
@@ -273,21 +265,8 @@ final class TextFunctions {
     return mapCharacters(text, next -> replacements.getOrDefault(next, next));
   }
 
-  private static String capitalizeWords(String text) {
-    StringBuilder output = new StringBuilder(text.length());
-    text.codePoints()
-        .forEachOrdered(next -> {
-          boolean isInWord =
-              !output.isEmpty()
-                  && Character.isLetterOrDigit(output.codePointBefore(output.length()));
-          output.appendCodePoint(
-              isInWord ? Character.toLowerCase(next) : Character.toUpperCase(next));
-        });
-    return output.toString();
-  }
-
   /** Maps each code point by itself, as the C library does. A negative result deletes it. */
-  private static String mapCharacters(String text, IntUnaryOperator mapper) {
+  static String mapCharacters(String text, IntUnaryOperator mapper) {
     StringBuilder output = new StringBuilder(text.length());
     int index = 0;
     while (index < text.length()) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.regex;
 
+import dev.quorate.sql.type.Collation;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -17,9 +18,9 @@ final class CaseVariants {
   private CaseVariants() {}
 
   /** Returns the upper and lower cases of {@code first} to {@code last} that lie outside them. */
-  static IntStream findOutside(int first, int last) {
+  static IntStream findOutside(int first, int last, Collation collation) {
     return Arrays.stream(CASED_CODE_POINTS, findIndex(first), findIndex(last + 1))
-        .flatMap(code -> IntStream.of(Character.toLowerCase(code), Character.toUpperCase(code)))
+        .flatMap(code -> IntStream.of(collation.toLowerCase(code), collation.toUpperCase(code)))
         .filter(code -> code < first || code > last);
   }
 

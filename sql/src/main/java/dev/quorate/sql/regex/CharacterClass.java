@@ -1,14 +1,14 @@
 package dev.quorate.sql.regex;
 
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Texts;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The named classes of characters, as in the C.UTF-8 locale. */
-enum CharacterClass implements IntPredicate {
+/** The named classes of characters, as the C library defines them. */
+public enum CharacterClass {
   ALNUM,
   ALPHA,
   ASCII,
@@ -31,8 +31,11 @@ enum CharacterClass implements IntPredicate {
         .orElse(null);
   }
 
-  @Override
-  public boolean test(int code) {
+  public boolean contains(int code, Collation collation) {
+    return (this == CNTRL || collation.classifies(code)) && test(code);
+  }
+
+  private boolean test(int code) {
     return switch (this) {
       case ALNUM -> Character.isAlphabetic(code) || Character.isDigit(code);
       // The digits of other scripts count as letters.

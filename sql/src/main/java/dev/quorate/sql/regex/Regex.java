@@ -1,5 +1,6 @@
 package dev.quorate.sql.regex;
 
+import dev.quorate.sql.type.Collation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ public final class Regex {
 
   final Automaton automaton;
   final int groupCount;
+  final Collation collation;
 
   /**
    * The characters that can start a match after the start of the text, or null if a match there can
@@ -26,7 +28,8 @@ public final class Regex {
   /** The text with which every match starts. */
   private final String prefix;
 
-  private Regex(Node root, int groupCount) {
+  private Regex(Node root, int groupCount, Collation collation) {
+    this.collation = collation;
     this.automaton = new Automaton(root);
     this.groupCount = groupCount;
     this.firstCharacters = findFirstCharacters(automaton);
@@ -34,10 +37,10 @@ public final class Regex {
   }
 
   /** Compiles {@code source} with PostgreSQL's option letters, such as "i". */
-  public static Regex compile(String source, String options) {
-    RegexParser parser = new RegexParser(source);
+  public static Regex compile(String source, String options, Collation collation) {
+    RegexParser parser = new RegexParser(source, collation);
     Node root = parser.parse(options);
-    return new Regex(root, parser.getGroupCount());
+    return new Regex(root, parser.getGroupCount(), collation);
   }
 
   /** {@code workMeter} receives units of work, and may throw to end a search. */

@@ -22,7 +22,7 @@ public final class RegexMatcher {
   RegexMatcher(Regex regex, String text, IntConsumer workMeter) {
     this.regex = regex;
     this.text = text;
-    this.simulation = new Simulation(regex.automaton, text, workMeter);
+    this.simulation = new Simulation(regex, text, workMeter);
     this.bounds = new int[2 * (regex.groupCount + 1)];
   }
 

@@ -4,6 +4,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.regex.Node.Preference;
 import dev.quorate.sql.regex.Node.Traits;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class RegexParser {
   private static final int MAX_REPETITION = 255;
 
   private final String source;
+  private final Collation collation;
   private int position;
   private int groupCount;
   private boolean ignoresCase;
@@ -27,7 +29,8 @@ final class RegexParser {
   private boolean stopsAtNewline;
   private boolean anchorsAtNewline;
 
-  RegexParser(String source) {
+  RegexParser(String source, Collation collation) {
+    this.collation = collation;
     this.source = source;
   }
 
@@ -37,7 +40,7 @@ final class RegexParser {
     isLiteral = isLiteral || accept("***=");
     if (!isLiteral) {
       accept("***:");
-      if (source.startsWith("(?", position) && CharacterClass.ALPHA.test(peek(2))) {
+      if (source.startsWith("(?", position) && CharacterClass.ALPHA.contains(peek(2), collation)) {
         int end = source.indexOf(')', position);
         String embedded = source.substring(position + 2, Math.max(end, position + 2));
         require(embedded.matches("[bceimnpqstwx]+"), "invalid embedded option");
@@ -260,7 +263,7 @@ final class RegexParser {
       }
       position = end + 2;
       boolean isCased = named == CharacterClass.UPPER || named == CharacterClass.LOWER;
-      return ignoresCase && isCased ? CharacterClass.ALPHA : named;
+      return matchClass(ignoresCase && isCased ? CharacterClass.ALPHA : named);
     }
     IntPredicate shorthand = acceptShorthand();
     if (shorthand != null) {
@@ -274,7 +277,9 @@ final class RegexParser {
     int last = readRangeEnd();
     require(first <= last, "invalid character range");
     int[] variants =
-        ignoresCase ? CaseVariants.findOutside(first, last).sorted().toArray() : new int[0];
+        ignoresCase
+            ? CaseVariants.findOutside(first, last, collation).sorted().toArray()
+            : new int[0];
     return code -> (code >= first && code <= last) || Arrays.binarySearch(variants, code) >= 0;
   }
 
@@ -301,9 +306,13 @@ final class RegexParser {
     return new Node.Characters(new CharacterSet(matchLiteral(literal), ignoresCase ? -1 : literal));
   }
 
+  private IntPredicate matchClass(CharacterClass members) {
+    return code -> members.contains(code, collation);
+  }
+
   private IntPredicate matchLiteral(int literal) {
-    int lower = ignoresCase ? Character.toLowerCase(literal) : literal;
-    int upper = ignoresCase ? Character.toUpperCase(literal) : literal;
+    int lower = ignoresCase ? collation.toLowerCase(literal) : literal;
+    int upper = ignoresCase ? collation.toUpperCase(literal) : literal;
     return code -> code == lower || code == upper;
   }
 
@@ -315,7 +324,9 @@ final class RegexParser {
     }
     position += 2;
     IntPredicate members =
-        List.of(CharacterClass.DIGIT, CharacterClass.SPACE, CharacterClass.WORD).get(index % 3);
+        matchClass(
+            List.of(CharacterClass.DIGIT, CharacterClass.SPACE, CharacterClass.WORD)
+                .get(index % 3));
     return index < 3 ? members : members.negate();
   }
 
@@ -368,7 +379,7 @@ final class RegexParser {
 
   /** Skips the white space and the # comments of the expanded syntax. */
   private void skipSpace() {
-    while (isExpanded && (peek(0) == '#' || CharacterClass.SPACE.test(peek(0)))) {
+    while (isExpanded && (peek(0) == '#' || CharacterClass.SPACE.contains(peek(0), collation))) {
       if (readCodePoint() == '#') {
         skipPast('\n');
       }

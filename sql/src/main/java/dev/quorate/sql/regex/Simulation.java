@@ -1,6 +1,7 @@
 package dev.quorate.sql.regex;
 
 import dev.quorate.sql.regex.Automaton.Edge;
+import dev.quorate.sql.type.Collation;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -14,6 +15,7 @@ final class Simulation {
   private static final int STEPS_PER_WORK_UNIT = 256;
 
   private final Automaton automaton;
+  private final Collation collation;
   private final String text;
   private final IntConsumer workMeter;
 
@@ -36,8 +38,9 @@ final class Simulation {
   private int position;
   private int acceptedOrigin;
 
-  Simulation(Automaton automaton, String text, IntConsumer workMeter) {
-    this.automaton = automaton;
+  Simulation(Regex regex, String text, IntConsumer workMeter) {
+    this.automaton = regex.automaton;
+    this.collation = regex.collation;
     this.text = text;
     this.workMeter = workMeter;
     int stateCount = automaton.forward.length;
@@ -134,7 +137,7 @@ final class Simulation {
         if (edge.characters() != null) {
           edges[pathCount] = edge;
           origins[pathCount++] = origin;
-        } else if (edge.anchor() == null || edge.anchor().matchesAt(text, position)) {
+        } else if (edge.anchor() == null || edge.anchor().matchesAt(text, position, collation)) {
           depth = push(edge.target(), depth);
         }
       }

@@ -36,7 +36,16 @@ public final class DataType {
   private final int typmod;
   private final @Nullable DataType elementType;
 
+  /** It annotates an expression or a column, and takes no part in {@link #equals}. */
+  private final Collation collation;
+
   DataType(Definition definition, int typmod, @Nullable DataType elementType) {
+    this(definition, typmod, elementType, Collation.DEFAULT);
+  }
+
+  private DataType(
+      Definition definition, int typmod, @Nullable DataType elementType, Collation collation) {
+    this.collation = collation;
     this.definition = definition;
     this.representation = definition.representation();
     this.typmod = typmod;
@@ -195,7 +204,27 @@ public final class DataType {
     return newTypmod == typmod
         ? this
         : new DataType(
-            definition, newTypmod, elementType == null ? null : elementType.withTypmod(newTypmod));
+            definition,
+            newTypmod,
+            elementType == null ? null : elementType.withTypmod(newTypmod),
+            collation);
+  }
+
+  /** Returns whether this is a string type or an array of one. */
+  public boolean isCollatable() {
+    return (elementType == null ? this : elementType).getCategory() == TypeCategory.STRING;
+  }
+
+  public Collation getCollation() {
+    return (elementType == null ? this : elementType).is(Types.NAME)
+        ? collation.combine(Collation.C)
+        : collation;
+  }
+
+  public DataType withCollation(Collation newCollation) {
+    return newCollation == getCollation()
+        ? this
+        : new DataType(definition, typmod, elementType, newCollation);
   }
 
   public DataType withoutTypmod() {

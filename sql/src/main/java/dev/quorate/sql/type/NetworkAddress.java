@@ -1,5 +1,8 @@
 package dev.quorate.sql.type;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -67,6 +70,21 @@ public final class NetworkAddress {
     byte[] ones = new byte[address.length];
     Arrays.fill(ones, (byte) 0xff);
     return new NetworkAddress(ones, prefixLength).getNetwork().withPrefixLength(getBitCount());
+  }
+
+  /** Returns the address {@code offset} after this one, or throws 22003. */
+  public NetworkAddress addOffset(BigInteger offset) {
+    BigInteger sum = toNumber().add(offset);
+    if (sum.signum() < 0 || sum.bitLength() > getBitCount()) {
+      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "result is out of range");
+    }
+    // The extra bit makes the encoding exactly one byte longer than the address.
+    byte[] bytes = sum.setBit(getBitCount()).toByteArray();
+    return new NetworkAddress(Arrays.copyOfRange(bytes, 1, bytes.length), prefixLength);
+  }
+
+  public BigInteger toNumber() {
+    return new BigInteger(1, address);
   }
 
   /** Returns whether {@code other} is this network or is inside it. */

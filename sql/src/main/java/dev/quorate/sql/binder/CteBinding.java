@@ -83,7 +83,7 @@ final class CteBinding {
     for (BoundColumn column : columns) {
       slots.add(
           scope.statement.slots.allocate(
-              column.value().type(), referenceName + "." + column.name()));
+              Collations.deriveType(column.value()), referenceName + "." + column.name()));
     }
     LogicalNode node;
     if (bound != null) {

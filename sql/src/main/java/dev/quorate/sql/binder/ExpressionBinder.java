@@ -14,11 +14,14 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.expression.Relabel;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.TypeContext;
@@ -26,14 +29,11 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
-  private static final Set<String> CODE_POINT_COLLATIONS =
-      Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8", "C.UTF-8", "pg_c_utf8");
 
   private final Scope scope;
   private final Coercions coercions;
@@ -374,16 +374,15 @@ final class ExpressionBinder {
 
   private Scalar bindCollate(Expr.Collate collate) {
     Scalar operand = bind(collate.operand());
-    DataType type = operand.type().isArray() ? operand.type().getElementType() : operand.type();
-    if (type.getCategory() != TypeCategory.STRING && !type.is(Types.UNKNOWN)) {
+    DataType type = operand.type();
+    if (!type.isCollatable() && !type.is(Types.UNKNOWN)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "collations are not supported by type " + type.getDisplayName());
     }
-    if (!CODE_POINT_COLLATIONS.contains(collate.collation().name())) {
-      throw SqlException.unsupported("collation \"" + collate.collation() + "\"");
-    }
-    return operand;
+    Scalar typed = operand instanceof Parameter ? coercions.resolveUnknown(operand) : operand;
+    return new Relabel(
+        typed.type().withCollation(Collation.resolve(collate.collation().name())), typed);
   }
 
   private Scalar bindCase(Expr.Case expr) {

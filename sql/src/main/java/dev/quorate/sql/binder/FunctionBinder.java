@@ -78,7 +78,7 @@ final class FunctionBinder {
       return special;
     }
     ResolvedFunction function = resolveFunction(call, arguments);
-    Routine routine = Routine.of(function);
+    Routine routine = Collations.createRoutine(function, arguments);
     List<Scalar> coerced = coercions.coerceArguments(arguments, function);
     Window window = call.over();
     if (window != null) {
@@ -108,7 +108,9 @@ final class FunctionBinder {
       List<Scalar> arguments = bindArguments(call);
       ResolvedFunction function = resolveFunction(call, arguments);
       return new FromCall(
-          new SetCall(Routine.of(function), coercions.coerceArguments(arguments, function)),
+          new SetCall(
+              Collations.createRoutine(function, arguments),
+              coercions.coerceArguments(arguments, function)),
           function.resultName());
     }
     return new FromCall(
@@ -138,6 +140,9 @@ final class FunctionBinder {
       if (!(arguments.removeLast() instanceof Expr.ArrayConstructor array)) {
         throw SqlException.unsupported("VARIADIC with an argument other than ARRAY[...]");
       }
+      if (array.elements().stream().anyMatch(Expr.ArrayConstructor.class::isInstance)) {
+        throw SqlException.unsupported("VARIADIC with a multidimensional array");
+      }
       arguments.addAll(array.elements());
     }
     arguments.replaceAll(item -> item instanceof Expr.NamedArgument named ? named.value() : item);
@@ -154,6 +159,11 @@ final class FunctionBinder {
       return null;
     }
     if (name.equals("pg_typeof")) {
+      if (arguments.getFirst() instanceof Call row
+          && row.getRoutine().name().equals("ROW")
+          && !(call.arguments().getFirst() instanceof Expr.Row)) {
+        throw SqlException.unsupported("pg_typeof of a whole row");
+      }
       long oid = arguments.getFirst().type().getOid();
       return Constructs.createCall(name + oid, Types.REGTYPE, arguments, (_, _) -> oid);
     }

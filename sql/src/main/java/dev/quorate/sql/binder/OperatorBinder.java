@@ -74,7 +74,7 @@ final class OperatorBinder {
     List<Scalar> operands = coercions.coerceArguments(List.of(left, right), operator);
     Comparison comparison = operator.comparison();
     return comparison == null
-        ? Call.create(Routine.of(operator), operands)
+        ? Call.create(Collations.createRoutine(operator, operands), operands)
         : new Compare(comparison, operands.get(0).type(), operands.get(0), operands.get(1));
   }
 
@@ -185,7 +185,7 @@ final class OperatorBinder {
           "could not find array type for data type " + rightType.getDisplayName());
     }
     return new ArrayCompare(
-        Routine.of(operator),
+        Collations.createRoutine(operator, List.of(operand, array)),
         operator.comparison(),
         isAll,
         coercions.coerceArgument(operand, operator.parameterTypes().get(0)),

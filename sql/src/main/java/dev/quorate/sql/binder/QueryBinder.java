@@ -52,7 +52,8 @@ final class QueryBinder {
       if (column.value() instanceof Slot slot && producedSlots.get(slot.index())) {
         columns.add(column);
       } else {
-        slots.add(scope.statement.slots.allocate(column.value().type(), column.name()));
+        slots.add(
+            scope.statement.slots.allocate(Collations.deriveType(column.value()), column.name()));
         values.add(column.value());
         columns.add(column.withValue(slots.getLast()));
       }
@@ -82,7 +83,9 @@ final class QueryBinder {
         rows.get(rowIndex).set(position, column.get(rowIndex));
       }
       String name = "column" + (position + 1);
-      slots.add(outer.statement.slots.allocate(column.getFirst().type(), name));
+      slots.add(
+          outer.statement.slots.allocate(
+              Collations.applyTo(column.getFirst().type(), column), name));
       columns.add(BoundColumn.of(name, slots.getLast()));
     }
     return new BoundQuery(new LogicalNode.Values(slots, rows), columns, Lockable.NONE);

@@ -104,9 +104,9 @@ final class SetOperationBinder {
     }
     List<Slot> slots = new ArrayList<>();
     for (BoundColumn column : left.columns()) {
-      DataType rightType = right.columns().get(slots.size()).value().type();
-      DataType type = Casts.selectCommonType(List.of(column.value().type(), rightType), construct);
-      slots.add(statement.slots.allocate(type, column.name()));
+      List<Scalar> values = List.of(column.value(), right.columns().get(slots.size()).value());
+      DataType type = Casts.selectCommonType(Scalars.getTypes(values), construct);
+      slots.add(statement.slots.allocate(Collations.applyTo(type, values), column.name()));
       if (!operation.all() || operation.operator() != Query.SetOperator.UNION) {
         coercions.resolveKey(slots.getLast(), "equality");
       }

@@ -25,7 +25,7 @@ final class Subqueries {
   static Scalar bindScalar(Query query, Scope scope) {
     BoundQuery bound = bindQuery(query, scope);
     Scalar value = getOnlyValue(bound);
-    return new Subquery(Subplan.Kind.SCALAR, value.type(), bound.node(), value);
+    return new Subquery(Subplan.Kind.SCALAR, Collations.deriveType(value), bound.node(), value);
   }
 
   static Scalar bindExists(Query query, Scope scope) {
@@ -36,7 +36,11 @@ final class Subqueries {
   static Scalar bindArray(Query query, Scope scope) {
     BoundQuery bound = bindQuery(query, scope);
     Scalar value = getOnlyValue(bound);
-    return new Subquery(Subplan.Kind.ARRAY, value.type().getArrayType(), bound.node(), value);
+    return new Subquery(
+        Subplan.Kind.ARRAY,
+        Collations.applyTo(value.type().getArrayType(), List.of(value)),
+        bound.node(),
+        value);
   }
 
   /** Returns the columns of the only row of {@code query}. They share one execution. */

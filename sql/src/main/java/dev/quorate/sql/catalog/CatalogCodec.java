@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import java.io.ByteArrayOutputStream;
@@ -152,7 +153,9 @@ final class CatalogCodec {
     @Override
     public void serialize(DataType type, JsonGenerator output, SerializerProvider provider)
         throws IOException {
-      output.writeArray(new int[] {type.getOid(), type.getTypmod()}, 0, 2);
+      // A third element marks the C collation. Releases that do not know it ignore it.
+      output.writeArray(
+          new int[] {type.getOid(), type.getTypmod(), 1}, 0, type.hasDeclaredCollation() ? 3 : 2);
     }
   }
 
@@ -162,7 +165,9 @@ final class CatalogCodec {
         throws IOException {
       int[] oidAndTypmod = context.readValue(input, int[].class);
       DataType type = ((Catalog) context.getAttribute(Catalog.class)).findType(oidAndTypmod[0]);
-      return Objects.requireNonNull(type, "type " + oidAndTypmod[0]).withTypmod(oidAndTypmod[1]);
+      DataType modified =
+          Objects.requireNonNull(type, "type " + oidAndTypmod[0]).withTypmod(oidAndTypmod[1]);
+      return oidAndTypmod.length > 2 ? modified.withCollation(Collation.C) : modified;
     }
   }
 }

@@ -144,6 +144,10 @@ public final class CatalogEditor {
    * that it could not read.
    */
   private void requireReadableByAllMembers(CatalogObject object) {
+    if (object instanceof Table table
+        && table.columns().stream().anyMatch(column -> column.type().hasDeclaredCollation())) {
+      permanent.requireClusterVersion(ClusterVersion.V2, "a column with the collation \"C\"");
+    }
     String versionedFeature = CatalogCodec.findVersionedFeature(object);
     if (versionedFeature != null) {
       permanent.requireClusterVersion(ClusterVersion.V2, versionedFeature);

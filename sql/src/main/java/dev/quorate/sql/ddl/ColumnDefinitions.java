@@ -17,6 +17,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
@@ -34,8 +35,7 @@ final class ColumnDefinitions {
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
-  private static final Set<String> CODE_POINT_COLLATIONS =
-      Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8");
+
   private static final Map<String, DataType> SERIAL_TYPES =
       Map.of(
           "smallserial",
@@ -56,12 +56,12 @@ final class ColumnDefinitions {
   /** Returns {@code table} with a column that has {@code definition}'s name, type and NOT NULL. */
   static Table append(DdlContext context, Table table, ColumnDefinition definition) {
     DataType serialType = findSerialType(definition);
-    checkCollation(definition.collation());
+
     DataType type =
         serialType != null ? serialType : context.createResolver().resolveType(definition.type());
     return append(
         table,
-        Column.of(definition.name(), type)
+        Column.of(definition.name(), applyCollation(type, definition.collation()))
             .withNotNull(
                 definition.notNull() || serialType != null || definition.identity() != null));
   }
@@ -78,10 +78,21 @@ final class ColumnDefinitions {
     return table.withColumns(columns);
   }
 
-  static void checkCollation(@Nullable QualifiedName collation) {
-    if (collation != null && !CODE_POINT_COLLATIONS.contains(collation.name())) {
-      throw SqlException.unsupported("collation \"" + collation.name() + "\"");
+  /**
+   * A column's collation yields to C in an expression, so it is never {@link Collation#UNICODE}.
+   */
+  static DataType applyCollation(DataType type, @Nullable QualifiedName collation) {
+    if (collation == null) {
+      return type;
     }
+    if (!type.isCollatable()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + type.getDisplayName());
+    }
+    return Collation.resolve(collation.name()) == Collation.C
+        ? type.withCollation(Collation.C)
+        : type;
   }
 
   static void checkNewName(Relation relation, String name) {

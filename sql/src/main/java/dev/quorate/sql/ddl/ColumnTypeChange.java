@@ -34,9 +34,12 @@ final class ColumnTypeChange {
   static void apply(DdlContext context, Table table, AlterAction.SetColumnType action) {
     int position = table.resolveColumn(action.column());
     Column oldColumn = table.columns().get(position);
-    Column column = oldColumn.withType(context.createResolver().resolveType(action.type()));
+    Column column =
+        oldColumn.withType(
+            ColumnDefinitions.applyCollation(
+                context.createResolver().resolveType(action.type()), action.collation()));
     ColumnDefinitions.checkType(column);
-    ColumnDefinitions.checkCollation(action.collation());
+
     if (action.using() != null && column.generation() == Column.Generation.STORED) {
       throw new SqlException(
               SqlState.INVALID_COLUMN_DEFINITION,
@@ -111,6 +114,10 @@ final class ColumnTypeChange {
     boolean isText =
         (source.is(Types.VARCHAR) || source.is(Types.TEXT))
             && (target.is(Types.VARCHAR) || target.is(Types.TEXT));
+    if (source.getCollation() != target.getCollation()) {
+      // The keys of expression indexes may change.
+      return false;
+    }
     return source.equals(target)
         || (isText
             && (target.getTypmod() < 0

@@ -13,6 +13,7 @@ import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TimeField;
 import dev.quorate.sql.type.TimeZones;
+import dev.quorate.sql.type.ZoneAbbreviations;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -142,9 +143,18 @@ final class DateTimeWriter {
       }
       case TZH -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, false).substring(0, 3);
       case TZM -> TimeZones.appendOffset(new StringBuilder(), offsetSeconds, true).substring(4, 6);
-      case TZ -> formatName(token, hasZone ? TimeZones.formatAbbreviation(value) : "", 0);
+      case TZ -> formatName(token, hasZone ? getAbbreviation(value) : "", 0);
       default -> throw new IllegalArgumentException(code + " is not a calendar field");
     };
+  }
+
+  private static String getAbbreviation(ZonedDateTime value) {
+    String name = ZoneAbbreviations.findAbbreviation(value);
+    if (name == null) {
+      throw SqlException.unsupported(
+          "the abbreviation of time zone " + value.getZone() + " in the year " + value.getYear());
+    }
+    return name;
   }
 
   private ZonedDateTime requireDateTime() {

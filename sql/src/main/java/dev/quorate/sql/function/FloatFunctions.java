@@ -39,8 +39,8 @@ final class FloatFunctions {
         "exp",
         value ->
             Floats.checkResult(
-                StrictMath.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
-    defineUnary(registry, "ln", value -> StrictMath.log(checkLogarithmArgument(value)));
+                RoundedMath.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+    defineUnary(registry, "ln", value -> RoundedMath.log(checkLogarithmArgument(value)));
     defineUnary(registry, "log log10", value -> StrictMath.log10(checkLogarithmArgument(value)));
     registerTrigonometry(registry);
     registry
@@ -99,25 +99,24 @@ final class FloatFunctions {
     checkPowerArguments(base, exponent, Double.isNaN(exponent) || Math.rint(exponent) == exponent);
     boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
     return Floats.checkResult(
-        StrictMath.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+        RoundedMath.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
   }
 
-  /** StrictMath gives the same bits on every node, which expression indexes depend on. */
   private static void registerTrigonometry(FunctionRegistry.Builder registry) {
     registry.define("pi() float8").asNary((_, _) -> Math.PI);
     registry
         .define("atan2(float8, float8) float8")
-        .as((Double y, Double x) -> StrictMath.atan2(y, x));
+        .as((Double y, Double x) -> RoundedMath.atan2(y, x));
     defineUnary(registry, "degrees", value -> Floats.divide(value, Math.PI / 180));
     defineUnary(registry, "radians", value -> Floats.multiply(value, Math.PI / 180));
-    defineUnary(registry, "sin", value -> StrictMath.sin(checkMagnitude(value, Double.MAX_VALUE)));
-    defineUnary(registry, "cos", value -> StrictMath.cos(checkMagnitude(value, Double.MAX_VALUE)));
-    defineUnary(registry, "tan", value -> StrictMath.tan(checkMagnitude(value, Double.MAX_VALUE)));
+    defineUnary(registry, "sin", value -> RoundedMath.sin(checkMagnitude(value, Double.MAX_VALUE)));
+    defineUnary(registry, "cos", value -> RoundedMath.cos(checkMagnitude(value, Double.MAX_VALUE)));
+    defineUnary(registry, "tan", value -> RoundedMath.tan(checkMagnitude(value, Double.MAX_VALUE)));
     defineUnary(
-        registry, "cot", value -> 1 / StrictMath.tan(checkMagnitude(value, Double.MAX_VALUE)));
-    defineUnary(registry, "asin", value -> StrictMath.asin(checkMagnitude(value, 1)));
-    defineUnary(registry, "acos", value -> StrictMath.acos(checkMagnitude(value, 1)));
-    defineUnary(registry, "atan", StrictMath::atan);
+        registry, "cot", value -> 1 / RoundedMath.tan(checkMagnitude(value, Double.MAX_VALUE)));
+    defineUnary(registry, "asin", value -> RoundedMath.asin(checkMagnitude(value, 1)));
+    defineUnary(registry, "acos", value -> RoundedMath.acos(checkMagnitude(value, 1)));
+    defineUnary(registry, "atan", value -> RoundedMath.atan2(value, 1));
     defineUnary(registry, "sinh", StrictMath::sinh);
     defineUnary(registry, "cosh", StrictMath::cosh);
     defineUnary(registry, "tanh", StrictMath::tanh);

@@ -29,7 +29,8 @@ public final class JsonArrays {
     StringBuilder output = new StringBuilder();
     boolean keepsJson = elementType.is(Types.JSON) || elementType.is(Types.JSONB);
     appendArray(output, dialect, json, dimensionCount, keepsJson);
-    return output.toString();
+    // An array with no elements has no dimensions.
+    return output.chars().allMatch(next -> "{},".indexOf(next) >= 0) ? "{}" : output.toString();
   }
 
   private static void appendArray(

@@ -1,7 +1,7 @@
 package dev.quorate.sql.function;
 
-import dev.quorate.sql.error.UnsupportedNames;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Resources;
 import java.util.List;
 import java.util.Set;
 
@@ -10,7 +10,8 @@ import java.util.Set;
  * overload of a name that has others.
  */
 final class UnsupportedFunctions {
-  private static final Set<String> ENTRIES = UnsupportedNames.readList(UnsupportedFunctions.class);
+  private static final Set<String> ENTRIES =
+      Resources.readWords(UnsupportedFunctions.class, "unsupported.txt");
 
   private UnsupportedFunctions() {}
 

@@ -1,7 +1,9 @@
 package dev.quorate.sql.settings;
 
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.type.Resources;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +32,8 @@ public final class SettingDefinitions {
           "standard_conforming_strings",
           "TimeZone");
 
+  private static final Set<String> UNSUPPORTED_NAMES =
+      Resources.readWords(SettingDefinitions.class, "unsupported.txt");
   private static final Map<String, SettingDefinition> BY_NAME =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -45,6 +49,11 @@ public final class SettingDefinitions {
   /** Returns the setting called {@code name}, in any case. */
   public static @Nullable SettingDefinition find(String name) {
     return BY_NAME.get(name);
+  }
+
+  /** Returns whether {@code name} is a setting of PostgreSQL that has no definition here. */
+  static boolean isUnsupported(String name) {
+    return UNSUPPORTED_NAMES.contains(name.toLowerCase(Locale.ROOT));
   }
 
   /** Returns every setting, in name order. */
@@ -67,7 +76,6 @@ public final class SettingDefinitions {
     define("max_index_keys", "32", "integer", null);
     define("max_function_args", "100", "integer", null);
     define("max_prepared_transactions", "0", "integer", null);
-    define("password_encryption", "scram-sha-256", "enum", choose("scram-sha-256"));
   }
 
   private static void defineEffectiveSettings() {
@@ -134,6 +142,15 @@ public final class SettingDefinitions {
     defineSingleValued("bytea_output", "hex", "enum", choose("hex", "escape"));
     defineSingleValued(
         "standard_conforming_strings", "on", "bool", SettingValues::normalizeBoolean);
+    defineSingleValued(
+        "password_encryption", "scram-sha-256", "enum", choose("scram-sha-256", "md5"));
+    defineSingleValued("default_table_access_method", "heap", "string", (_, value) -> value);
+    defineEquivalent("default_tablespace", "", "|pg_default");
+    // The locale en_US differs from C only in the currency symbol.
+    for (String name : List.of("lc_messages", "lc_numeric", "lc_time")) {
+      defineEquivalent(name, "C", "|POSIX|(C|en_US)(\\.(?i)utf-?8)?");
+    }
+    defineEquivalent("lc_monetary", "C", "|POSIX|C(\\.(?i)utf-?8)?");
     defineSingleValued("array_nulls", "on", "bool", SettingValues::normalizeBoolean);
     defineSingleValued("transform_null_equals", "off", "bool", SettingValues::normalizeBoolean);
     defineSingleValued("default_with_oids", "off", "bool", SettingValues::normalizeBoolean);
@@ -142,7 +159,7 @@ public final class SettingDefinitions {
     defineSingleValued("transaction_timeout", "0", "integer", SettingValues::normalizeDuration);
   }
 
-  /** Defines the settings that tools set, and that have no counterpart here. */
+  /** Defines the settings that tools set, and that change no result. */
   private static void defineIgnoredSettings() {
     for (String name :
         List.of(
@@ -205,15 +222,10 @@ public final class SettingDefinitions {
     defineText("random_page_cost", "4");
     defineText("seq_page_cost", "1");
     defineText("effective_cache_size", "4GB");
-    defineText("log_statement", "none");
+    define("log_statement", "none", "enum", choose("none", "ddl", "mod", "all"));
     defineText("log_min_duration_statement", "-1");
     defineText("default_text_search_config", "pg_catalog.simple");
-    defineText("default_tablespace", "");
-    defineText("default_table_access_method", "heap");
-    defineText("default_toast_compression", "pglz");
-    for (String name : List.of("lc_messages", "lc_monetary", "lc_numeric", "lc_time")) {
-      defineText(name, "C");
-    }
+    define("default_toast_compression", "pglz", "enum", choose("pglz", "lz4"));
   }
 
   private static BinaryOperator<String> choose(String... choices) {
@@ -231,6 +243,20 @@ public final class SettingDefinitions {
             throw SqlException.unsupported(name + " = " + value);
           }
           return onlyValue;
+        });
+  }
+
+  /** Defines a setting that accepts only {@code pattern}, the values that act as its default. */
+  private static void defineEquivalent(String name, String defaultValue, String pattern) {
+    define(
+        name,
+        defaultValue,
+        "string",
+        (_, value) -> {
+          if (!value.matches(pattern)) {
+            throw SqlException.unsupported(name + " = " + value);
+          }
+          return value;
         });
   }
 

@@ -283,6 +283,9 @@ public final class Settings {
   }
 
   public static SqlException createUnknownNameError(String name) {
+    if (SettingDefinitions.isUnsupported(name)) {
+      return SqlException.unsupported("the setting " + name);
+    }
     return new SqlException(
         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
   }

@@ -12,10 +12,10 @@ import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.TimeZones;
+import dev.quorate.sql.type.ZoneAbbreviations;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.util.TreeSet;
 
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
 final class DatabaseRows {
@@ -163,11 +163,11 @@ final class DatabaseRows {
   static void writeTimeZones(ExecutionContext context, RowWriter rows) {
     Instant now = DateTimes.toInstant(context.getTransactionTimestamp());
 
-    for (String name : new TreeSet<>(ZoneId.getAvailableZoneIds())) {
+    for (String name : TimeZones.listNames()) {
       ZonedDateTime local = now.atZone(ZoneId.of(name));
       rows.addRow()
           .set("name", name)
-          .set("abbrev", TimeZones.formatAbbreviation(local))
+          .set("abbrev", ZoneAbbreviations.findAbbreviation(local))
           .set("utc_offset", new Interval(0, 0, local.getOffset().getTotalSeconds() * 1_000_000L))
           .set("is_dst", local.getZone().getRules().isDaylightSavings(now));
     }

@@ -20,12 +20,9 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Resources;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,7 +63,8 @@ final class SystemSchemaLoader {
       BiFunction<String, RowWriter.Layout, VirtualTable.RowSource> rowSources) {
     SystemSchemaLoader loader = new SystemSchemaLoader(rowSources);
     for (String resource : RESOURCES) {
-      for (ParsedStatement parsed : Parser.parseScript(readResource(resource))) {
+      for (ParsedStatement parsed :
+          Parser.parseScript(Resources.readText(SystemSchemaLoader.class, resource))) {
         Relation relation =
             switch (parsed.statement()) {
               case DdlStatement.CreateTable table -> loader.createTable(table);
@@ -164,14 +162,5 @@ final class SystemSchemaLoader {
       case ARRAY -> ArrayValue.EMPTY;
       default -> "";
     };
-  }
-
-  private static String readResource(String name) {
-    try (InputStream input =
-        Objects.requireNonNull(SystemSchemaLoader.class.getResourceAsStream(name), name)) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -2,9 +2,9 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
-import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 
 /** The rows that describe types. */
@@ -52,11 +52,12 @@ final class TypeRows {
   }
 
   static int getCollationOid(DataType type) {
-    DataType element = type.isArray() ? type.getElementType() : type;
-    if (element.getCategory() != TypeCategory.STRING) {
+    if (!type.isCollatable()) {
       return 0;
     }
-    return element.is(Types.NAME) ? SystemOids.C_COLLATION : SystemOids.DEFAULT_COLLATION;
+    return type.getCollation() == Collation.C
+        ? SystemOids.C_COLLATION
+        : SystemOids.DEFAULT_COLLATION;
   }
 
   private static void writeType(RowWriter rows, DataType type, int schemaOid, int ownerOid) {

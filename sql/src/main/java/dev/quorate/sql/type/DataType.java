@@ -221,6 +221,11 @@ public final class DataType {
         : collation;
   }
 
+  /** Returns whether the collation is C although that is not the default of the type. */
+  public boolean hasDeclaredCollation() {
+    return collation == Collation.C;
+  }
+
   public DataType withCollation(Collation newCollation) {
     return newCollation == getCollation()
         ? this

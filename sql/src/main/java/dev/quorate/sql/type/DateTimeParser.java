@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class DateTimeParser {
   private static final int MAX_TEXT_LENGTH = 160;
   private static final long ABSENT = -1;
+
+  /** The forms in which a time literal may have a date. */
+  private static final Pattern DATE_BESIDE_TIME =
+      Pattern.compile("(?s)\\w+[-/.]\\w+[-/.]\\d+[\\s,].*");
+
+  private static final Pattern DAY_NUMBER =
+      Pattern.compile("(j|jd|julian) ?\\d|\\d{4}[-. ]\\d{3}\\b");
 
   private final String typeName;
   private final String original;
@@ -74,7 +82,8 @@ final class DateTimeParser {
 
   long getTime() {
     require(time != ABSENT);
-    if (dateNumberCount > 0) {
+    if (dateNumberCount > 0 || keywordDate != null) {
+      require(text.equals("now") || DATE_BESIDE_TIME.matcher(text).matches());
       getDate();
     }
     return time;
@@ -249,6 +258,11 @@ final class DateTimeParser {
     require(time != ABSENT || dateNumberCount > 0 || keywordDate != null);
     ZoneId namedZone = name.contains("/") ? TimeZones.parse(name) : TimeZones.find(name);
     require(namedZone != null);
+    if (isTimeOnly && dateNumberCount == 0 && TimeZones.isChangingAbbreviation(name)) {
+      namedZone =
+          ZoneOffset.ofTotalSeconds(
+              TimeZones.getOffsetSeconds(context.getTransactionTimestamp(), namedZone));
+    }
     setZone(namedZone);
   }
 
@@ -316,6 +330,9 @@ final class DateTimeParser {
   }
 
   private void require(boolean condition) {
+    if (!condition && DAY_NUMBER.matcher(text).lookingAt()) {
+      throw SqlException.unsupported("a Julian day or a day of the year as input");
+    }
     if (!condition) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,

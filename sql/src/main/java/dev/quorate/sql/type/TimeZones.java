@@ -5,10 +5,9 @@ import dev.quorate.sql.error.SqlState;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -27,7 +26,7 @@ public final class TimeZones {
       Arrays.stream(
               """
               z=0 zulu=0 ut=0 utc=0 uct=0 gmt=0 wet=0 bst=60 cet=60 met=60 wat=60 cest=120 mest=120 eet=120
-              sast=120 ist=120 eest=180 eat=180 msk=180 pkt=300 ict=420 hkt=480 sgt=480 awst=480 jst=540
+              sast=120 ist=120 eest=180 eat=180  pkt=300 ict=420 hkt=480  awst=480 jst=540
               kst=540 acst=570 aest=600 acdt=630 aedt=660 nzst=720 nzdt=780 ndt=-150 brt=-180 adt=-180
               nst=-210 ast=-240 edt=-240 est=-300 cdt=-300 cst=-360 mdt=-360 mst=-420 pdt=-420 pst=-480
               akdt=-480 akst=-540 hst=-600
@@ -39,12 +38,13 @@ public final class TimeZones {
                   entry -> entry[0],
                   entry -> ZoneOffset.ofTotalSeconds(60 * Integer.parseInt(entry[1]))));
 
+  /** The abbreviations whose offsets depend on the date. */
+  private static final Map<String, ZoneId> CHANGING_ABBREVIATIONS =
+      Map.of("msk", MoscowTime.registerZone(), "sgt", ZoneId.of("Asia/Singapore"));
+
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d?))?(?::(\\d\\d?))?");
   private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d+)?");
-
-  private static final DateTimeFormatter ABBREVIATION =
-      DateTimeFormatter.ofPattern("zzz", Locale.US);
 
   private TimeZones() {}
 
@@ -109,18 +109,22 @@ public final class TimeZones {
     return seconds % 60 == 0 ? output : Texts.appendPadded(output.append(':'), seconds % 60, 2);
   }
 
-  /** Returns a name such as CEST. Where the JDK writes GMT+05:45, the IANA database has +0545. */
-  public static String formatAbbreviation(ZonedDateTime value) {
-    String name = value.getZone().equals(ZoneOffset.UTC) ? "UTC" : ABBREVIATION.format(value);
-    return name.startsWith("GMT") && name.length() > 3
-        ? name.substring(3).replace(":00", "").replace(":", "")
-        : name;
+  /** Returns the names of the IANA database's zones, in order. */
+  public static List<String> listNames() {
+    return IDS_BY_LOWER_CASE.values().stream().sorted().toList();
+  }
+
+  static boolean isChangingAbbreviation(String name) {
+    return CHANGING_ABBREVIATIONS.containsKey(name);
   }
 
   static @Nullable ZoneId find(String name) {
     String key = name.toLowerCase(Locale.ROOT);
     if (ABBREVIATIONS.containsKey(key)) {
       return ABBREVIATIONS.get(key);
+    }
+    if (isChangingAbbreviation(key)) {
+      return CHANGING_ABBREVIATIONS.get(key);
     }
     if (IDS_BY_LOWER_CASE.containsKey(key)) {
       return ZoneId.of(IDS_BY_LOWER_CASE.get(key));

@@ -55,3 +55,20 @@ SHOW default_transaction_isolation
 RESET ALL
 SELECT current_setting('search_path'), current_setting('statement_timeout')
   "$user", public|0
+SET lc_numeric = 'en_US.UTF-8'
+SET lc_monetary = 'en_US.UTF-8'
+  ERROR 0A000
+SET lc_time = 'de_DE.UTF-8'
+  ERROR 0A000
+SET default_tablespace = ''
+SET default_tablespace = fast
+  ERROR 0A000
+SET default_table_access_method = columnar
+  ERROR 0A000
+SET password_encryption = md5
+  ERROR 0A000
+SET backslash_quote = off
+  ERROR 0A000
+SET TIME ZONE 'America/Sao_Paulo'
+SELECT to_char(timestamptz '2018-01-01', 'TZ'), to_char(timestamptz '2026-01-01', 'TZ')
+  -02|-03

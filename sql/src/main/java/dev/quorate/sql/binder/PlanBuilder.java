@@ -175,7 +175,7 @@ final class PlanBuilder {
           .put(use, result);
       inputs.addAll(use.getInputs());
     });
-    addSetCalls(findPendingCalls(inputs, toGrouped), toGrouped);
+
     Map<Scalar, Slot> slots = addProject(Scalars.mapAll(inputs, toGrouped));
     UnaryOperator<Scalar> toSlot =
         value -> Objects.requireNonNull(slots.get(toGrouped.apply(value)));

@@ -151,7 +151,7 @@ final class SelectBinder {
     List<Scalar> keys = new ArrayList<>(OrderKey.getValues(order));
     keys.addAll(distinctKeys);
     keys.addAll(Scalars.mapAll(groupKeys.getKeys(), this::getOriginal));
-    scope.level.windows.keySet().forEach(use -> keys.addAll(use.getInputs()));
+
     return !QueryLevel.readsAny(keys, scope.level.setCalls.values());
   }
 

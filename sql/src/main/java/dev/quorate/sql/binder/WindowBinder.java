@@ -106,7 +106,7 @@ final class WindowBinder {
     if (QueryLevel.readsAny(inputs, scope.level.windows.values())) {
       throw createError("window function calls cannot be nested");
     }
-    if (QueryLevel.readsAny(call.getInputs(), scope.level.setCalls.values())) {
+    if (QueryLevel.readsAny(inputs, scope.level.setCalls.values())) {
       throw SqlException.unsupported("a set-returning function in a window function call");
     }
     return scope.level.windows.computeIfAbsent(

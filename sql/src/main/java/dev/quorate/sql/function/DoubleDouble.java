@@ -4,9 +4,9 @@ package dev.quorate.sql.function;
  * A number with about 106 significant bits: the sum of two doubles, of which high is its rounding.
  */
 record DoubleDouble(double high, double low) {
-  static final DoubleDouble ONE = of(1);
+  static final DoubleDouble ONE = widen(1);
 
-  static DoubleDouble of(double value) {
+  static DoubleDouble widen(double value) {
     return new DoubleDouble(value, 0);
   }
 
@@ -31,7 +31,7 @@ record DoubleDouble(double high, double low) {
   }
 
   DoubleDouble multiply(double factor) {
-    return multiply(of(factor));
+    return multiply(widen(factor));
   }
 
   DoubleDouble divide(DoubleDouble divisor) {
@@ -41,7 +41,9 @@ record DoubleDouble(double high, double low) {
 
   DoubleDouble computeSquareRoot() {
     double root = Math.sqrt(high);
-    return root == 0 ? this : addExactly(root, subtract(of(root).multiply(root)).high / (2 * root));
+    return root == 0
+        ? this
+        : addExactly(root, subtract(widen(root).multiply(root)).high / (2 * root));
   }
 
   private static DoubleDouble addExactly(double left, double right) {

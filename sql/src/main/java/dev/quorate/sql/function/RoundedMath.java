@@ -1,7 +1,7 @@
 package dev.quorate.sql.function;
 
 import static dev.quorate.sql.function.DoubleDouble.ONE;
-import static dev.quorate.sql.function.DoubleDouble.of;
+import static dev.quorate.sql.function.DoubleDouble.widen;
 
 /**
  * Elementary functions that return the double nearest to the true value, as the C library under
@@ -25,7 +25,7 @@ final class RoundedMath {
   static {
     INVERSE_FACTORIALS[0] = ONE;
     for (int index = 1; index < TERM_COUNT; index++) {
-      INVERSE_FACTORIALS[index] = INVERSE_FACTORIALS[index - 1].divide(of(index));
+      INVERSE_FACTORIALS[index] = INVERSE_FACTORIALS[index - 1].divide(widen(index));
     }
   }
 
@@ -33,7 +33,7 @@ final class RoundedMath {
 
   static double exp(double value) {
     double estimate = StrictMath.exp(value);
-    return isNormal(estimate) ? computeExponential(of(value)) : estimate;
+    return isNormal(estimate) ? computeExponential(widen(value)) : estimate;
   }
 
   static double log(double value) {
@@ -64,15 +64,15 @@ final class RoundedMath {
   }
 
   static double asin(double sine) {
-    return refineAngle(StrictMath.asin(sine), of(sine), computeOtherLeg(sine));
+    return refineAngle(StrictMath.asin(sine), widen(sine), computeOtherLeg(sine));
   }
 
   static double acos(double cosine) {
-    return refineAngle(StrictMath.acos(cosine), computeOtherLeg(cosine), of(cosine));
+    return refineAngle(StrictMath.acos(cosine), computeOtherLeg(cosine), widen(cosine));
   }
 
   static double atan2(double y, double x) {
-    return refineAngle(StrictMath.atan2(y, x), of(y), of(x));
+    return refineAngle(StrictMath.atan2(y, x), widen(y), widen(x));
   }
 
   private static double computeExponential(DoubleDouble value) {
@@ -87,19 +87,19 @@ final class RoundedMath {
     exponent += Math.scalb(value, -exponent) > Math.sqrt(2) ? 1 : 0;
     double mantissa = Math.scalb(value, -exponent);
     double estimate = StrictMath.log(mantissa);
-    DoubleDouble exponentialMinusOne = sumSeries(of(-estimate), 1, 1).multiply(-estimate);
-    DoubleDouble correction = exponentialMinusOne.multiply(mantissa).add(of(mantissa - 1));
-    return LN_2.multiply(exponent).add(of(estimate).add(correction));
+    DoubleDouble exponentialMinusOne = sumSeries(widen(-estimate), 1, 1).multiply(-estimate);
+    DoubleDouble correction = exponentialMinusOne.multiply(mantissa).add(widen(mantissa - 1));
+    return LN_2.multiply(exponent).add(widen(estimate).add(correction));
   }
 
   /** Returns the sine of {@code angle} plus {@code quadrantShift} right angles. */
   private static DoubleDouble computeSine(double angle, int quadrantShift) {
     double quadrantCount = Math.rint(angle / HALF_PI.high());
     DoubleDouble reduced =
-        of(angle)
-            .subtract(of(HALF_PI.high()).multiply(quadrantCount))
-            .subtract(of(HALF_PI.low()).multiply(quadrantCount))
-            .subtract(of(HALF_PI_REMAINDER * quadrantCount));
+        widen(angle)
+            .subtract(widen(HALF_PI.high()).multiply(quadrantCount))
+            .subtract(widen(HALF_PI.low()).multiply(quadrantCount))
+            .subtract(widen(HALF_PI_REMAINDER * quadrantCount));
     DoubleDouble negatedSquare = reduced.multiply(reduced).negate();
     int quadrant = Math.floorMod((long) quadrantCount + quadrantShift, 4);
     DoubleDouble magnitude =
@@ -122,12 +122,12 @@ final class RoundedMath {
 
   /** Returns the second leg of a right triangle whose hypotenuse is 1. */
   private static DoubleDouble computeOtherLeg(double leg) {
-    return ONE.subtract(of(leg)).multiply(ONE.add(of(leg))).computeSquareRoot();
+    return ONE.subtract(widen(leg)).multiply(ONE.add(widen(leg))).computeSquareRoot();
   }
 
   /** Returns the sum of x^n / ({@code first} + n * {@code step})!. */
   private static DoubleDouble sumSeries(DoubleDouble x, int first, int step) {
-    DoubleDouble sum = of(0);
+    DoubleDouble sum = widen(0);
     for (int index = TERM_COUNT - step + first % step; index >= first; index -= step) {
       sum = sum.multiply(x).add(INVERSE_FACTORIALS[index]);
     }

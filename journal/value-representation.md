@@ -58,7 +58,7 @@ prefix over 29 MB (394-403 against 148-154; RE2/J has no DFA).
 
 `java.util.regex` backtracks, so `(a+)+b` takes exponential time, and it prefers the first
 alternative where POSIX prefers the longest. RE2/J is linear and has a longest-match mode. The price
-is that back references and lookaround are refused.
+is that back references and lookaround are refused. It was later replaced: see [postgres-results.md](postgres-results.md).
 
 ## Limits: a wrong guess
 

@@ -258,7 +258,10 @@ final class DateTimeParser {
     require(time != ABSENT || dateNumberCount > 0 || keywordDate != null);
     ZoneId namedZone = name.contains("/") ? TimeZones.parse(name) : TimeZones.find(name);
     require(namedZone != null);
-    if (isTimeOnly && dateNumberCount == 0 && TimeZones.isChangingAbbreviation(name)) {
+    if (namedZone != null
+        && isTimeOnly
+        && dateNumberCount == 0
+        && TimeZones.isChangingAbbreviation(name)) {
       namedZone =
           ZoneOffset.ofTotalSeconds(
               TimeZones.getOffsetSeconds(context.getTransactionTimestamp(), namedZone));

@@ -31,6 +31,7 @@ final class MoscowTime extends ZoneRulesProvider {
   }
 
   /** Adds the zone to the JDK's, which can be done only once. */
+  @SuppressWarnings("InvalidZoneId") // The provider makes the ID valid.
   static ZoneId registerZone() {
     registerProvider(new MoscowTime());
     return ZoneId.of(ID);

@@ -15,6 +15,9 @@ final class FailoverHistory {
   private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
   private final Set<Integer> failedCoordinatorIds = new HashSet<>();
 
+  /** A write does not clear this: it shows that some session is served, not that all are. */
+  private final Map<Integer, Long> failureMillisByCoordinator = new HashMap<>();
+
   private long lastWriteMillis;
 
   FailoverHistory(NodeContext node) {
@@ -26,6 +29,7 @@ final class FailoverHistory {
     failureMillisByNode.put(nodeId, node.nowMillis);
     if (wasCoordinator) {
       failedCoordinatorIds.add(nodeId);
+      failureMillisByCoordinator.put(nodeId, node.nowMillis);
     }
   }
 
@@ -40,8 +44,19 @@ final class FailoverHistory {
 
   boolean isSuspect(int nodeId) {
     Long failureMillis = failureMillisByNode.get(nodeId);
-    return failureMillis != null
-        && node.nowMillis - failureMillis < node.settings.getSuspicionMillis();
+    return failureMillis != null && isRecent(failureMillis);
+  }
+
+  /**
+   * Returns true if exactly one coordinator has just failed. After two, a third would exceed the
+   * fault model, and replacing it early could only start a series of elections.
+   */
+  boolean isFirstSuccession() {
+    return failureMillisByCoordinator.values().stream().filter(this::isRecent).count() == 1;
+  }
+
+  private boolean isRecent(long failureMillis) {
+    return node.nowMillis - failureMillis < node.settings.getSuspicionMillis();
   }
 
   /**

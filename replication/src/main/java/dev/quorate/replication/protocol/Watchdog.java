@@ -15,6 +15,7 @@ final class Watchdog {
   private final FollowerGroup followers;
   private final long openingLsn;
   private final long startMillis;
+  private final Probation probation;
   private final StallTimer shippingTimer = new StallTimer();
   private final StallTimer syncTimer = new StallTimer();
   private final StallTimer commitTimer = new StallTimer();
@@ -41,6 +42,7 @@ final class Watchdog {
     this.followers = followers;
     this.openingLsn = openingLsn;
     startMillis = node.nowMillis;
+    probation = new Probation(node);
   }
 
   /** This node's own pause counts: the followers have had the time to replace it. */
@@ -56,6 +58,7 @@ final class Watchdog {
   @Nullable String findStall(boolean ready, Backpressure backpressure) {
     long nowMillis = node.nowMillis;
     updateTimers(nowMillis, ready, backpressure);
+    probation.update(ready);
     // Clients have already waited for the election, so a new coordinator gets less time.
     boolean established = ready && node.log.getCommitLsn() > openingLsn;
     long electionTimeoutMillis = node.settings.electionTimeoutMillis();
@@ -63,16 +66,22 @@ final class Watchdog {
     resignationMillis = Long.MAX_VALUE;
 
     long shippingMillis = shippingTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    if (checkTimeout(shippingMillis, electionTimeoutMillis * (established ? 3 : 2) / 2)) {
+    if (checkTimeout(
+        shippingMillis, chooseTimeoutMillis(established, electionTimeoutMillis * 3 / 2))) {
       return "no majority received its events for " + shippingMillis + " ms";
     }
     long syncMillis = syncTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    if (checkTimeout(syncMillis, established ? stallTimeoutMillis / 2 : electionTimeoutMillis)) {
+    if (checkTimeout(syncMillis, chooseTimeoutMillis(established, stallTimeoutMillis / 2))) {
       return "no majority synced its events for " + syncMillis + " ms";
     }
     long applyMillis = getApplyStallMillis(nowMillis);
-    if (checkTimeout(applyMillis, ready ? stallTimeoutMillis : electionTimeoutMillis)) {
+    if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, stallTimeoutMillis))) {
       return "its disk or row store stalled for " + applyMillis + " ms";
+    }
+    // Not through checkTimeout, which would hold back the timestamp whenever a sync is pending.
+    long diskMillis = Math.min(applyMillis, node.log.getSyncWaitMillis(nowMillis));
+    if (diskMillis >= probation.chooseTimeoutMillis(electionTimeoutMillis / 2, Long.MAX_VALUE)) {
+      return "its disk stalled for " + diskMillis + " ms just after a failover";
     }
     if (!established && node.failover.isUrgent()) {
       long stallMillis = Math.max(Math.max(shippingMillis, syncMillis), ready ? 0 : applyMillis);
@@ -86,6 +95,13 @@ final class Watchdog {
     return checkTimeout(commitMillis, stallTimeoutMillis)
         ? "nothing committed for " + commitMillis + " ms"
         : null;
+  }
+
+  private long chooseTimeoutMillis(boolean isPastTakeover, long normalMillis) {
+    long takeoverMillis = node.settings.electionTimeoutMillis();
+    return isPastTakeover
+        ? probation.chooseTimeoutMillis(takeoverMillis, normalMillis)
+        : takeoverMillis;
   }
 
   /** Returns true if the stall has reached its timeout, and otherwise records when it will. */

@@ -1,0 +1,53 @@
+package dev.quorate.replication.protocol;
+
+/**
+ * Shortens the stall timeouts of a failed coordinator's successor for the start of its term. One
+ * commit does not end every session's wait: others still have to settle and rerun transactions, and
+ * a second full timeout would take them past the outage bound. See journal/stalled-successor.md.
+ */
+final class Probation {
+  private static final int DURATION_IN_ELECTION_TIMEOUTS = 3;
+
+  private final NodeContext node;
+  private final boolean isFirstSuccessor;
+  private boolean hasStarted;
+  private long endMillis;
+
+  /** The event whose commit is being timed, or 0. */
+  private long timedLsn;
+
+  private long timedSinceMillis;
+  private long commitLatencyMillis;
+
+  Probation(NodeContext node) {
+    this.node = node;
+    isFirstSuccessor = node.failover.isFirstSuccession();
+  }
+
+  void update(boolean ready) {
+    if (ready && isFirstSuccessor && !hasStarted) {
+      hasStarted = true;
+      endMillis =
+          node.nowMillis + DURATION_IN_ELECTION_TIMEOUTS * node.settings.electionTimeoutMillis();
+    }
+    ReplicatedLog log = node.log;
+    if (timedLsn != 0 && log.getCommitLsn() >= timedLsn) {
+      commitLatencyMillis = node.nowMillis - timedSinceMillis;
+      timedLsn = 0;
+    }
+    if (timedLsn == 0 && log.getWrittenLsn() > log.getCommitLsn()) {
+      timedLsn = log.getWrittenLsn();
+      timedSinceMillis = node.nowMillis;
+    }
+  }
+
+  /**
+   * Returns {@code normalMillis} outside the probation. Within it, the latency of a recent commit
+   * extends {@code shortMillis}, since no other node does better where every disk is slow.
+   */
+  long chooseTimeoutMillis(long shortMillis, long normalMillis) {
+    return node.nowMillis < endMillis
+        ? Math.min(shortMillis + commitLatencyMillis, normalMillis)
+        : normalMillis;
+  }
+}

@@ -22,6 +22,9 @@ public interface NodeContext {
 
   CoordinatorView getCoordinatorView();
 
+  /** Returns whether reads here wait for this node's disk, while a majority commits. */
+  boolean isDiskStalled();
+
   /** Returns the formats that this node may write and send. It reads one volatile field. */
   ClusterVersion getClusterVersion();
 

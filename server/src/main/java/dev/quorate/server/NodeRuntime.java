@@ -124,6 +124,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public boolean isDiskStalled() {
+    return replica.isDiskStalled();
+  }
+
+  @Override
   public ClusterVersion getClusterVersion() {
     return replica.getClusterVersion();
   }

@@ -109,6 +109,11 @@ public final class Router implements Routes {
     return isAvailable ? 0 : System.nanoTime() - unavailableSinceNanos;
   }
 
+  /** See {@link NodeContext#isDiskStalled}. */
+  public boolean isDiskStalled() {
+    return node.isDiskStalled();
+  }
+
   /** Throws 57P03 if the node knows no coordinator, and has had none for {@code timeout}. */
   public void checkOutage(Duration timeout) {
     if (getOutageNanos() > timeout.toNanos()

@@ -192,6 +192,11 @@ public final class LocalReplica {
     return driver.getTracker();
   }
 
+  /** See {@link DiskStallDetector}. */
+  public boolean isDiskStalled() {
+    return driver.isDiskStalled();
+  }
+
   /** Stops the replica because of a failure that another component found. */
   public void reportFailure(Throwable cause) {
     protocolThread.fail(cause);

@@ -58,6 +58,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private final SnapshotTransfers snapshots;
   private final LogHold logHold;
   private final CoordinatorTracker tracker = new CoordinatorTracker();
+  private final DiskStallDetector diskStallDetector = new DiskStallDetector();
   private final CommitWaiters commitWaiters = new CommitWaiters();
   private final Counter transactionCounter;
   private final Counter electionCounter;
@@ -124,6 +125,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return logHold;
   }
 
+  boolean isDiskStalled() {
+    return diskStallDetector.isStalled();
+  }
+
   CommitWaiters getCommitWaiters() {
     return commitWaiters;
   }
@@ -151,6 +156,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
         recoveredLsn = status.commitLsn();
       }
       wasRecovering = recovering;
+      diskStallDetector.update(status.durableLsn(), status.commitLsn(), nowNanos);
       tracker.updateView(
           status.term(),
           recovering ? Member.NO_NODE : status.coordinatorId(),

@@ -250,10 +250,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
   }
 
-  /** A node that is cut off falls silent, so that socket timeouts move its clients elsewhere. */
+  /** A node that is cut off or stalled falls silent, so socket timeouts move its clients. */
   @Override
   public boolean trySendKeepAlive() {
-    boolean isAvailable = router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS;
+    boolean isAvailable =
+        router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS && !router.isDiskStalled();
     if (isAvailable) {
       output.sendKeepAlive();
     }

@@ -121,6 +121,11 @@ final class TestNode implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public boolean isDiskStalled() {
+    return false;
+  }
+
+  @Override
   public CoordinatorView getCoordinatorView() {
     return view;
   }

@@ -5,10 +5,9 @@ import dev.quorate.cluster.faults.Attempt.Kind;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks that clients were served when they had to be, and only then. */
@@ -18,13 +17,10 @@ final class AvailabilityChecker {
   /** The documented 5 s, and 2 s to notice that the coordinator or its quorum is lost. */
   static final Duration MAX_WAIT_WITHOUT_QUORUM = Duration.ofSeconds(7);
 
-  private static final String FOREIGN_KEY_VIOLATION = "23503";
+  private static final String TRANSACTION_ROLLBACK_CLASS = "40";
 
   private final History history;
   private final Violations violations;
-
-  /** An interval in which one client had no write acknowledged. */
-  record Outage(int clientId, int nodeId, long startNanos, Duration duration) {}
 
   AvailabilityChecker(History history, Violations violations) {
     this.history = history;
@@ -33,14 +29,14 @@ final class AvailabilityChecker {
 
   void checkAvailability() {
     for (Round round : history.rounds) {
-      findLongestOutage(history, round)
+      Outage.findLongestByClient(history, round).stream()
           .filter(outage -> outage.duration().compareTo(MAX_OUTAGE) > 0)
-          .ifPresent(
-              outage -> violations.add(Promise.WRITE_AVAILABILITY, "%s in %s", outage, round));
+          .forEach(outage -> violations.add(Promise.WRITE_AVAILABILITY, "%s in %s", outage, round));
       if (round.isFailover() && round.fault().election == Fault.Election.FORBIDDEN) {
         violations.add(Promise.NO_NEEDLESS_ELECTION, "%s", round);
       }
     }
+    checkProbeAborts();
     for (Attempt attempt : history.attempts) {
       Failure failure = attempt.failure();
       if (failure != null && !isPermitted(attempt, failure.sqlState())) {
@@ -68,63 +64,79 @@ final class AvailabilityChecker {
     }
   }
 
-  /** Returns the longest outage of any one writer whose node is not faulty in the round. */
-  static Optional<Outage> findLongestOutage(History history, Round round) {
-    Map<Integer, Outage> outagesByClientId = new HashMap<>();
-    history.writerNodeIds.forEach((clientId, nodeId) -> {
-      if (!round.isFaulty(nodeId)) {
-        outagesByClientId.put(clientId, findLongestOutage(history, round, clientId, nodeId));
+  /** Only a failover may abort a probe on a healthy node, and each new term only once. */
+  private void checkProbeAborts() {
+    record Budget(int clientId, Round round) {}
+    Map<Budget, Integer> abortCounts = new HashMap<>();
+    for (Attempt attempt : history.attempts) {
+      Probe probe = history.probes.get(attempt.clientId());
+      Failure failure = attempt.failure();
+      if (probe == null
+          || failure == null
+          || !failure.sqlState().startsWith(TRANSACTION_ROLLBACK_CLASS)
+          || mayHaveUsedFaultyNode(attempt)) {
+        continue;
       }
-    });
-    return outagesByClientId.values().stream().max(Comparator.comparing(Outage::duration));
+      boolean isExplained =
+          failure.sqlState().equals(SqlStates.SERIALIZATION_FAILURE)
+              && findRounds(attempt.startNanos(), attempt.endNanos())
+                  .anyMatch(round ->
+                      abortCounts.merge(new Budget(attempt.clientId(), round), 1, Integer::sum)
+                          <= round.getUnplannedTermCount());
+      if (!isExplained) {
+        violations.add(Promise.NO_NEEDLESS_ABORT, "%s probe: %s", probe, attempt);
+      }
+    }
   }
 
-  private static Outage findLongestOutage(History history, Round round, int clientId, int nodeId) {
-    long[] acknowledgmentNanos =
-        history.attempts.stream()
-            .filter(attempt -> attempt.clientId() == clientId && attempt.isAcknowledgedWrite())
-            .mapToLong(Attempt::endNanos)
-            .filter(nanos -> nanos > round.startNanos() && nanos < round.endNanos())
-            .sorted()
-            .toArray();
-    long startNanos = round.startNanos();
-    Outage longest = new Outage(clientId, nodeId, startNanos, Duration.ZERO);
-    for (int index = 0; index <= acknowledgmentNanos.length; index++) {
-      long endNanos =
-          index < acknowledgmentNanos.length ? acknowledgmentNanos[index] : round.endNanos();
-      if (endNanos - startNanos > longest.duration().toNanos()) {
-        longest = new Outage(clientId, nodeId, startNanos, Duration.ofNanos(endNanos - startNanos));
-      }
-      startNanos = endNanos;
-    }
-    return longest;
+  /** The wrapper reports the loss of its node as 40001, and does not tell which node that was. */
+  private boolean mayHaveUsedFaultyNode(Attempt attempt) {
+    return findRounds(attempt.startNanos(), attempt.endNanos())
+        .anyMatch(round ->
+            attempt.nodeId() == Attempt.WRAPPER
+                ? !round.faultyNodeIds().isEmpty()
+                : round.isFaulty(attempt.nodeId()));
   }
 
   private boolean isPermitted(Attempt attempt, String sqlState) {
-    if (sqlState.equals("40001") || sqlState.equals("40P01")) {
+    if (history.expectedSqlStates.getOrDefault(attempt.clientId(), Set.of()).contains(sqlState)) {
+      return true;
+    }
+    boolean isDeadlock = sqlState.equals(SqlStates.DEADLOCK_DETECTED);
+    if (isDeadlock || sqlState.equals(SqlStates.SERIALIZATION_FAILURE)) {
       return attempt.kind() == Kind.READ_WRITE
           || (attempt.kind() == Kind.READ_COMMITTED
-              && (sqlState.equals("40P01") || overlapsUnplannedFailover(attempt)))
+              && (isDeadlock || overlapsUnplannedFailover(attempt)))
           || attempt.nodeId() == Attempt.WRAPPER
           || wasFaultySince(attempt, attempt.startNanos());
     }
-    if (sqlState.startsWith("08") || sqlState.equals("57P01") || sqlState.equals("57P03")) {
+    if (sqlState.equals(SqlStates.TRANSACTION_RESOLUTION_UNKNOWN) && sendsControlText(attempt)) {
+      return mayHaveUsedFaultyNode(attempt);
+    }
+    if (sqlState.startsWith("08")
+        || sqlState.equals(SqlStates.ADMIN_SHUTDOWN)
+        || sqlState.equals(SqlStates.CANNOT_CONNECT_NOW)) {
       // An idle client notices a closed session only at its next statement.
       return wasFaultySince(
           attempt,
           attempt.nodeId() == Attempt.WRAPPER ? attempt.startNanos() : attempt.sessionStartNanos());
     }
     return switch (sqlState) {
-      case OutcomeChecker.DUPLICATE_KEY -> attempt.idempotencyKey() != null;
-      case RecordingSession.QUERY_CANCELED -> history.timeoutClientIds.contains(attempt.clientId());
-      case FOREIGN_KEY_VIOLATION -> attempt.kind() == Kind.READ_COMMITTED;
+      case SqlStates.UNIQUE_VIOLATION -> attempt.idempotencyKey() != null;
+      case SqlStates.FOREIGN_KEY_VIOLATION -> attempt.kind() == Kind.READ_COMMITTED;
       default -> false;
     };
   }
 
+  /** The wrapper resolves no outcome for DDL, or for a COMMIT that is written as SQL text. */
+  private boolean sendsControlText(Attempt attempt) {
+    Probe probe = history.probes.get(attempt.clientId());
+    return attempt.nodeId() == Attempt.WRAPPER && (probe == Probe.DDL || probe == Probe.PIPELINED);
+  }
+
   private boolean overlapsUnplannedFailover(Attempt attempt) {
     return findRounds(attempt.startNanos(), attempt.endNanos())
-        .anyMatch(round -> round.isFailover() && !round.fault().isHandover());
+        .anyMatch(round -> round.getUnplannedTermCount() > 0);
   }
 
   private boolean wasFaultySince(Attempt attempt, long sinceNanos) {
@@ -133,7 +145,6 @@ final class AvailabilityChecker {
   }
 
   private Stream<Round> findRounds(long startNanos, long endNanos) {
-    return history.rounds.stream()
-        .filter(round -> round.startNanos() < endNanos && round.endNanos() > startNanos);
+    return history.rounds.stream().filter(round -> round.overlaps(startNanos, endNanos));
   }
 }

@@ -24,6 +24,13 @@ enum Fault {
   BLOCK_COORDINATOR_OUTPUT(Election.EXPECTED),
   STALL_COORDINATOR_DISK(Election.FORBIDDEN),
   STALL_FOLLOWER_DISKS(Election.FORBIDDEN),
+  /** Stalls the disk for 10 s. */
+  HANG_COORDINATOR_DISK(Election.EXPECTED),
+  HANG_FOLLOWER_DISKS(Election.FORBIDDEN),
+  /** Pauses the coordinator, and stalls its successor's disk for 10 s as it takes over. */
+  PAUSE_COORDINATOR_AND_HANG_SUCCESSOR_DISK(Election.EXPECTED),
+  /** Stalls the coordinator's disk, and then its successor's for 10 s as it takes over. */
+  HANG_COORDINATOR_AND_SUCCESSOR_DISKS(Election.EXPECTED),
   /** Stalls only the syncs of three nodes, so that a commit without them would be acknowledged. */
   STALL_THREE_SYNCS(Election.PERMITTED),
   FAIL_COORDINATOR_SYNC(Election.EXPECTED),

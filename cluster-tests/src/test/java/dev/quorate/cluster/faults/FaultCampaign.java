@@ -1,6 +1,6 @@
 package dev.quorate.cluster.faults;
 
-import dev.quorate.cluster.faults.Workload.ClientMix;
+import dev.quorate.cli.local.Launcher;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs every fault in seeded orders, each order on a new cluster, and prints a summary. */
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     subcommands = RemoteFaultRun.class)
 public final class FaultCampaign implements Callable<Integer> {
+  private static final int PORTS_PER_CLUSTER = 300;
+
   @Option(names = "--failovers", description = "Start runs until this many failovers are planned.")
   int targetFailoverCount = 200;
 
@@ -32,16 +35,24 @@ public final class FaultCampaign implements Callable<Integer> {
   long firstSeed = 1;
 
   @Option(names = "--clusters", description = "The number of runs at a time.")
-  int clusterCount = 3;
+  int clusterCount =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / Capacity.FULL_CORE_COUNT);
 
   @Option(names = "--faults", split = ",", description = "The faults of each run.")
   List<Fault> faults = List.of(Fault.values());
 
-  @Option(names = "--clients", description = "One of ${COMPLETION-CANDIDATES}.")
-  ClientMix mix = ClientMix.LISTS;
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
 
   @Option(names = "--output-directory", description = "Keeps the files of the runs that fail.")
   Path outputDirectory = Path.of("cluster-tests/target/faults");
+
+  @Option(
+      names = "--sql-port",
+      description = "The first port, with 300 for each cluster; 0 for any.")
+  int firstSqlPort;
+
+  @Option(names = "--server-home", description = "The built checkout or release to test.")
+  Path serverHomeDirectory = Launcher.getHomeDirectory();
 
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean helpRequested;
@@ -59,9 +70,14 @@ public final class FaultCampaign implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    System.setProperty("quorate.home", serverHomeDirectory.toString());
     try (ExecutorService threads = Executors.newFixedThreadPool(clusterCount)) {
-      Callable<Boolean> worker = this::executeRuns;
-      for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(clusterCount, worker))) {
+      List<Callable<Boolean>> workers = new ArrayList<>();
+      for (int index = 0; index < clusterCount; index++) {
+        int sqlPort = firstSqlPort == 0 ? 0 : firstSqlPort + index * PORTS_PER_CLUSTER;
+        workers.add(() -> executeRuns(sqlPort));
+      }
+      for (Future<Boolean> result : threads.invokeAll(workers)) {
         result.get();
       }
     }
@@ -69,14 +85,14 @@ public final class FaultCampaign implements Callable<Integer> {
     return summary.hasPassed() ? 0 : 1;
   }
 
-  private boolean executeRuns() throws IOException, InterruptedException {
+  private boolean executeRuns(int sqlPort) throws IOException, InterruptedException {
     while (planRun()) {
       long seed = firstSeed + startedRunCount.getAndIncrement();
       List<Fault> shuffledFaults = new ArrayList<>(faults);
       Collections.shuffle(shuffledFaults, new SplittableRandom(seed));
       Files.createDirectories(outputDirectory);
       Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
-      FaultRun run = FaultRun.execute(directory, seed, mix, shuffledFaults);
+      FaultRun run = FaultRun.execute(directory, sqlPort, seed, workloadOptions, shuffledFaults);
       addResult(seed, run);
       if (run.failure().isEmpty()) {
         DurableFiles.deleteRecursively(directory);

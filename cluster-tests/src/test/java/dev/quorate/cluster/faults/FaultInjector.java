@@ -8,6 +8,7 @@ import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,8 @@ import java.util.stream.Stream;
 final class FaultInjector {
   private static final int SHORT_FAULT_MILLIS = 2_000;
   private static final int LONG_FAULT_MILLIS = 4_000;
+  private static final int HANG_MILLIS = 10_000;
+  private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;
   private static final int HALT_EXIT_CODE = 70;
   private static final List<Duration> CLOCK_JUMPS =
       List.of(Duration.ofSeconds(2), Duration.ofHours(1), Duration.ofDays(30));
@@ -75,15 +79,21 @@ final class FaultInjector {
     Collections.shuffle(followerIds, random);
     Round round;
     try {
-      workload.waitForBatch(random.nextInt(1, Workload.BATCH_STATEMENT_COUNT + 1));
+      workload.waitForBatch(random.nextInt(1, ListTransactions.BATCH_STATEMENT_COUNT + 1));
       injectAndRepair(fault);
       cluster.waitUntilCaughtUp();
-      workload.waitForProgress(Set.of());
+      workload.waitForRecovery(faultyNodeIds);
     } finally {
       long endTerm = getHighestTerm();
       round =
           new Round(
-              fault, Set.copyOf(faultyNodeIds), startNanos, System.nanoTime(), startTerm, endTerm);
+              fault,
+              Set.copyOf(faultyNodeIds),
+              startNanos,
+              System.nanoTime(),
+              startTerm,
+              endTerm,
+              Math.round(ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage()));
       history.rounds.add(round);
     }
     return round;
@@ -122,8 +132,20 @@ final class FaultInjector {
         network.blockOneWay(coordinator, followerIds);
         holdPartition(coordinator, coordinator);
       }
-      case STALL_COORDINATOR_DISK -> stallDisks(coordinator);
-      case STALL_FOLLOWER_DISKS -> stallDisks(someFollowers);
+      case STALL_COORDINATOR_DISK -> stallDisks(coordinator, SHORT_FAULT_MILLIS);
+      case STALL_FOLLOWER_DISKS -> stallDisks(someFollowers, SHORT_FAULT_MILLIS);
+      case HANG_COORDINATOR_DISK -> stallDisks(coordinator, HANG_MILLIS);
+      case HANG_FOLLOWER_DISKS -> stallDisks(someFollowers, HANG_MILLIS);
+      case PAUSE_COORDINATOR_AND_HANG_SUCCESSOR_DISK -> {
+        fail(coordinatorId, false);
+        hangSuccessorDisk();
+        cluster.resume(coordinatorId);
+      }
+      case HANG_COORDINATOR_AND_SUCCESSOR_DISKS -> {
+        setDiskState(coordinator, DiskState.STALLED);
+        hangSuccessorDisk();
+        setDiskState(coordinator, DiskState.HEALTHY);
+      }
       case STALL_THREE_SYNCS -> stallThreeSyncs();
       case FAIL_COORDINATOR_SYNC -> failSync();
       case FILL_DISK -> fillDisk(coordinatorAndFollower.get(random.nextInt(2)));
@@ -196,21 +218,34 @@ final class FaultInjector {
     boolean killCoordinator = random.nextBoolean();
     boolean killSuccessor = random.nextBoolean();
     fail(coordinatorId, killCoordinator);
+    int successorId = waitForSuccessor(status -> !status.role().equals("follower"));
+    fail(successorId, killSuccessor);
+    waitForHealthyWriters();
+    repair(coordinatorId, killCoordinator);
+    repair(successorId, killSuccessor);
+  }
+
+  /** Returns the first follower that is in a later term and meets {@code condition}. */
+  private int waitForSuccessor(Predicate<NodeStatus> condition) {
     List<Integer> successorIds = new ArrayList<>();
     Timing.waitUntil(
-        "a follower stands for election",
+        "a follower stands for election or takes over",
         () -> {
           followerIds.stream()
               .flatMap(nodeId -> cluster.getStatus(nodeId).stream())
-              .filter(status -> status.term() > startTerm && !status.role().equals("follower"))
+              .filter(status -> status.term() > startTerm && condition.test(status))
               .findFirst()
               .ifPresent(status -> successorIds.add(status.nodeId()));
           return !successorIds.isEmpty();
         });
-    fail(successorIds.getFirst(), killSuccessor);
-    waitForHealthyWriters();
-    repair(coordinatorId, killCoordinator);
-    repair(successorIds.getFirst(), killSuccessor);
+    return successorIds.getFirst();
+  }
+
+  /** The stall begins in the takeover, or while the successor settles and reruns transactions. */
+  private void hangSuccessorDisk() throws IOException {
+    int successorId = waitForSuccessor(status -> status.role().equals("coordinator"));
+    sleepMillis(random.nextInt(1 + random.nextInt(MAX_SUCCESSOR_DELAY_MILLIS)));
+    stallDisks(List.of(successorId), HANG_MILLIS);
   }
 
   private void fail(int nodeId, boolean kill) throws IOException, InterruptedException {
@@ -259,9 +294,9 @@ final class FaultInjector {
     network.unblock(cluster.getNodeIds());
   }
 
-  private void stallDisks(List<Integer> nodeIds) throws IOException {
+  private void stallDisks(List<Integer> nodeIds, int millis) throws IOException {
     setDiskState(nodeIds, DiskState.STALLED);
-    sleepMillis(SHORT_FAULT_MILLIS);
+    sleepMillis(millis);
     setDiskState(nodeIds, DiskState.HEALTHY);
   }
 

@@ -45,7 +45,7 @@ record FaultLog(long epochNanos, LongUnaryOperator getTermAt) {
       long startTerm = getTermAt.applyAsLong(startNanos);
       long endTerm = getTermAt.applyAsLong(endNanos);
       history.rounds.add(
-          new Round(Fault.valueOf(name), nodeIds, startNanos, endNanos, startTerm, endTerm));
+          new Round(Fault.valueOf(name), nodeIds, startNanos, endNanos, startTerm, endTerm, -1));
     }
   }
 

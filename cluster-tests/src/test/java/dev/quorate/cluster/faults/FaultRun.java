@@ -2,19 +2,15 @@ package dev.quorate.cluster.faults;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.History.Round;
-import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The result of a list of faults on one new cluster.
@@ -30,12 +26,19 @@ record FaultRun(Path directory, History history, String failure) {
     void recordHistory(History history) throws IOException, InterruptedException, SQLException;
   }
 
-  /** The seed fixes the choices of faults and clients, but not the scheduling of processes. */
-  static FaultRun execute(Path directory, long seed, ClientMix mix, List<Fault> faults)
+  /**
+   * The seed fixes the choices of faults and clients, but not the scheduling of processes.
+   *
+   * @param sqlPort the SQL port of node 1, or 0 for free ports
+   */
+  static FaultRun execute(
+      Path directory, int sqlPort, long seed, WorkloadOptions options, List<Fault> faults)
       throws IOException, InterruptedException {
     return recordAndCheck(
         directory,
-        history -> recordHistory(directory, new SplittableRandom(seed), mix, faults, history));
+        history ->
+            recordHistory(
+                directory, sqlPort, new SplittableRandom(seed), options, faults, history));
   }
 
   static FaultRun recordAndCheck(Path directory, Recorder recorder)
@@ -56,16 +59,21 @@ record FaultRun(Path directory, History history, String failure) {
   }
 
   private static void recordHistory(
-      Path directory, SplittableRandom seeds, ClientMix mix, List<Fault> faults, History history)
+      Path directory,
+      int sqlPort,
+      SplittableRandom seeds,
+      WorkloadOptions options,
+      List<Fault> faults,
+      History history)
       throws IOException, InterruptedException, SQLException {
     FaultShim shim = new FaultShim(directory, NODE_COUNT);
     try (PeerNetwork network = new PeerNetwork();
-        LocalCluster cluster = startCluster(directory, network, shim)) {
+        LocalCluster cluster = startCluster(directory, sqlPort, network, shim)) {
       SqlAddresses addresses = SqlAddresses.of(cluster);
-      Workload workload = new Workload(addresses, history, seeds.split());
+      Workload workload = new Workload(addresses, history, seeds.split(), options.getCapacity());
       FaultInjector injector = new FaultInjector(cluster, network, shim, workload, history, seeds);
       try (workload) {
-        workload.start(mix);
+        workload.start(options.groups);
         for (Fault fault : faults) {
           logRound(directory, history, injector.runRound(fault));
         }
@@ -83,10 +91,12 @@ record FaultRun(Path directory, History history, String failure) {
    * A short log retention makes a wiped node need a snapshot. Nodes live for seconds, so the
    * optimizing compiler would use more CPU time than it saves.
    */
-  private static LocalCluster startCluster(Path directory, PeerNetwork network, FaultShim shim)
+  private static LocalCluster startCluster(
+      Path directory, int sqlPort, PeerNetwork network, FaultShim shim)
       throws IOException, InterruptedException {
     return LocalCluster.builder(directory)
         .nodeCount(NODE_COUNT)
+        .sqlPort(sqlPort)
         .memory("512m")
         .peerRouter(network)
         .nodeEnvironment(shim::getEnvironment)
@@ -95,15 +105,15 @@ record FaultRun(Path directory, History history, String failure) {
         .start();
   }
 
-  /** Relates the history's times to those of the nodes' logs, and notes the machine's load. */
+  /** Relates the history's times to those of the nodes' logs. */
   static void logRound(Path directory, History history, Round round) throws IOException {
     String line =
-        "%s %s outage=%s load_average=%.0f"
+        "%s %s outages=%s transactions_per_second=%d"
             .formatted(
                 Instant.now().minusNanos(System.nanoTime() - round.startNanos()),
                 round,
-                AvailabilityChecker.findLongestOutage(history, round).orElse(null),
-                ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
+                Outage.findLongest(history, round),
+                getTransactionRate(history, round));
     Files.write(
         directory.resolve("rounds.log"),
         List.of(line),
@@ -111,17 +121,17 @@ record FaultRun(Path directory, History history, String failure) {
         StandardOpenOption.APPEND);
   }
 
-  long getFailoverCount() {
-    return history.rounds.stream().filter(Round::isFailover).count();
+  /** Returns the acknowledged transactions a second, over the round and its outage. */
+  static long getTransactionRate(History history, Round round) {
+    long transactionCount =
+        history.attempts.stream()
+            .filter(attempt -> attempt.result() == Attempt.Result.ACKNOWLEDGED)
+            .filter(attempt -> round.overlaps(attempt.endNanos(), attempt.endNanos()))
+            .count();
+    return TimeUnit.SECONDS.toNanos(transactionCount) / (round.endNanos() - round.startNanos());
   }
 
-  /** Returns the longest write outage of each round that had at most two faulty nodes. */
-  Map<Round, Duration> getOutages() {
-    Map<Round, Duration> outages = new HashMap<>();
-    for (Round round : history.rounds) {
-      AvailabilityChecker.findLongestOutage(history, round)
-          .ifPresent(outage -> outages.put(round, outage.duration()));
-    }
-    return outages;
+  long getFailoverCount() {
+    return history.rounds.stream().filter(Round::isFailover).count();
   }
 }

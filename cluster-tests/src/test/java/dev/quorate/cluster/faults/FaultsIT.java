@@ -3,7 +3,6 @@ package dev.quorate.cluster.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cluster.faults.History.Round;
-import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ class FaultsIT {
   @Test
   void keepsPromisesThroughCrashesPausesAndPartitions() throws Exception {
     assertPromisesKept(
-        ClientMix.LISTS,
         Fault.KILL_COORDINATOR_AND_FOLLOWER,
         Fault.PAUSE_FOLLOWERS,
         Fault.PAUSE_COORDINATOR,
@@ -34,7 +32,6 @@ class FaultsIT {
   @Test
   void keepsPromisesThroughDiskAndClockFaults() throws Exception {
     assertPromisesKept(
-        ClientMix.LISTS,
         Fault.STALL_COORDINATOR_DISK,
         Fault.STALL_THREE_SYNCS,
         Fault.JUMP_CLOCKS,
@@ -46,15 +43,19 @@ class FaultsIT {
   }
 
   @Test
-  void keepsPromisesOfOtherFeaturesThroughFailoversAndHandovers() throws Exception {
+  void keepsPromisesThroughHandoversAndAStalledSuccessor() throws Exception {
     assertPromisesKept(
-        ClientMix.FEATURES, Fault.PAUSE_COORDINATOR, Fault.SWITCH_OVER, Fault.KILL_COORDINATOR);
+        Fault.PAUSE_COORDINATOR_AND_HANG_SUCCESSOR_DISK, Fault.SWITCH_OVER, Fault.KILL_COORDINATOR);
   }
 
-  private void assertPromisesKept(ClientMix mix, Fault... faults) throws Exception {
-    FaultRun run = FaultRun.execute(directory, SEED, mix, List.of(faults));
+  private void assertPromisesKept(Fault... faults) throws Exception {
+    WorkloadOptions options = new WorkloadOptions();
+    options.coreCount = Capacity.getSharedCoreCount();
+    FaultRun run = FaultRun.execute(directory, 0, SEED, options, List.of(faults));
 
-    assertThat(run.failure()).as("the run in %s", directory).isEmpty();
+    assertThat(run.failure())
+        .as("the run for %d cores in %s", options.coreCount, directory)
+        .isEmpty();
     assertThat(run.history().rounds)
         .filteredOn(round -> round.fault().election == Fault.Election.EXPECTED)
         .allMatch(Round::isFailover);

@@ -28,11 +28,16 @@ final class History {
   /** Every result of {@code nextval} that reached a client, in aborted transactions too. */
   final Collection<Long> sequenceValues = new ConcurrentLinkedQueue<>();
 
-  /** The IDs of the clients that set {@code statement_timeout}. */
-  final Set<Integer> timeoutClientIds = ConcurrentHashMap.newKeySet();
+  final Collection<Revelation> revelations = new ConcurrentLinkedQueue<>();
 
-  /** The node ID, by client ID, of each client that writes many times a second. */
+  /** By client ID, the errors that a client's own statements or settings can cause. */
+  final Map<Integer, Set<String>> expectedSqlStates = new ConcurrentHashMap<>();
+
+  /** The node ID, by client ID, of each client whose outages are measured. */
   final Map<Integer, Integer> writerNodeIds = new ConcurrentSkipListMap<>();
+
+  /** By client ID, those of {@link #writerNodeIds} that have no conflicts. */
+  final Map<Integer, Probe> probes = new ConcurrentHashMap<>();
 
   /** By node ID, every list as that node returned it after the last fault and the last write. */
   final Map<Integer, Map<Long, List<Long>>> finalStates = new ConcurrentSkipListMap<>();
@@ -50,14 +55,31 @@ final class History {
       String expected,
       @Nullable String actual) {}
 
-  /** One fault, from its injection until every node and client had recovered from it. */
+  /** A reply that is correct only if {@code append} has committed. */
+  record Revelation(
+      int nodeId, long endNanos, RevealingStatement statement, Attempt.Append append) {}
+
+  /**
+   * One fault, from its injection until every node and client had recovered from it.
+   *
+   * @param loadAverage of the machine at the end of the round, or -1 if it is unknown
+   */
   record Round(
       Fault fault,
       Set<Integer> faultyNodeIds,
       long startNanos,
       long endNanos,
       long startTerm,
-      long endTerm) {
+      long endTerm,
+      long loadAverage) {
+    boolean overlaps(long otherStartNanos, long otherEndNanos) {
+      return startNanos < otherEndNanos && endNanos > otherStartNanos;
+    }
+
+    /** Returns the number of new terms that no switchover or SIGTERM explains. */
+    long getUnplannedTermCount() {
+      return fault.isHandover() ? 0 : endTerm - startTerm;
+    }
 
     boolean isFailover() {
       return endTerm > startTerm;
@@ -86,6 +108,7 @@ final class History {
                 outcomeQueries,
                 idempotencyQueries,
                 valueChecks,
+                revelations,
                 finalStates.entrySet())
             .flatMap(records -> records.stream().map(Object::toString))
             .toList());

@@ -3,45 +3,19 @@ package dev.quorate.cluster.faults;
 import static dev.quorate.cluster.faults.Attempt.Result.ABORTED;
 import static dev.quorate.cluster.faults.Attempt.Result.ACKNOWLEDGED;
 import static dev.quorate.cluster.faults.Attempt.Result.UNKNOWN;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cluster.faults.Attempt.Append;
-import dev.quorate.cluster.faults.Attempt.Failure;
 import dev.quorate.cluster.faults.Attempt.Kind;
-import dev.quorate.cluster.faults.Attempt.Operation;
-import dev.quorate.cluster.faults.Attempt.Read;
-import dev.quorate.cluster.faults.Attempt.Result;
 import dev.quorate.cluster.faults.History.QuorumLoss;
-import dev.quorate.cluster.faults.History.Round;
 import dev.quorate.cluster.faults.History.StatusQuery;
 import dev.quorate.cluster.faults.History.ValueCheck;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Shows that each check can fail. Times are in seconds, and the client is on node 1. */
-class HistoryCheckerTest {
-  private static final long X = 1;
-  private static final long Y = 2;
-  private static final long BATCH = -1;
-  private static final String ID = "77";
-  private static final String KEY = "key-1";
-
-  private final History history = new History();
-  private final Map<Long, List<Long>> finalState = new HashMap<>();
-
-  @BeforeEach
-  void addFinalState() {
-    history.finalStates.put(1, finalState);
-  }
-
+/** Shows that each check of data and outcomes can fail. */
+class HistoryCheckerTest extends HistoryFixture {
   @Test
   void acceptsConcurrentUnknownAndAbortedTransactions() {
     add(0, 2, ACKNOWLEDGED, append(X, 1), read(X, 1), append(Y, 2));
@@ -244,60 +218,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void findsACommitWithoutAQuorum() {
-    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(-1), toNanos(2), false));
-    addCommit(ACKNOWLEDGED, null, null, 1);
-    assertBroken(Promise.QUORUM);
-  }
-
-  @Test
-  void findsAReadWithoutAQuorum() {
-    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(-1), toNanos(2), true));
-    add(0, 1, ACKNOWLEDGED, read(X));
-    assertBroken(Promise.QUORUM);
-  }
-
-  @Test
-  void findsAnOutageOverThreeSecondsOnAHealthyNode() {
-    history.writerNodeIds.put(0, 1);
-    addCommit(ACKNOWLEDGED, null, null, 1);
-    addRound(Fault.KILL_COORDINATOR, Set.of(2), 4);
-    addRound(Fault.KILL_COORDINATOR, Set.of(1), 5);
-    addRound(Fault.KILL_COORDINATOR, Set.of(2, 3, 4), 5);
-    assertBroken();
-    addRound(Fault.KILL_COORDINATOR, Set.of(2, 3), 5);
-    assertBroken(Promise.WRITE_AVAILABILITY);
-  }
-
-  @Test
-  void findsAnElectionAfterADiskStall() {
-    addRound(Fault.STALL_COORDINATOR_DISK, Set.of(2), 2);
-    assertBroken(Promise.NO_NEEDLESS_ELECTION);
-  }
-
-  @Test
-  void findsALostSessionOnAHealthyNode() {
-    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
-    addAttempt(0, 1, Kind.READ_WRITE, UNKNOWN, "08006", null, null);
-    assertBroken(Promise.SESSION_SURVIVAL);
-    addRound(Fault.KILL_COORDINATOR, Set.of(1), 2);
-    assertBroken();
-  }
-
-  @Test
-  void findsAnAbortedReadOnlyTransaction() {
-    addAttempt(0, 1, Kind.READ_ONLY, ABORTED, "40001", null, null);
-    assertBroken(Promise.SESSION_SURVIVAL);
-  }
-
-  @Test
-  void findsAnInternalErrorEvenOnAFaultyNode() {
-    addRound(Fault.KILL_COORDINATOR, Set.of(1), 2);
-    addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "XX000", null, null);
-    assertBroken(Promise.SESSION_SURVIVAL);
-  }
-
-  @Test
   void findsAnUnexpectedValue() {
     history.valueChecks.add(new ValueCheck(Promise.ATOMIC_DDL, 1, 0, "", "0", "0"));
     assertBroken();
@@ -313,113 +233,25 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void findsAnUnboundedWaitWithoutAQuorum() {
-    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(2), toNanos(10), true));
-    add(0, 8, ABORTED);
+  void findsAReplyThatRevealedALostCommit() {
+    add(0, 3, ABORTED, append(X, 1));
+    addRevelation(2, append(X, 1));
+    assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
+  }
+
+  @Test
+  void findsAReplyThatRevealedACommitBeforeItCouldBeDurable() {
+    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(0), toNanos(3), false));
+    add(1, 5, ACKNOWLEDGED, append(X, 1));
+    setFinalList(X, 1);
+    addRevelation(4, append(X, 1));
     assertBroken();
-    add(0, 11, ACKNOWLEDGED, read(X));
-    assertBroken(Promise.BOUNDED_WAIT);
+    addRevelation(2, append(X, 1));
+    assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
   }
 
-  @Test
-  void findsATransactionThatASwitchoverAborted() {
-    addRound(Fault.SWITCH_OVER, Set.of(), 2);
-    addAttempt(0, 1, Kind.READ_COMMITTED, ABORTED, "40001", null, null);
-    assertBroken(Promise.SESSION_SURVIVAL);
-    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
-    assertBroken();
-  }
-
-  @Test
-  void findsACancellationWithoutATimeout() {
-    addAttempt(0, 1, Kind.AUTOCOMMIT, ABORTED, "57014", null, null);
-    assertBroken(Promise.SESSION_SURVIVAL);
-    history.timeoutClientIds.add(0);
-    assertBroken();
-  }
-
-  @Test
-  void checksTheFaultsOfAFaultLog() {
-    add(1, 2, ACKNOWLEDGED, read(X));
-    new FaultLog(toNanos(-100), nanos -> nanos < toNanos(1) ? 1 : 2)
-        .addLines(List.of("100000 103000 QUORUM_LOSS 1 2", "100000 103000 JUMP_CLOCKS"), history);
-    assertBroken(Promise.QUORUM, Promise.NO_NEEDLESS_ELECTION);
-  }
-
-  @Test
-  void rejectsAFaultLogThatIsMalformedOrMissesTheRecording() {
-    add(1, 2, ACKNOWLEDGED, read(X));
-    FaultLog log = new FaultLog(0, _ -> 1);
-    assertThatThrownBy(() -> log.addLines(List.of("0 KILL_ALL"), history))
-        .hasMessageContaining("is not START END NAME");
-    assertThatThrownBy(() -> log.addLines(List.of("5000 6000 KILL_ALL"), history))
-        .hasMessageContaining("no client ran");
-  }
-
-  private void assertBroken(Promise... expected) {
-    Violations violations = HistoryChecker.findViolations(history);
-    assertThat(violations.getBrokenPromises())
-        .as("%s", violations)
-        .containsExactlyInAnyOrder(expected);
-  }
-
-  private void add(int start, int end, Result result, Operation... operations) {
-    addAttempt(start, end, Kind.READ_WRITE, result, null, null, null, operations);
-  }
-
-  /** Adds a transaction from 0 to 1 s whose write is in the final state. */
-  private void addCommit(Result result, @Nullable String id, @Nullable String key, long element) {
-    addAttempt(0, 1, Kind.READ_WRITE, result, null, id, key, append(element, element));
-    setFinalList(element, element);
-  }
-
-  private void addAttempt(
-      int start,
-      int end,
-      Kind kind,
-      Result result,
-      @Nullable String sqlState,
-      @Nullable String id,
-      @Nullable String key,
-      Operation... operations) {
-    Failure failure = sqlState == null ? null : new Failure(sqlState, "");
-    history.attempts.add(
-        new Attempt(
-            0,
-            1,
-            kind,
-            0,
-            toNanos(start),
-            toNanos(end),
-            result,
-            failure,
-            List.of(operations),
-            id,
-            key));
-  }
-
-  private void addOutcome(int start, @Nullable String answer) {
-    history.outcomeQueries.add(new StatusQuery(1, ID, toNanos(start), toNanos(start + 1), answer));
-  }
-
-  /** Adds a round from 0 to {@code end} that changes the term. */
-  private void addRound(Fault fault, Set<Integer> faultyNodeIds, int end) {
-    history.rounds.add(new Round(fault, faultyNodeIds, 0, toNanos(end), 1, 2));
-  }
-
-  private void setFinalList(long key, long... elements) {
-    finalState.put(key, read(key, elements).elements());
-  }
-
-  private static Append append(long key, long element) {
-    return new Append(key, element);
-  }
-
-  private static Read read(long key, long... elements) {
-    return new Read(key, Arrays.stream(elements).boxed().toList());
-  }
-
-  private static long toNanos(int seconds) {
-    return TimeUnit.SECONDS.toNanos(seconds);
+  private void addRevelation(int end, Append append) {
+    history.revelations.add(
+        new History.Revelation(1, toNanos(end), RevealingStatement.RETURNING, append));
   }
 }

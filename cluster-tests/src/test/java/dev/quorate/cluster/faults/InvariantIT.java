@@ -3,8 +3,10 @@ package dev.quorate.cluster.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.faults.Attempt.Append;
 import dev.quorate.cluster.faults.Attempt.Kind;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,12 +23,38 @@ class InvariantIT {
                 Kind.READ_WRITE,
                 () -> {
                   session.execute(InvariantTransactions.SCHEMA);
+                  session.execute(ShipmentTransactions.SCHEMA);
                   assertThat(session.queryLong(invariant.query)).as("%s", invariant).isZero();
                   session.execute(getBreakingSql(invariant));
                   assertThat(session.queryLong(invariant.query)).as("%s", invariant).isNotZero();
                   session.requestRollback();
                 });
         assertThat(attempt.failure()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void eachStatementRevealsOnlyAnElementThatIsPresent(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(directory).nodeCount(1).start();
+        RecordingSession session =
+            new RecordingSession(new History(), 0, 1, cluster.getJdbcUrl(1))) {
+      Append present = new Append(1, 11);
+      for (RevealingStatement statement : RevealingStatement.values()) {
+        for (Append append : List.of(present, new Append(1, 1), new Append(2, 11))) {
+          Attempt attempt =
+              session.runTransaction(
+                  Kind.READ_WRITE,
+                  () -> {
+                    session.execute(RecordingSession.SCHEMA);
+                    session.append(present);
+                    assertThat(statement.revealsAppend(session, append))
+                        .as("%s of %s", statement, append)
+                        .isEqualTo(append.equals(present));
+                    session.requestRollback();
+                  });
+          assertThat(attempt.failure()).isNull();
+        }
       }
     }
   }
@@ -45,6 +73,13 @@ class InvariantIT {
       case SECONDARY_INDEX ->
           "DROP TABLE wallet; CREATE VIEW wallet AS"
               + " SELECT (random() * 9)::int AS balance FROM generate_series(1, 100)";
+      case STOCK_TOTAL -> "UPDATE depot SET stock = stock + 1 WHERE id = 0";
+      case STOCK_CHECK ->
+          "ALTER TABLE depot DROP CONSTRAINT depot_stock_check; UPDATE depot SET stock = -1";
+      case SHIPMENT_CODE ->
+          "ALTER TABLE shipment DROP CONSTRAINT shipment_code_key;"
+              + " INSERT INTO shipment (code) VALUES (1), (1)";
+      case SHIPMENT_LABEL -> "INSERT INTO shipment (code) VALUES (1)";
       case REPLACED_TABLE -> "UPDATE replaced_version SET version = 1, row_count = 1";
     };
   }

@@ -39,6 +39,7 @@ final class ListChecker {
       attempt.getAppends().forEach(append -> writers.put(append, attempt));
     }
     checkFinalStates();
+    history.revelations.forEach(this::checkRevelation);
     List<Observation> observations = new ArrayList<>();
     for (Attempt attempt : history.attempts) {
       checkWrites(attempt);
@@ -82,6 +83,24 @@ final class ListChecker {
     } else if (writer == null || writer.result() == Result.ABORTED) {
       Object origin = Objects.requireNonNullElse(writer, "a rolled back savepoint");
       violations.add(Promise.NO_ABORTED_WRITE, "%s of %s is in %s", append, origin, observer);
+    }
+  }
+
+  /**
+   * The server may repeat a transaction whose commit was lost, so the final state alone would miss
+   * a reply that came before any commit could be durable.
+   */
+  private void checkRevelation(History.Revelation revelation) {
+    Attempt writer = writers.get(revelation.append());
+    boolean precedesDurability =
+        writer != null
+            && history.quorumLosses.stream()
+                .anyMatch(loss ->
+                    loss.nodeIds().contains(writer.nodeId())
+                        && writer.startNanos() > loss.startNanos()
+                        && revelation.endNanos() < loss.endNanos());
+    if (precedesDurability || !finalIndexes.containsKey(revelation.append())) {
+      violations.add(Promise.NO_REVEALED_LOST_COMMIT, "%s of %s", revelation, writer);
     }
   }
 

@@ -19,7 +19,6 @@ final class OutcomeChecker {
   static final String ABORTED = "aborted";
   static final String IN_PROGRESS = "in progress";
   static final String NOT_COMMITTED = "not committed";
-  static final String DUPLICATE_KEY = "23505";
 
   private final History history;
   private final Predicate<Attempt> isCommitted;
@@ -59,7 +58,7 @@ final class OutcomeChecker {
     }
     for (Attempt attempt : attempts) {
       if (attempt.failure() != null
-          && attempt.failure().sqlState().equals(DUPLICATE_KEY)
+          && attempt.failure().sqlState().equals(SqlStates.UNIQUE_VIOLATION)
           && commits.stream().noneMatch(commit -> commit.startNanos() < attempt.endNanos())) {
         violations.add(Promise.IDEMPOTENCY, "key %s had not committed: %s", key, attempt);
       }

@@ -10,6 +10,8 @@ enum Promise {
   ATOMICITY,
   /** A transaction that was rolled back or refused, as with 40001, leaves nothing. */
   NO_ABORTED_WRITE,
+  /** No reply, even of a transaction that later aborts, depends on a commit that is not durable. */
+  NO_REVEALED_LOST_COMMIT,
   /** No statement, autocommit included, takes effect twice. */
   EXACTLY_ONCE,
   /** A read is a prefix of the final list, followed by the reader's own appends. */
@@ -38,8 +40,10 @@ enum Promise {
   BOUNDED_WAIT,
   /** With at most two faulty nodes, no client of another node or of the wrapper waits over 3 s. */
   WRITE_AVAILABILITY,
+  /** A transaction with no conflict gets 40001 only once for each unplanned change of term. */
+  NO_NEEDLESS_ABORT,
   /** A session on a healthy node stays open and gets only the documented errors. */
   SESSION_SURVIVAL,
-  /** A disk stall, a clock jump or a follower's failure causes no election. */
+  /** A disk stall of 2 s, a clock jump or a follower's failure causes no election. */
   NO_NEEDLESS_ELECTION
 }

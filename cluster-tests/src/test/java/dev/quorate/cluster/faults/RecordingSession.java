@@ -32,17 +32,17 @@ import org.postgresql.copy.CopyIn;
  */
 final class RecordingSession implements AutoCloseable {
   static final int BATCH_ROW_COUNT = 5_000;
-  static final String QUERY_CANCELED = "57014";
   static final String SCHEMA =
       """
-      CREATE TABLE list (id bigint PRIMARY KEY, elements text NOT NULL);
+      CREATE TABLE list (
+        id bigint PRIMARY KEY, elements text NOT NULL, witness int CHECK (witness > 0));
       CREATE TABLE batch_row (
         batch_id bigint, row_index int, element bigint NOT NULL, PRIMARY KEY (batch_id, row_index))
       """;
 
+  private static final String INSERT = "INSERT INTO list VALUES (?, ?)";
   private static final String APPEND =
-      "INSERT INTO list VALUES (?, ?)"
-          + " ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements";
+      INSERT + " ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements";
   private static final String BATCH_LIST =
       "CASE count(*) WHEN 0 THEN '' WHEN %d THEN max(element)::text ELSE '%d' END"
           .formatted(BATCH_ROW_COUNT, History.PARTIAL_BATCH);
@@ -53,7 +53,12 @@ final class RecordingSession implements AutoCloseable {
 
   /** The errors that promise that nothing committed. */
   private static final Set<String> ABORT_STATES =
-      Set.of("40001", "40P01", "57P03", QUERY_CANCELED, OutcomeChecker.DUPLICATE_KEY);
+      Set.of(
+          SqlStates.SERIALIZATION_FAILURE,
+          SqlStates.DEADLOCK_DETECTED,
+          SqlStates.CANNOT_CONNECT_NOW,
+          SqlStates.QUERY_CANCELED,
+          SqlStates.UNIQUE_VIOLATION);
 
   private static final int RECONNECT_DELAY_MILLIS = 50;
 
@@ -173,6 +178,15 @@ final class RecordingSession implements AutoCloseable {
     sendAppend(APPEND, append);
   }
 
+  /** Appends with a plain UPDATE, unless the list has no row yet. */
+  void appendByUpdate(Append append) throws SQLException {
+    operations.add(append);
+    String update = "UPDATE list SET elements = elements || ? WHERE id = ?";
+    if (executeUpdate(update, append.element() + ",", append.key()) == 0) {
+      sendAppend(APPEND, append);
+    }
+  }
+
   void appendAndRead(Append append) throws SQLException {
     operations.add(append);
     String elements = sendAppend(APPEND + " RETURNING elements", append);
@@ -185,8 +199,21 @@ final class RecordingSession implements AutoCloseable {
 
   /** Sends all the appends before one Sync. */
   void appendInPipeline(List<Append> appends) throws SQLException {
+    sendPipeline(APPEND, appends);
+  }
+
+  /** Creates lists with plain INSERTs before one Sync, and optionally commits before it too. */
+  void insertInPipeline(List<Append> appends, boolean commits) throws SQLException {
+    if (commits) {
+      sendPipelineAndCommit(INSERT, appends);
+    } else {
+      sendPipeline(INSERT, appends);
+    }
+  }
+
+  private void sendPipeline(String sql, List<Append> appends) throws SQLException {
     operations.addAll(appends);
-    try (PreparedStatement statement = getConnection().prepareStatement(APPEND)) {
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
       for (Append append : appends) {
         statement.setLong(1, append.key());
         statement.setString(2, append.element() + ",");
@@ -199,10 +226,14 @@ final class RecordingSession implements AutoCloseable {
   /** Sends COMMIT before the same Sync. With a known ID, a follower forwards all of it at once. */
   void appendAndCommitInPipeline(List<Append> appends) throws SQLException {
     readTransactionId();
+    sendPipelineAndCommit(APPEND, appends);
+  }
+
+  private void sendPipelineAndCommit(String sql, List<Append> appends) throws SQLException {
     operations.addAll(appends);
     result = Result.UNKNOWN;
     execute(
-        (APPEND + ";").repeat(appends.size()) + "COMMIT",
+        (sql + ";").repeat(appends.size()) + "COMMIT",
         appends.stream()
             .flatMap(append -> Stream.of(append.key(), append.element() + ","))
             .toArray());
@@ -210,8 +241,12 @@ final class RecordingSession implements AutoCloseable {
 
   /** Appends an element and rolls it back. It is not recorded, so any read of it is a violation. */
   void appendAndRollBack(Append append) throws SQLException {
+    runAndRollBack(() -> sendAppend(APPEND, append));
+  }
+
+  void runAndRollBack(Statements statements) throws SQLException {
     Savepoint savepoint = getConnection().setSavepoint();
-    sendAppend(APPEND, append);
+    statements.run();
     getConnection().rollback(savepoint);
   }
 
@@ -229,10 +264,18 @@ final class RecordingSession implements AutoCloseable {
   }
 
   void read(long key) throws SQLException {
-    String sql =
+    readList(
+        key,
         key < 0
             ? "SELECT " + BATCH_LIST + " FROM batch_row WHERE batch_id = ?"
-            : "SELECT elements FROM list WHERE id = ?";
+            : "SELECT elements FROM list WHERE id = ?");
+  }
+
+  void readForUpdate(long key) throws SQLException {
+    readList(key, "SELECT elements FROM list WHERE id = ? FOR UPDATE");
+  }
+
+  private void readList(long key, String sql) throws SQLException {
     operations.add(new Read(key, parseList(Objects.requireNonNullElse(execute(sql, key), ""))));
   }
 
@@ -271,7 +314,11 @@ final class RecordingSession implements AutoCloseable {
   }
 
   long readSequenceValue() throws SQLException {
-    long value = queryLong("SELECT nextval('row_id')");
+    return querySequenceValue("SELECT nextval('row_id')");
+  }
+
+  long querySequenceValue(String sql, Object... parameters) throws SQLException {
+    long value = queryLong(sql, parameters);
     history.sequenceValues.add(value);
     return value;
   }
@@ -297,9 +344,7 @@ final class RecordingSession implements AutoCloseable {
   /** Runs a statement and returns the first value of its result, if there is one. */
   @Nullable String execute(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
+      bindParameters(statement, parameters);
       if (!statement.execute()) {
         return null;
       }
@@ -307,6 +352,29 @@ final class RecordingSession implements AutoCloseable {
         return rows.next() ? rows.getString(1) : null;
       }
     }
+  }
+
+  /** Runs a statement that returns no rows, and returns its row count. */
+  int executeUpdate(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      return statement.executeUpdate();
+    }
+  }
+
+  private static void bindParameters(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
+
+  int getClientId() {
+    return clientId;
+  }
+
+  int getNodeId() {
+    return nodeId;
   }
 
   boolean isConnected() {

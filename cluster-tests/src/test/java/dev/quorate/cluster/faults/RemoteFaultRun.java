@@ -3,7 +3,6 @@ package dev.quorate.cluster.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.cli.local.StatusClient;
-import dev.quorate.cluster.faults.Workload.ClientMix;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Records and checks a history on a running cluster, whose faults another program injects. */
@@ -50,8 +50,7 @@ final class RemoteFaultRun implements Callable<Integer> {
   @Option(names = "--seed", description = "The seed of the clients.")
   long seed = 1;
 
-  @Option(names = "--clients", description = "One of ${COMPLETION-CANDIDATES}.")
-  ClientMix mix = ClientMix.LISTS;
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
 
   @Option(names = "--output-directory", description = "Receives rounds.log and history.log.")
   Path outputDirectory = Path.of("cluster-tests/target/faults/remote");
@@ -77,13 +76,15 @@ final class RemoteFaultRun implements Callable<Integer> {
             sqlAddresses, "user=quorate&password=" + URLEncoder.encode(password, UTF_8));
     long epochNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     try (ScheduledExecutorService pollers = Executors.newScheduledThreadPool(httpAddresses.size());
-        Workload workload = new Workload(addresses, history, new SplittableRandom(seed))) {
+        Workload workload =
+            new Workload(
+                addresses, history, new SplittableRandom(seed), workloadOptions.getCapacity())) {
       for (String address : httpAddresses) {
         var _ =
             pollers.scheduleWithFixedDelay(
                 () -> pollTerm(address), 0, TERM_POLL_MILLIS, TimeUnit.MILLISECONDS);
       }
-      workload.start(mix);
+      workload.start(workloadOptions.groups);
       System.out.println("The clients are running.");
       Thread.sleep(Duration.ofSeconds(durationSeconds));
       workload.waitForProgress(Set.of());

@@ -1,66 +1,48 @@
 package dev.quorate.cluster.faults;
 
-import dev.quorate.cluster.faults.Attempt.Append;
-import dev.quorate.cluster.faults.Attempt.Kind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Rate-limited clients on every node. Most append to and read a few contended lists. */
+/** Starts, paces and stops the clients of each {@link ClientGroup}, and one batch client. */
 final class Workload implements AutoCloseable {
-  static final int BATCH_STATEMENT_COUNT = 5;
-
   private static final int WRITERS_PER_NODE = 2;
   private static final int IDLE_READERS_PER_NODE = 3;
+  private static final int REVEALERS_PER_NODE = 3;
   private static final int WRAPPER_WRITER_COUNT = 5;
+  private static final int CONTENDED_KEY_COUNT = 12;
+  private static final int LOAD_KEY_COUNT = 400;
+  private static final int TRANSACTION_RATE_PER_LOAD_CLIENT = 30;
   private static final int MAX_WRITER_DELAY_MILLIS = 80;
   private static final long MAX_CONFLICT_SERIES_NANOS = 500_000_000;
   private static final int MAX_READER_DELAY_MILLIS = 2_000;
   private static final int MAX_FEATURE_DELAY_MILLIS = 400;
+  private static final int PROBE_RETRY_DELAY_MILLIS = 10;
   private static final int STATEMENT_TIMEOUT_MILLIS = 10;
   private static final int TEMPORARY_READ_COUNT = 200;
-  private static final int BATCH_STATEMENT_DELAY_MILLIS = 100;
 
   private final SqlAddresses addresses;
   private final History history;
   private final SplittableRandom seeds;
+  private final Capacity capacity;
+  private final ProgressTracker progress;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
-  private final KeyWindow writerKeys = new KeyWindow(0);
 
-  /** Separate from {@link #writerKeys}, since a writer's conflicts count toward its outage. */
-  private final KeyWindow featureKeys = new KeyWindow(1_000_000_000);
+  /** No other group uses these lists, since a writer's conflicts count toward its outage. */
+  private final ListTransactions writerLists = createLists("writers", CONTENDED_KEY_COUNT);
 
-  private final AtomicLong lastIdempotencyKey = new AtomicLong();
-
-  /** By client ID, when the latest acknowledged write of a writer began. */
-  private final Map<Integer, Long> lastWriteStartNanos = new ConcurrentHashMap<>();
-
-  private final AtomicLong batchKey = new AtomicLong(-2);
-  private volatile int finishedBatchStatementCount;
-  private volatile @Nullable String latestTransactionId;
-  private volatile @Nullable String latestUncertainTransactionId;
   private volatile boolean stopped;
-
-  /** Each mix has the batch client. Both at once would starve five nodes on two cores. */
-  enum ClientMix {
-    /** Writers and readers of lists, on each node and through the wrapper. */
-    LISTS,
-    /** On each node, one writer of lists and the clients of other SQL and protocol features. */
-    FEATURES
-  }
 
   private interface Step {
     void run(RecordingSession session, SplittableRandom random);
@@ -71,77 +53,117 @@ final class Workload implements AutoCloseable {
     Runnable createStep(RecordingSession session, SplittableRandom random);
   }
 
-  Workload(SqlAddresses addresses, History history, SplittableRandom seeds) {
+  Workload(SqlAddresses addresses, History history, SplittableRandom seeds, Capacity capacity) {
     this.addresses = addresses;
     this.history = history;
     this.seeds = seeds;
+    this.capacity = capacity;
+    progress = new ProgressTracker(history);
   }
 
   /** Creates the tables, starts the clients, and returns once each writer has committed. */
-  void start(ClientMix mix) throws SQLException {
+  void start(Set<ClientGroup> groups) throws SQLException {
     try (Connection connection = addresses.connect(1);
         Statement statement = connection.createStatement()) {
       statement.execute(RecordingSession.SCHEMA);
       statement.execute(InvariantTransactions.SCHEMA);
+      statement.execute(ShipmentTransactions.SCHEMA);
+      statement.execute(ProbeClient.SCHEMA);
     }
-    switch (mix) {
-      case LISTS -> startListClients();
-      case FEATURES -> addresses.getNodeIds().forEach(this::startFeatureClients);
+    startClient(Attempt.WRAPPER, writerLists::runBatch);
+    for (ClientGroup group : groups.stream().sorted().toList()) {
+      switch (group) {
+        case LISTS -> startListClients();
+        case FEATURES -> {
+          ListTransactions lists = createLists("features", CONTENDED_KEY_COUNT);
+          addresses.getNodeIds().forEach(nodeId -> startFeatureClients(nodeId, lists));
+        }
+        case PROBES ->
+            Stream.concat(addresses.getNodeIds().stream(), Stream.of(Attempt.WRAPPER))
+                .forEach(this::startProbes);
+        case LOAD -> startLoadClients();
+        case REVEALERS -> addresses.getNodeIds().forEach(this::startRevealingClients);
+      }
     }
-    startClient(Attempt.WRAPPER, this::runBatch);
     waitForProgress(Set.of());
+  }
+
+  /** The lists take the key range of the next client, which must not be a probe. */
+  private ListTransactions createLists(String name, int activeKeyCount) {
+    return new ListTransactions(name, createKeyWindow(activeKeyCount));
+  }
+
+  private KeyWindow createKeyWindow(int activeKeyCount) {
+    return new KeyWindow(KeyWindow.getFirstKey(clients.size()), activeKeyCount);
   }
 
   private void startListClients() {
     for (int nodeId : addresses.getNodeIds()) {
-      for (int index = 0; index < WRITERS_PER_NODE; index++) {
+      for (int index = 0; index < capacity.scaleCount(WRITERS_PER_NODE); index++) {
         startWriter(nodeId);
       }
       for (int index = 0; index < IDLE_READERS_PER_NODE; index++) {
         startClient(nodeId, this::runIdleReaderStep);
       }
     }
-    for (int index = 0; index < WRAPPER_WRITER_COUNT; index++) {
+    for (int index = 0; index < capacity.scaleCount(WRAPPER_WRITER_COUNT); index++) {
       startWriter(Attempt.WRAPPER);
     }
   }
 
-  private void startFeatureClients(int nodeId) {
-    startWriter(nodeId);
+  private void startFeatureClients(int nodeId, ListTransactions lists) {
     String url = addresses.getUrl(nodeId);
     String protocol = nodeId % 2 == 0 ? "&preferQueryMode=simple" : "";
-    startFeatureClient(
+    startDelayedClient(
         nodeId,
         url + protocol,
         MAX_WRITER_DELAY_MILLIS,
         (session, random) -> new InvariantTransactions(session, random)::runRandomTransaction);
-    startFeatureClient(
-        nodeId,
-        url,
-        MAX_READER_DELAY_MILLIS,
-        (session, random) -> new InvariantTransactions(session, random)::replaceTable);
-    startFeatureClient(
+    if (nodeId <= capacity.scaleCount(addresses.getNodeIds().size())) {
+      startDelayedClient(
+          nodeId,
+          url,
+          MAX_READER_DELAY_MILLIS,
+          (session, random) -> new InvariantTransactions(session, random)::replaceTable);
+    }
+    startDelayedClient(
         nodeId,
         url,
         MAX_FEATURE_DELAY_MILLIS,
         (session, _) -> new SessionStateClient(session)::runStep);
-    history.timeoutClientIds.add(clients.size());
-    startFeatureClient(
+    history.expectedSqlStates.put(clients.size(), Set.of(SqlStates.QUERY_CANCELED));
+    startDelayedClient(
         nodeId,
         url + protocol + "&options=-c%20statement_timeout=" + STATEMENT_TIMEOUT_MILLIS,
         MAX_FEATURE_DELAY_MILLIS,
-        (session, random) ->
-            () ->
-                session.runTransaction(
-                    Kind.AUTOCOMMIT, () -> session.append(featureKeys.createAppend(random))));
-    startFeatureClient(
+        (session, random) -> () -> lists.runAutocommitAppend(session, random));
+    startDelayedClient(
         nodeId,
         url,
         MAX_FEATURE_DELAY_MILLIS,
-        (session, random) -> () -> runReturningOrPipeline(session, random));
+        (session, random) -> () -> lists.runReturningOrPipeline(session, random));
   }
 
-  private void startFeatureClient(int nodeId, String url, int maxDelayMillis, StepFactory factory) {
+  private void startRevealingClients(int nodeId) {
+    RevealingClients group = new RevealingClients(history, createKeyWindow(1));
+    String url = addresses.getUrl(nodeId);
+    startDelayedClient(
+        nodeId,
+        url,
+        MAX_WRITER_DELAY_MILLIS,
+        (session, random) -> () -> group.runWriter(session, random));
+    for (int index = 0; index < capacity.scaleCount(REVEALERS_PER_NODE); index++) {
+      startDelayedClient(
+          nodeId,
+          url,
+          MAX_WRITER_DELAY_MILLIS,
+          (session, random) -> () -> group.runAbortedTransaction(session, random));
+    }
+  }
+
+  private void startDelayedClient(int nodeId, String url, int maxDelayMillis, StepFactory factory) {
+    int scaledDelayMillis =
+        Math.min(capacity.scaleDelayMillis(maxDelayMillis), MAX_READER_DELAY_MILLIS);
     startSession(
         nodeId,
         url,
@@ -151,9 +173,56 @@ final class Workload implements AutoCloseable {
             step.run();
             // A late login could meet the next failover, which may refuse it.
             Timing.sleepMillis(
-                random.nextInt(session.isConnected() ? maxDelayMillis : MAX_FEATURE_DELAY_MILLIS));
+                random.nextInt(
+                    session.isConnected() ? scaledDelayMillis : MAX_FEATURE_DELAY_MILLIS));
           };
         });
+  }
+
+  private void startLoadClients() {
+    ListTransactions lists = createLists("load", LOAD_KEY_COUNT);
+    List<Integer> nodeIds = addresses.getNodeIds();
+    int rate = capacity.getTransactionRate();
+    int clientCount = Math.max(nodeIds.size(), rate / TRANSACTION_RATE_PER_LOAD_CLIENT);
+    long meanIntervalNanos = TimeUnit.SECONDS.toNanos(clientCount) / rate;
+    for (int index = 0; index < clientCount; index++) {
+      history.expectedSqlStates.put(clients.size(), ShipmentTransactions.EXPECTED_SQL_STATES);
+      startClient(
+          nodeIds.get(index % nodeIds.size()),
+          (session, random) -> {
+            long nextStartNanos = System.nanoTime() + random.nextLong(2 * meanIntervalNanos);
+            if (random.nextInt(3) == 0) {
+              new ShipmentTransactions(session, random, lists).runRandomTransaction();
+            } else {
+              lists.runRandomTransaction(session, random);
+            }
+            LockSupport.parkNanos(nextStartNanos - System.nanoTime());
+          });
+    }
+  }
+
+  private void startProbes(int nodeId) {
+    for (Probe probe : Probe.values()) {
+      history.writerNodeIds.put(clients.size(), nodeId);
+      history.probes.put(clients.size(), probe);
+      startSession(
+          nodeId,
+          addresses.getUrl(nodeId),
+          (session, random) -> {
+            ProbeClient client = new ProbeClient(session, random, capacity);
+            return () -> {
+              Attempt attempt = client.runTransaction(probe);
+              progress.recordAttempt(attempt);
+              if (attempt.isAcknowledgedWrite()) {
+                progress.delayProbe(
+                    attempt.clientId(),
+                    random.nextInt(capacity.scaleDelayMillis(probe.maxDelayMillis)));
+              } else {
+                Timing.sleepMillis(PROBE_RETRY_DELAY_MILLIS);
+              }
+            };
+          });
+    }
   }
 
   /** Reads from a node that has no clients of its own, on the calling thread. */
@@ -162,25 +231,26 @@ final class Workload implements AutoCloseable {
     try (RecordingSession session =
         new RecordingSession(history, Attempt.TEMPORARY_CLIENT, nodeId, url)) {
       for (int index = 0; index < TEMPORARY_READ_COUNT; index++) {
-        runRead(session, random);
+        writerLists.runRead(session, random);
       }
     }
   }
 
-  /** Waits until each writer, except those on the given nodes, begins and commits a write. */
+  /** Waits until the writers and probes commit again, except those on the given nodes. */
   void waitForProgress(Set<Integer> excludedNodeIds) {
-    long startNanos = System.nanoTime();
-    history.writerNodeIds.forEach((clientId, nodeId) ->
-        Timing.waitUntil(
-            "client " + clientId + " of node " + nodeId + " commits a write",
-            () ->
-                excludedNodeIds.contains(nodeId)
-                    || lastWriteStartNanos.getOrDefault(clientId, startNanos) > startNanos));
+    progress.waitForProgress(excludedNodeIds, Set.of());
+  }
+
+  /** Waits until all writers and probes commit again, after a fault of the given nodes. */
+  void waitForRecovery(Set<Integer> repairedNodeIds) {
+    progress.waitForProgress(Set.of(), repairedNodeIds);
   }
 
   /** Waits until an uncommitted batch has finished at least {@code statementCount} statements. */
   void waitForBatch(int statementCount) {
-    Timing.waitUntil("a batch is in flight", () -> finishedBatchStatementCount >= statementCount);
+    Timing.waitUntil(
+        "a batch is in flight",
+        () -> writerLists.getFinishedBatchStatementCount() >= statementCount);
   }
 
   private void startWriter(int nodeId) {
@@ -207,55 +277,15 @@ final class Workload implements AutoCloseable {
         }));
   }
 
-  private void runReturningOrPipeline(RecordingSession session, SplittableRandom random) {
-    if (random.nextBoolean()) {
-      session.runTransaction(
-          Kind.AUTOCOMMIT, () -> session.appendAndRead(featureKeys.createAppend(random)));
-    } else {
-      List<Append> appends =
-          Stream.generate(() -> featureKeys.createAppend(random))
-              .limit(random.nextInt(2, 5))
-              .toList();
-      session.runTransaction(
-          Kind.READ_WRITE,
-          random.nextInt(3) == 0
-              ? () -> session.appendInPipeline(appends)
-              : () -> session.appendAndCommitInPipeline(appends));
-    }
-  }
-
+  /** Measures how long contended rows stay locked or unavailable, which no probe can. */
   private void runWriterStep(RecordingSession session, SplittableRandom random) {
     Timing.sleepMillis(random.nextInt(MAX_WRITER_DELAY_MILLIS));
-    int percentile = random.nextInt(100);
-    if (percentile < 25) {
-      runAutocommitAppend(session, random);
-    } else if (percentile < 70) {
-      Attempt attempt =
-          session.runTransaction(Kind.READ_WRITE, () -> readAndWrite(session, random));
-      recordProgress(attempt);
-      long lastWriteNanos =
-          lastWriteStartNanos.getOrDefault(attempt.clientId(), attempt.endNanos());
-      // On a slow machine, a series of conflicts would look like an outage. This append has none.
-      if (!attempt.isAcknowledgedWrite()
-          && attempt.endNanos() - lastWriteNanos > MAX_CONFLICT_SERIES_NANOS) {
-        runAutocommitAppend(session, random);
-      }
-    } else {
-      recordProgress(runRead(session, random));
-    }
-  }
-
-  private void runAutocommitAppend(RecordingSession session, SplittableRandom random) {
-    recordProgress(
-        session.runTransaction(
-            Kind.AUTOCOMMIT, () -> session.append(writerKeys.createAppend(random))));
-  }
-
-  private void recordProgress(Attempt attempt) {
-    if (attempt.isAcknowledgedWrite()) {
-      lastWriteStartNanos.put(attempt.clientId(), attempt.startNanos());
-    } else if (attempt.result() == Attempt.Result.UNKNOWN && attempt.transactionId() != null) {
-      latestUncertainTransactionId = attempt.transactionId();
+    Attempt attempt = writerLists.runRandomTransaction(session, random);
+    progress.recordAttempt(attempt);
+    // On a slow machine, a series of conflicts would look like an outage. This append has none.
+    if (!attempt.isAcknowledgedWrite()
+        && progress.getNanosSinceWrite(attempt) > MAX_CONFLICT_SERIES_NANOS) {
+      progress.recordAttempt(writerLists.runAutocommitAppend(session, random));
     }
   }
 
@@ -265,89 +295,14 @@ final class Workload implements AutoCloseable {
    */
   private void runIdleReaderStep(RecordingSession session, SplittableRandom random) {
     Timing.sleepMillis(random.nextInt(MAX_READER_DELAY_MILLIS));
-    runRead(session, random);
-  }
-
-  private Attempt runRead(RecordingSession session, SplittableRandom random) {
-    int percentile = random.nextInt(100);
-    if (percentile < 35) {
-      return session.runTransaction(
-          Kind.AUTOCOMMIT, () -> session.read(writerKeys.chooseKey(random)));
-    }
-    if (percentile < 65) {
-      return session.runTransaction(Kind.AUTOCOMMIT, () -> queryStatus(session, random));
-    }
-    return session.runTransaction(
-        Kind.READ_ONLY,
-        () -> {
-          if (random.nextInt(4) == 0) {
-            session.read(batchKey.get() + random.nextInt(2));
-          }
-          for (int count = random.nextInt(2, 5); count > 0; count--) {
-            session.read(writerKeys.chooseKey(random));
-          }
-        });
-  }
-
-  private void queryStatus(RecordingSession session, SplittableRandom random) throws SQLException {
-    String id = random.nextBoolean() ? latestTransactionId : latestUncertainTransactionId;
-    if (id == null || random.nextInt(3) == 0) {
-      session.queryIdempotencyStatus("key-" + lastIdempotencyKey.get());
-    } else {
-      session.queryOutcome(id);
-    }
-  }
-
-  private void readAndWrite(RecordingSession session, SplittableRandom random) throws SQLException {
-    if (random.nextInt(4) == 0) {
-      // A quarter of the keys repeat a recent one, which may be committed, aborted or in flight.
-      long number =
-          random.nextInt(4) == 0
-              ? lastIdempotencyKey.get() - random.nextInt(3)
-              : lastIdempotencyKey.incrementAndGet();
-      session.setIdempotencyKey("key-" + number);
-    }
-    int operationCount = random.nextInt(2, 6);
-    int requiredAppendIndex = random.nextInt(operationCount);
-    for (int index = 0; index < operationCount; index++) {
-      if (index == requiredAppendIndex || random.nextBoolean()) {
-        session.append(writerKeys.createAppend(random));
-      } else if (random.nextInt(10) == 0) {
-        session.appendAndRollBack(writerKeys.createAppend(random));
-      } else {
-        session.read(writerKeys.chooseKey(random));
-      }
-    }
-    if (random.nextInt(3) > 0) {
-      latestTransactionId = session.readTransactionId();
-    }
-    if (random.nextInt(20) == 0) {
-      session.requestRollback();
-    }
-  }
-
-  private void runBatch(RecordingSession session, SplittableRandom random) {
-    long key = batchKey.decrementAndGet();
-    long element = writerKeys.createElement();
-    int rowCount = RecordingSession.BATCH_ROW_COUNT / BATCH_STATEMENT_COUNT;
-    session.runTransaction(
-        Kind.READ_WRITE,
-        () -> {
-          for (int index = 0; index < BATCH_STATEMENT_COUNT; index++) {
-            Timing.sleepMillis(BATCH_STATEMENT_DELAY_MILLIS);
-            session.insertBatchRows(key, element, index * rowCount, rowCount);
-            finishedBatchStatementCount = index + 1;
-          }
-          session.append(writerKeys.createAppend(random));
-          latestTransactionId = session.readTransactionId();
-        });
-    finishedBatchStatementCount = 0;
+    writerLists.runRead(session, random);
   }
 
   /** Lets each client finish its transaction, and rethrows the exception of one that crashed. */
   @Override
   public void close() {
     stopped = true;
+    progress.stop();
     threads.close();
     for (Future<?> client : clients) {
       if (client.state() == Future.State.FAILED) {

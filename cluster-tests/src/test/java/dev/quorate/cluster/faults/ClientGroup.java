@@ -1,0 +1,15 @@
+package dev.quorate.cluster.faults;
+
+/** The clients of a run. By default, all groups run together. */
+enum ClientGroup {
+  /** Writers and readers of contended lists, on each node and through the wrapper. */
+  LISTS,
+  /** On each node, the clients of locks, constraints, DDL, session state and timeouts. */
+  FEATURES,
+  /** One conflict-free client for each {@link Probe}, on each node and through the wrapper. */
+  PROBES,
+  /** Most of the transactions: lists and {@link ShipmentTransactions}, at a fixed rate. */
+  LOAD,
+  /** On each node, a writer, and transactions that run a {@link RevealingStatement} and abort. */
+  REVEALERS
+}

@@ -60,7 +60,17 @@ violate a constraint is kept and reported.
 
 `ImmutableResultsTest` calls every immutable function, operator and cast on sample arguments and compares a checksum
 for each with a fixture. It enumerates the registry, so a new function fails it until it is pinned. It finds only the
-changes that its samples reach.
+changes that its samples reach. Its first catch was a rewrite of the regular expression engine, which changed 26 checksums.
+
+## Trials
+
+Single runs on a host with a load average over 100 on 32 cores, so the times are upper bounds. Clients on every node
+looked rows up by the expression, inserted duplicates and upserted new keys.
+
+| Trial | Result |
+|---|---|
+| Five nodes of 0.1.0, 100,000 rows, a tenth of them stale. Rolling upgrade under the ledger, with a new coordinator and three old followers | 593 lookups right, 552 duplicates refused, none wrong or accepted. The slowest pair of writes, with their table scans, took 3.6 s |
+| Three nodes, 500,000 rows, 50,000 stale entries, one duplicate. Coordinator killed during the repair | Done 33 s after the raise, with the duplicate named. 98 lookups right, 101 duplicates refused. The slowest pair of writes took 7.0 s |
 
 ## Cost
 

@@ -39,12 +39,14 @@ public interface KeyWriter {
    * returns is locked, so only an <em>addition</em> can change its result: a change to {@code
    * columnMask} whose new row satisfies {@code isAddition}.
    *
-   * <p>The snapshot never moves past an addition. A commit may, which orders the transaction before
-   * the one that added the row, unless that order would close a cycle with another writer.
+   * <p>The snapshot moves past an addition only if the scan would not return it there either. A
+   * commit may pass any, which orders the transaction before the one that added the row, unless
+   * that order would close a cycle with another writer.
    *
    * @param isAddition is not called until the statement or substatement ends, unless it runs long
    */
-  void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition);
+  void recordSkippingScan(
+      byte[] from, byte[] to, LockMode mode, long columnMask, RowPredicate isAddition);
 
   /**
    * Returns whether a commit after the snapshot deleted the locked {@code key}, or left a row that

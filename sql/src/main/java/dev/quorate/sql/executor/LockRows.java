@@ -60,7 +60,7 @@ public record LockRows(
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     context.getTransaction().lockTable(lock.tableOid, TableLockMode.WRITE);
-    SkippingScan scan = skipping == null ? null : SkippingScan.start(skipping, context);
+    SkippingScan scan = skipping == null ? null : SkippingScan.start(skipping, lock.mode, context);
     return new PipelineCursor(input.open(frame, context)) {
       @Override
       public boolean next() {

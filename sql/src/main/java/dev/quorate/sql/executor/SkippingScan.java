@@ -6,6 +6,7 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.RowPredicate;
 import java.util.HashSet;
 import java.util.List;
@@ -44,13 +45,17 @@ public final class SkippingScan implements RowPredicate {
   }
 
   /** Returns a scan that the transaction of {@code context} will validate. */
-  static SkippingScan start(Plan plan, QueryContext context) {
+  static SkippingScan start(Plan plan, LockMode mode, QueryContext context) {
     SkippingScan scan = new SkippingScan(plan, context.getParameters());
     TableReader reader = plan.reader();
     context
         .getTransaction()
         .recordSkippingScan(
-            reader.layout().getStartKey(), reader.layout().getEndKey(), reader.columnMask(), scan);
+            reader.layout().getStartKey(),
+            reader.layout().getEndKey(),
+            mode,
+            reader.columnMask(),
+            scan);
     return scan;
   }
 

@@ -100,6 +100,21 @@ class SkipLockedTest extends DatabaseTest {
         .isEqualTo("40001");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM job, 00000",
+    "BEGIN; SELECT FROM job FOR UPDATE, 00000",
+    "BEGIN; SELECT FROM job FOR SHARE, 40001",
+    "UPDATE job SET priority = 2, 40001"
+  })
+  void snapshotPassesAnAdditionThatTheScanWouldNotReturn(String laterSql, String expectedState) {
+    session.execute("BEGIN; SELECT id FROM job FOR SHARE SKIP LOCKED");
+    other.execute(
+        "INSERT INTO job (priority) VALUES (1); UPDATE room SET use_count = 1; " + laterSql);
+    assertThat(session.getSqlState("UPDATE room SET use_count = use_count + 1; COMMIT"))
+        .isEqualTo(expectedState);
+  }
+
   @Test
   void returnsRowsInTheOrderOfOneSnapshot() {
     session.execute("INSERT INTO job (priority) VALUES (1), (2); BEGIN; SELECT 1");

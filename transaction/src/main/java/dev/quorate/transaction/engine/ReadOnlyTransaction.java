@@ -275,7 +275,8 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
-  public void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition) {
+  public void recordSkippingScan(
+      byte[] from, byte[] to, LockMode mode, long columnMask, RowPredicate isAddition) {
     throw refuseWrite();
   }
 

@@ -33,6 +33,7 @@ import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.Overlay;
 import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.SkippingRead;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.Version;
 import dev.quorate.transaction.versions.View;
@@ -260,7 +261,11 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
     if (!statements.expectsCommit()) {
-      statements.getSnapshot().dependOnPendingChanges(key, writes, columnMask, givesSameReply);
+    statements
+        .getSnapshot()
+        .replies
+        .dependOnPendingChanges(
+            coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
     }
   }
 
@@ -271,8 +276,12 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   }
 
   @Override
-  public void recordSkippingScan(byte[] from, byte[] to, long columnMask, RowPredicate isAddition) {
-    statements.startOperation().recordSkippingScan(new RangeRead(from, to, columnMask, isAddition));
+  public void recordSkippingScan(
+      byte[] from, byte[] to, LockMode mode, long columnMask, RowPredicate isAddition) {
+    statements
+        .startOperation()
+        .recordSkippingScan(
+            new SkippingRead(new RangeRead(from, to, columnMask, isAddition), id, mode));
   }
 
   @Override

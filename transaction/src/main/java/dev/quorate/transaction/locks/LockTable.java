@@ -134,6 +134,21 @@ public abstract class LockTable<E extends Lock> {
     }
   }
 
+  /**
+   * Returns the IDs of the transactions whose locks on {@code entry} conflict with {@code mode}.
+   */
+  public List<Long> listConflictingHolders(Lock entry, int mode) {
+    List<Long> transactionIds = new ArrayList<>();
+    synchronized (entry) {
+      entry.forEachHolder((owner, modes) -> {
+        if (LockModes.conflict(modes, mode)) {
+          transactionIds.add(owner.transactionId);
+        }
+      });
+    }
+    return transactionIds;
+  }
+
   public List<LockInfo> listLocks(int maxCount) {
     List<LockInfo> locks = new ArrayList<>();
     for (Lock entry : entries.values()) {

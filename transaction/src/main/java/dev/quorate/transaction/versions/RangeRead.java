@@ -46,21 +46,7 @@ public final class RangeRead {
     return false;
   }
 
-  /**
-   * Is {@link #conflictsWith}, for the rows that {@code commit} leaves and not those it replaces.
-   */
-  boolean gainsRowFrom(Commit commit, List<Version> scratch) {
-    scratch.clear();
-    commit.collectVersions(from, to, scratch);
-    for (Version version : scratch) {
-      if (version.conflictsWith(columnMask) && matches(version.key(), version.value())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean matches(byte[] key, byte @Nullable [] value) {
+  boolean matches(byte[] key, byte @Nullable [] value) {
     if (value == null) {
       return false;
     }

@@ -26,7 +26,7 @@ final class ReadSet {
   private final List<KeyRead> keyReads = new ArrayList<>();
   private final List<RangeRead> rangeReads = new ArrayList<>();
   private final List<Long> tableIds = new ArrayList<>();
-  private final List<RangeRead> skippingScans = new ArrayList<>();
+  private final List<SkippingRead> skippingScans = new ArrayList<>();
 
   /** Reads that a lock keeps valid. Only {@link #isOverwrittenBy} considers them. */
   private final List<KeyRead> lockedReads = new ArrayList<>();
@@ -57,15 +57,15 @@ final class ReadSet {
   }
 
   /** Past the limit, {@code scan} is validated as an ordinary read. */
-  void addSkippingScan(RangeRead scan) {
+  void addSkippingScan(SkippingRead scan) {
     if (skippingScans.size() < MAX_RANGE_READS) {
       skippingScans.add(scan);
     } else {
-      addRange(scan);
+      addRange(scan.range());
     }
   }
 
-  List<RangeRead> getSkippingScans() {
+  List<SkippingRead> getSkippingScans() {
     return skippingScans;
   }
 
@@ -112,7 +112,7 @@ final class ReadSet {
    */
   boolean holdsBetween(Commit from, Commit to, RowTable rows, History history) {
     return holdsExceptSkippingScans(from, to, rows, history)
-        && SkippingScans.holdBetween(skippingScans, from, to, history);
+        && SkippingScans.holdBetween(skippingScans, from, to, rows, history);
   }
 
   /** Returns whether {@code writer}, which is about to commit, changes what was read. */
@@ -122,7 +122,7 @@ final class ReadSet {
         || Stream.concat(keyReads.stream(), lockedReads.stream())
             .anyMatch(read -> isChangedBy(rows.find(read.key()), read.columnMask(), writer))
         || rangeReads.stream().anyMatch(read -> read.conflictsWith(writer, scratch))
-        || skippingScans.stream().anyMatch(scan -> scan.gainsRowFrom(writer, scratch));
+        || skippingScans.stream().anyMatch(scan -> scan.gainsRowFrom(writer));
   }
 
   private static boolean isChangedBy(@Nullable RowEntry entry, long columnMask, Commit writer) {

@@ -54,6 +54,16 @@ public final class RowEntry extends Lock {
     return value == UNKNOWN;
   }
 
+  /** Returns the newest version in the chain that is committed up to {@code newestVisible}. */
+  @Nullable Version findCommitted(Commit newestVisible) {
+    long sequence = newestVisible.sequence;
+    Version version = newest;
+    while (version != null && version.commit.sequence > sequence) {
+      version = version.older;
+    }
+    return version;
+  }
+
   synchronized byte @Nullable [] getBaseValue() {
     return baseValue;
   }

@@ -1,6 +1,5 @@
 package dev.quorate.transaction.versions;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,20 +14,20 @@ final class SkippingScans {
   private SkippingScans() {}
 
   /** Returns whether the commits after {@code from} up to {@code to} are kept and add no row. */
-  static boolean holdBetween(List<RangeRead> scans, Commit from, Commit to, History history) {
+  static boolean holdBetween(
+      List<SkippingRead> scans, Commit from, Commit to, RowTable rows, History history) {
     if (scans.isEmpty() || from.sequence == to.sequence) {
       return true;
     }
     List<Commit> commits = View.listCommits(from, to);
-    List<Version> scratch = new ArrayList<>();
     return commits != null
-        && commits.stream().noneMatch(commit -> addsRow(commit, scans, scratch))
+        && commits.stream().noneMatch(commit -> addsRow(commit, scans, to, rows))
         && history.isCompleteAfter(from);
   }
 
   /** Returns whether {@code writer} may commit after {@code to}, if it may after {@code from}. */
   static boolean allowCommit(
-      List<RangeRead> scans,
+      List<SkippingRead> scans,
       Commit writer,
       Commit from,
       Commit to,
@@ -41,9 +40,8 @@ final class SkippingScans {
     if (commits == null) {
       return false;
     }
-    List<Version> scratch = new ArrayList<>();
     for (Commit commit : commits) {
-      if (addsRow(commit, scans, scratch)) {
+      if (addsRow(commit, scans, to, rows)) {
         if (commit.hasSkippedAddition) {
           return false;
         }
@@ -57,9 +55,10 @@ final class SkippingScans {
     return history.isCompleteAfter(from);
   }
 
-  private static boolean addsRow(Commit commit, List<RangeRead> scans, List<Version> scratch) {
-    for (RangeRead scan : scans) {
-      if (scan.gainsRowFrom(commit, scratch)) {
+  private static boolean addsRow(
+      Commit commit, List<SkippingRead> scans, Commit to, RowTable rows) {
+    for (SkippingRead scan : scans) {
+      if (scan.wouldReturnRowOf(commit, to, rows)) {
         return true;
       }
     }

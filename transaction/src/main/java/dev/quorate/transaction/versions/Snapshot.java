@@ -2,7 +2,6 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.storage.rows.AscendingLookup;
 import dev.quorate.storage.rows.Keys;
-import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.RowPredicate;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshot {
   /** A SKIP LOCKED scan whose predicate is not final, and the position at which it began. */
-  private record OpenScan(RangeRead read, Commit start) {}
+  private record OpenScan(SkippingRead read, Commit start) {}
 
   private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
@@ -36,8 +35,7 @@ public final class Snapshot {
   /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
   private static final int LOOKUP_THRESHOLD_READS = 64;
 
-  /** Bounds the work under a row's lock while commits pile up. A reply waits for older ones. */
-  private static final int MAX_TESTED_VERSION_COUNT = 256;
+  public final ReplyDependency replies = new ReplyDependency();
 
   private final History history;
   private final RowTable rows;
@@ -61,9 +59,6 @@ public final class Snapshot {
 
   /** Cleared when the reads have failed validation; they would fail again. */
   private boolean mayCatchUp = true;
-
-  /** The newest commit on which a reply depends. */
-  private @Nullable Commit dependency;
 
   private int storedReadCount;
   private @Nullable AscendingLookup lookup;
@@ -96,13 +91,11 @@ public final class Snapshot {
   }
 
   public @Nullable Commit getDependency() {
-    return dependency;
+    return replies.getCommit();
   }
 
   public void dependOn(Commit commit) {
-    if (dependency == null || commit.sequence > dependency.sequence) {
-      dependency = commit;
-    }
+    replies.dependOn(commit);
   }
 
   /** Makes replies wait for every commit that the transaction can have seen. */
@@ -157,7 +150,7 @@ public final class Snapshot {
     }
   }
 
-  public void recordSkippingScan(RangeRead read) {
+  public void recordSkippingScan(SkippingRead read) {
     if (isolation == Isolation.SERIALIZABLE) {
       if (openScans.size() == MAX_OPEN_SCAN_COUNT) {
         finishSkippingScans();
@@ -172,7 +165,8 @@ public final class Snapshot {
       OpenScan scan = openScans.removeLast();
       stale =
           stale
-              || !SkippingScans.holdBetween(List.of(scan.read()), scan.start(), position, history);
+              || !SkippingScans.holdBetween(
+                  List.of(scan.read()), scan.start(), position, rows, history);
       attemptReads.addSkippingScan(scan.read());
     }
   }
@@ -219,13 +213,13 @@ public final class Snapshot {
 
   /** Reads {@code key}, whose {@code entry} the caller has looked up. */
   public byte @Nullable [] get(byte[] key, @Nullable RowEntry entry, long columnMask) {
-    Version version = entry == null ? null : findCommitted(entry, position);
+    Version version = entry == null ? null : entry.findCommitted(position);
     // Checked after the chain was read: a view is frozen before its versions are pruned.
     if (view.frozenCommits != null) {
       List<Version> versions = collectVersions(key, Keys.getSuccessor(key), columnMask);
       return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
     }
-    dependOnChanges(version, columnMask, null);
+    replies.dependOnChanges(version, columnMask, null);
     return version == null ? view.rows.get(key, control) : version.value();
   }
 
@@ -241,11 +235,11 @@ public final class Snapshot {
       return peekNewest(entry.key.bytes, entry, readValue, revealedMask);
     }
     while (true) {
-      Version version = findCommitted(entry, history.getLast());
+      Version version = entry.findCommitted(history.getLast());
       if (version != null && version.commit.sequence > position.sequence) {
         advance();
         // Under a KEY_SHARE lock, the row may have changed again before the new position.
-        version = findCommitted(entry, position);
+        version = entry.findCommitted(position);
       }
       byte[] value = version == null ? entry.getBaseValue() : version.value();
       if (view.frozenCommits != null) {
@@ -253,7 +247,7 @@ public final class Snapshot {
         switchView();
         continue;
       }
-      dependOnChanges(version, revealedMask, null);
+      replies.dependOnChanges(version, revealedMask, null);
       return RowEntry.isUnknown(value) ? readUnchanged(entry.key.bytes, entry, readValue) : value;
     }
   }
@@ -261,9 +255,9 @@ public final class Snapshot {
   /** Is {@link #getNewest} that leaves the position where it is, and needs no lock. */
   public byte @Nullable [] peekNewest(
       byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
-    Version version = entry == null ? null : findCommitted(entry, history.getLast());
+    Version version = entry == null ? null : entry.findCommitted(history.getLast());
     if (version != null) {
-      dependOnChanges(version, revealedMask, null);
+      replies.dependOnChanges(version, revealedMask, null);
       return version.value();
     }
     byte[] value = entry == null ? RowEntry.UNKNOWN : entry.getBaseValue();
@@ -285,7 +279,7 @@ public final class Snapshot {
    */
   public boolean checkRemoval(RowEntry entry, boolean isKeyAbsent) {
     Version firstDeletion = null;
-    for (Version version = findCommitted(entry, history.getLast());
+    for (Version version = entry.findCommitted(history.getLast());
         version != null && version.commit.sequence > position.sequence;
         version = version.older) {
       if (version.value() == null) {
@@ -303,7 +297,7 @@ public final class Snapshot {
   /** Returns whether a locked entry was updated since the position, but never exclusively. */
   public boolean hasOnlyNonKeyUpdates(RowEntry entry) {
     boolean isUpdated = false;
-    for (Version version = findCommitted(entry, history.getLast());
+    for (Version version = entry.findCommitted(history.getLast());
         version != null && version.commit.sequence > position.sequence;
         version = version.older) {
       if (version.isExclusive) {
@@ -319,23 +313,6 @@ public final class Snapshot {
     Snapshot newest = new Snapshot(history, rows, isolation, control);
     newest.requireView(0);
     return newest;
-  }
-
-  /** Implements {@code KeyWriter.dependOnPendingChanges} for the transaction of {@code writes}. */
-  public void dependOnPendingChanges(
-      byte[] key, WriteSet writes, long columnMask, @Nullable RowPredicate givesSameReply) {
-    RowEntry entry = rows.find(new Key(key));
-    Version version = entry == null ? null : entry.newest;
-    boolean readsOwnWrite = false;
-    for (; version != null && writes.isOwn(version); version = version.older) {
-      readsOwnWrite |= version.conflictsWith(columnMask);
-    }
-    if (readsOwnWrite) {
-      // An earlier statement may have derived these columns from any other.
-      dependOnChanges(version, ColumnMasks.ALL, null);
-    } else {
-      dependOnChanges(version, columnMask, givesSameReply);
-    }
   }
 
   /** Returns the commits' part of a scan. It may switch the view, so call it first. */
@@ -495,39 +472,5 @@ public final class Snapshot {
       }
     }
     return versions;
-  }
-
-  private static @Nullable Version findCommitted(RowEntry entry, Commit newestVisible) {
-    long sequence = newestVisible.sequence;
-    Version version = entry.newest;
-    while (version != null && version.commit.sequence > sequence) {
-      version = version.older;
-    }
-    return version;
-  }
-
-  /**
-   * Makes replies wait for the newest undurable change to {@code columnMask}, from the committed
-   * version {@code newest} back, whose previous value {@code givesSameReply} does not accept. The
-   * commits that survive a failover are a prefix, so every later change may be lost unnoticed.
-   */
-  private void dependOnChanges(
-      @Nullable Version newest, long columnMask, @Nullable RowPredicate givesSameReply) {
-    int testedCount = 0;
-    for (Version version = newest; version != null; version = version.older) {
-      if (version.commit.isDurable()
-          || (dependency != null && version.commit.sequence <= dependency.sequence)) {
-        return;
-      }
-      if (version.conflictsWith(columnMask)
-          && (givesSameReply == null
-              || version.oldValue == null
-              || RowEntry.isUnknown(version.oldValue)
-              || ++testedCount > MAX_TESTED_VERSION_COUNT
-              || !givesSameReply.matches(version.key(), version.oldValue))) {
-        dependOn(version.commit);
-        return;
-      }
-    }
   }
 }

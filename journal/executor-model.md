@@ -53,7 +53,7 @@ version. They stay out of the scan's column mask, so a concurrent change to them
 A key with no other condition is locked and read in one call. With another condition the row is read
 first, since PostgreSQL does not lock a row that fails it.
 
-SKIP LOCKED scans without validation, or every worker of a queue would conflict with the others.
+SKIP LOCKED scans without ordinary validation, or every worker of a queue would conflict with the others; see [skip-locked.md](skip-locked.md).
 The first version rechecked a row only if it differed from the scanned value. Eight clients making
 8,000 claims through a secondary index then took 1,381 jobs more than once: a lock advanced the
 snapshot under the open index cursor, so an old entry located a new row, and the index condition was

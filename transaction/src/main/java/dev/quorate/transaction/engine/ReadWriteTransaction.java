@@ -261,11 +261,11 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
     if (!statements.expectsCommit()) {
-    statements
-        .getSnapshot()
-        .replies
-        .dependOnPendingChanges(
-            coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
+      statements
+          .getSnapshot()
+          .replies
+          .dependOnPendingChanges(
+              coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
     }
   }
 

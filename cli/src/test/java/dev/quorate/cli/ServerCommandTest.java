@@ -3,6 +3,7 @@ package dev.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.server.NodeConfig;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -21,6 +22,17 @@ class ServerCommandTest {
     assertThat(config.offHeapBytes()).isEqualTo(300L << 20);
   }
 
+  @Test
+  void holdsTheLogForAbsentNodesUnlessTheRetentionIsFixed() {
+    assertThat(parse("--cluster=1=db1:7001").replicaSettings().catchUp())
+        .isEqualTo(CatchUpSettings.DEFAULTS);
+    assertThat(
+            parse("--cluster=1=db1:7001 --log-retention=2 --max-log-size=8")
+                .replicaSettings()
+                .catchUp())
+        .isEqualTo(CatchUpSettings.ofFixedRetention(2 << 20, 8 << 20));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -31,6 +43,9 @@ class ServerCommandTest {
           --cluster=0=db1:7001             | node ID '0'
           --cluster=4096=db1:7001          | between 1 and 4095
           --cluster=1=db1:7001 --max-connections=0 | at least 1
+          --cluster=1=db1:7001 --snapshot-rate=0 | at least 1
+          --cluster=1=db1:7001 --max-log-size=-1 | at least 0
+          --cluster=1=db1:7001 --log-retention=9 --max-log-size=8 | at most the second
           --cluster=2=db2:7001             | no entry for --node-id 1
           --cluster=1=db1:5441             | must differ
           --cluster=1=db1:7001 --memory=4  | is not a size

@@ -15,6 +15,9 @@ import dev.quorate.replication.PeerMessage;
 
 /** Copies a coordinator's log, or waits for one to be elected. Learners have this role too. */
 final class Follower implements Role {
+  /** The apply lag at which a follower is not ready, as a multiple of a majority's limit. */
+  private static final int CATCH_UP_LAG_FACTOR = 5;
+
   private final NodeContext node;
   private final int coordinatorId;
 
@@ -60,6 +63,13 @@ final class Follower implements Role {
   @Override
   public int getCoordinatorId() {
     return coordinatorId;
+  }
+
+  /** Returns true if a read would wait for long, or this node may yet need a snapshot. */
+  boolean isCatchingUp() {
+    return (matchedLsn == 0 && coordinatorCommitLsn > node.log.getLastLsn())
+        || coordinatorCommitLsn - node.applyFeed.getAppliedLsn()
+            > CATCH_UP_LAG_FACTOR * node.settings.maxApplyLagEvents();
   }
 
   long getCoordinatorCommitLsn() {

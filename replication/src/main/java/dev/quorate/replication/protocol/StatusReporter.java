@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node's protocol state for operators. */
 final class StatusReporter {
-  /** A follower whose apply lag is this many times a majority's limit is not ready for reads. */
-  private static final int CATCH_UP_LAG_FACTOR = 5;
-
   private StatusReporter() {}
 
   static ReplicaStatus getStatus(NodeContext node) {
@@ -63,11 +60,11 @@ final class StatusReporter {
     if (node.getRole() instanceof Candidate candidate) {
       return candidate.describeWait();
     }
-    long appliedLsn = node.applyFeed.getAppliedLsn();
-    if (node.getRole() instanceof Follower follower
-        && follower.getCoordinatorCommitLsn() - appliedLsn
-            > CATCH_UP_LAG_FACTOR * node.settings.maxApplyLagEvents()) {
-      return "catching up from LSN " + appliedLsn + " to LSN " + follower.getCoordinatorCommitLsn();
+    if (node.getRole() instanceof Follower follower && follower.isCatchingUp()) {
+      return "catching up from LSN "
+          + node.applyFeed.getAppliedLsn()
+          + " to LSN "
+          + follower.getCoordinatorCommitLsn();
     }
     return node.getRole().getCoordinatorId() == Member.NO_NODE ? "no coordinator is known" : null;
   }

@@ -100,6 +100,18 @@ class LogRetentionTest {
     scenario.waitUntil(() -> scenario.getStatus(5).waitReason() == null);
   }
 
+  @Test
+  void restartedFollowerIsNotReadyBeforeItsLogIsKnownToContinue() {
+    scenario.getNode(5).kill();
+    scenario.commitTransactions(1, 10);
+    var cut = scenario.blockEventsTo(5);
+    scenario.getNode(5).start();
+    scenario.runFor(300);
+    assertThat(scenario.getStatus(5).waitReason()).startsWith("catching up");
+    scenario.network.removeCut(cut);
+    scenario.waitUntil(() -> scenario.getStatus(5).waitReason() == null);
+  }
+
   private void commitAndTrim(int coordinatorId, int... nodeIds) {
     scenario.commitTransactions(coordinatorId, 300);
     scenario.runFor(1_000);

@@ -66,4 +66,4 @@ A node checks every frame of its retained log, then decodes every event for the 
 For the default 512 MiB, 3.0 million events in the page cache, the first pass took 0.55 to 0.64 s and
 the second 1.06 to 1.34 s, over three runs in a new JVM at a load average of 28. Skipping the part
 that the rows no longer need would save most of that, but would leave its damage to be found by a
-laggard.
+laggard. It was [done later](rejoin.md#reading-a-long-log), when the log could cover an hour.

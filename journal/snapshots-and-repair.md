@@ -28,7 +28,8 @@ coordinator meanwhile; now a new transfer closes the previous one, and the node 
 the pause.
 
 A transfer is not resumable. At 2 TB it takes over two hours, so that is the first thing to add for
-unreliable networks: table files are immutable, and a receiver could list the ones it has.
+unreliable networks: table files are immutable, and a receiver could list the ones it has. That was
+[added later](rejoin.md).
 
 ## Where to verify
 

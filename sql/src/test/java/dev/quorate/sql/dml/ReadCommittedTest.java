@@ -87,6 +87,19 @@ class ReadCommittedTest extends DatabaseTest {
   }
 
   @Test
+  void insertionThatWaitedAndDidNothingKeepsOnlyItsEarlierLock() {
+    other.execute(BEGIN + "SELECT FROM stock FOR KEY SHARE");
+    session.execute(BEGIN + "UPDATE stock SET quantity = 0");
+    CompletableFuture<String> sqlState =
+        startBlocked("INSERT INTO stock VALUES (1) ON CONFLICT DO NOTHING");
+    session.execute("COMMIT");
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.getSqlState("SELECT FROM stock FOR SHARE NOWAIT")).isEqualTo("00000");
+    assertThat(session.getSqlState("SELECT FROM stock WHERE id = 1 FOR UPDATE NOWAIT"))
+        .isEqualTo("55P03");
+  }
+
+  @Test
   void statementKeepsNoLockOnARowThatWasDeleted() {
     session.execute(BEGIN + "DELETE FROM stock");
     CompletableFuture<String> sqlState = startBlocked(BEGIN + "SELECT FROM stock FOR UPDATE");

@@ -4,9 +4,10 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.control.MemoryAccount;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,15 @@ public final class HeldLocks {
   private final List<Lock> entries = new ArrayList<>();
   private final List<Upgrade> upgrades = new ArrayList<>();
 
-  /** The size of {@link #entries} when the running statement began. */
-  private int statementStart;
+  private Position statementStart = Position.START;
 
-  /** The locks of the running statement that its current attempt does not need. */
-  private @Nullable Set<Lock> unusedEntries;
+  /** For each lock that is stronger than the running attempt needs, the modes that it needs. */
+  private @Nullable Map<Lock, Integer> neededModes;
 
-  /** The lock of the last request, unless the transaction needed it before that request. */
-  private @Nullable Lock lastNewEntry;
+  private @Nullable Lock lastEntry;
+
+  /** The modes of {@link #lastEntry} that were needed before its request. */
+  private int lastNeededModes;
 
   HeldLocks(LockOwner owner, LockTable<?> table, MemoryAccount memory) {
     this.owner = owner;
@@ -50,14 +52,18 @@ public final class HeldLocks {
    * Records a request for {@code mode} that was granted or queued while holding {@code heldModes}.
    */
   void addRequest(Lock entry, int heldModes, int mode) {
-    boolean wasUnused = unusedEntries != null && unusedEntries.remove(entry);
+    Integer needed = neededModes == null ? null : neededModes.remove(entry);
+    lastEntry = entry;
+    lastNeededModes = needed == null ? heldModes : needed;
+    if (needed != null && !LockModes.cover(needed | mode, heldModes)) {
+      setNeededModes(entry, needed | mode);
+    }
     if (heldModes == 0) {
       entries.add(entry);
       memory.add(getHeapSize(entry));
     } else if (!LockModes.cover(heldModes, mode)) {
       upgrades.add(new Upgrade(entry, heldModes));
     }
-    lastNewEntry = heldModes == 0 || wasUnused ? entry : null;
   }
 
   public int getLockCount() {
@@ -70,30 +76,35 @@ public final class HeldLocks {
 
   /** Keeps the locks of a discarded attempt for the rerun, which may not request them again. */
   public void discardAttempt() {
-    if (entries.size() > statementStart) {
-      unusedEntries = new HashSet<>(entries.subList(statementStart, entries.size()));
+    for (Upgrade upgrade :
+        upgrades.subList(statementStart.upgradeCount(), upgrades.size()).reversed()) {
+      setNeededModes(upgrade.entry(), upgrade.previousModes());
+    }
+    for (Lock entry : entries.subList(statementStart.lockCount(), entries.size())) {
+      setNeededModes(entry, 0);
     }
   }
 
-  /** Releases the lock of the last request at the statement's end, unless another one needs it. */
+  /** Undoes the last request at the statement's end, unless another one needs its mode. */
   public void discardLastRequest() {
-    if (lastNewEntry != null) {
-      if (unusedEntries == null) {
-        unusedEntries = new HashSet<>();
-      }
-      unusedEntries.add(lastNewEntry);
-    }
+    setNeededModes(Objects.requireNonNull(lastEntry), lastNeededModes);
   }
 
-  /** Releases the row locks of the statement that its last attempt did not need. */
+  /** Releases or weakens the row locks of the statement that its last attempt did not need. */
   public void endStatement() {
-    Set<Lock> unused = unusedEntries;
-    unusedEntries = null;
-    lastNewEntry = null;
-    if (unused != null && !unused.isEmpty()) {
-      releaseRowLocks(statementStart, unused::contains, _ -> {});
+    Map<Lock, Integer> needed = neededModes;
+    neededModes = null;
+    lastEntry = null;
+    if (needed != null && !needed.isEmpty()) {
+      needed.forEach((entry, modes) -> {
+        if (modes != 0 && isRowLock(entry)) {
+          table.downgrade(entry, owner, modes);
+        }
+      });
+      releaseRowLocks(
+          statementStart.lockCount(), entry -> needed.getOrDefault(entry, -1) == 0, _ -> {});
     }
-    statementStart = entries.size();
+    statementStart = getPosition();
   }
 
   /**
@@ -108,7 +119,7 @@ public final class HeldLocks {
       }
     }
     releaseRowLocks(position.lockCount(), _ -> true, onReleased);
-    statementStart = entries.size();
+    statementStart = getPosition();
   }
 
   void releaseAll() {
@@ -117,8 +128,15 @@ public final class HeldLocks {
     }
     entries.clear();
     upgrades.clear();
-    unusedEntries = null;
-    lastNewEntry = null;
+    neededModes = null;
+    lastEntry = null;
+  }
+
+  private void setNeededModes(Lock entry, int modes) {
+    if (neededModes == null) {
+      neededModes = new HashMap<>();
+    }
+    neededModes.put(entry, modes);
   }
 
   private void releaseRowLocks(int firstIndex, Predicate<Lock> filter, Consumer<Key> onReleased) {

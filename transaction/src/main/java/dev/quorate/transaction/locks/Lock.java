@@ -105,10 +105,11 @@ public abstract class Lock {
     return true;
   }
 
-  /** Takes from {@code owner} all but {@code keptModes}. */
+  /** Weakens the lock of {@code owner} to at most {@code keptModes}. */
   @GuardedBy("this")
   final void retainModes(LockOwner owner, int keptModes) {
-    int modes = getHeldModes(owner) & keptModes;
+    int heldModes = getHeldModes(owner);
+    int modes = LockModes.cover(heldModes, keptModes) ? keptModes : heldModes & keptModes;
     removeHolder(owner);
     if (modes != 0) {
       grant(owner, modes);

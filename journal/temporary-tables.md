@@ -64,3 +64,10 @@ Keeping state with the settings fixed an older bug. The differential script for 
 
 `SELECT ... INTO` passed the engine's tests and failed on a cluster with 42P02, because the simple
 protocol had replaced its literals by parameters. Only the run through a real connection showed it.
+
+## Typed state
+
+The definitions, the constraint modes and the roles' OIDs were at first strings among the settings' values, so the
+executor parsed text to find whether a constraint was deferred, and three packages knew a wire format. They are now
+fields of `SessionSettings` and `Settings`, which still roll back as one value. Only `SettingsCodec` knows the text,
+which is unchanged because older nodes read it. The records stay encoded: resolving their types needs a catalog.

@@ -9,7 +9,6 @@ import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.ddl.LiteralMigration;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
@@ -152,7 +151,7 @@ public final class SqlEngine {
   public ExecutionContext createContext(SessionState session, Transaction transaction) {
     return new ExecutionContext(
         environment,
-        catalogStore.getCatalog(transaction, session.getSettings()),
+        catalogStore.getCatalog(transaction, session.getSessionSettings()),
         session,
         transaction,
         NO_PARAMETERS);
@@ -217,7 +216,7 @@ public final class SqlEngine {
     ExecutionContext context =
         new ExecutionContext(
             environment,
-            catalogStore.getCatalog(transaction, session.getSettings()),
+            catalogStore.getCatalog(transaction, session.getSessionSettings()),
             session,
             transaction,
             parameters);
@@ -283,7 +282,7 @@ public final class SqlEngine {
   }
 
   private static boolean hasCommitActions(SessionState session) {
-    return TemporaryObjects.hasCommitActions(session.getSettings().getTemporaryObjects());
+    return !session.getSessionSettings().temporaryObjects().getCommitActions().isEmpty();
   }
 
   /**

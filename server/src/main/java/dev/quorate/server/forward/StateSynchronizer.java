@@ -129,7 +129,7 @@ final class StateSynchronizer {
   }
 
   static void writeSettings(ByteBuf output, SessionSettings settings) {
-    List<Map<String, String>> maps = settings.toMaps();
+    List<Map<String, String>> maps = SettingsCodec.toMaps(settings);
     output.writeByte(maps.size());
     for (Map<String, String> map : maps) {
       output.writeInt(map.size());
@@ -153,6 +153,6 @@ final class StateSynchronizer {
       }
       maps.add(map);
     }
-    return SessionSettings.fromMaps(user, maps);
+    return SettingsCodec.fromMaps(user, maps);
   }
 }

@@ -201,7 +201,7 @@ final class SessionCommands {
           }
           if (target == SessionStatement.DiscardTarget.TEMP) {
             session.state.setSessionSettings(
-                session.state.getSessionSettings().withTemporaryObjects("", ""));
+                session.state.getSessionSettings().discardTemporaryObjects());
           }
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
             session.state.setSequenceValues(SequenceValues.EMPTY);

@@ -140,9 +140,10 @@ final class TransactionBlock {
 
   /** After a commit in doubt, either the old or the new definitions may name freed storage. */
   private void forgetTemporaryObjectsIfChanged() {
-    String before = settingsAtStart.current().getTemporaryObjects();
-    if (!before.equals(session.getSessionSettings().session().getTemporaryObjects())) {
-      settingsAtStart = settingsAtStart.withTemporaryObjects("", "");
+    if (!settingsAtStart
+        .temporaryObjects()
+        .equals(session.getSessionSettings().lastingTemporaryObjects())) {
+      settingsAtStart = settingsAtStart.discardTemporaryObjects();
     }
   }
 

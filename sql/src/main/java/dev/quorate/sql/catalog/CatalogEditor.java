@@ -53,9 +53,7 @@ public final class CatalogEditor {
     this.holdsSchemaLock = holdsSchemaLock;
     permanent = catalog.getPermanent();
     published = permanent;
-    onCommit =
-        new HashMap<>(
-            TemporaryObjects.decode(session.getSettings().getTemporaryObjects()).onCommit());
+    onCommit = new HashMap<>(session.getSessionSettings().temporaryObjects().getCommitActions());
   }
 
   /** Returns the catalog with the changes so far. */
@@ -167,11 +165,11 @@ public final class CatalogEditor {
     transaction.forbidRerun();
     Set<Integer> droppedAtCommit = new HashSet<>(onCommit.keySet());
     droppedAtCommit.removeIf(oid -> getOnCommit(oid) != OnCommit.DROP);
-    String current = TemporaryObjects.collect(catalog, onCommit, Set.of()).encode();
-    String afterCommit =
+    TemporaryObjects current = TemporaryObjects.collect(catalog, onCommit, Set.of());
+    TemporaryObjects afterCommit =
         droppedAtCommit.isEmpty()
             ? current
-            : TemporaryObjects.collect(catalog, onCommit, droppedAtCommit).encode();
+            : TemporaryObjects.collect(catalog, onCommit, droppedAtCommit);
     session.setSessionSettings(
         session.getSessionSettings().withTemporaryObjects(current, afterCommit));
   }

@@ -3,7 +3,7 @@ package dev.quorate.sql.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
@@ -30,9 +30,9 @@ public final class CatalogStore {
   private static final byte[] FIRST_OBJECT_KEY = KeySpace.CATALOG.getPrefix(1);
   private static final int MAX_CACHED_CATALOG_COUNT = 16;
 
-  private static final int MAX_CACHED_OVERLAY_LENGTH = 8 << 20;
+  private static final int MAX_CACHED_OVERLAY_BYTES = 6 << 20;
 
-  private record OverlayKey(Catalog permanent, String temporaryObjects) {}
+  private record OverlayKey(Catalog permanent, TemporaryObjects temporaryObjects) {}
 
   private record Versioned(long schemaVersion, Catalog catalog) {}
 
@@ -44,8 +44,8 @@ public final class CatalogStore {
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CATALOG_COUNT).build();
   private final Cache<OverlayKey, Catalog> overlays =
       Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_OVERLAY_LENGTH)
-          .<OverlayKey, Catalog>weigher((key, _) -> key.temporaryObjects().length())
+          .maximumWeight(MAX_CACHED_OVERLAY_BYTES)
+          .<OverlayKey, Catalog>weigher((key, _) -> key.temporaryObjects().getSizeBytes())
           .build();
   private volatile @Nullable Versioned newest;
   private volatile Decoded lastDecoded;
@@ -77,7 +77,7 @@ public final class CatalogStore {
   }
 
   /** Returns that catalog with the temporary objects that {@code settings} carry. */
-  public Catalog getCatalog(Transaction transaction, Settings settings) {
+  public Catalog getCatalog(Transaction transaction, SessionSettings settings) {
     return addOverlay(getCatalog(transaction), settings);
   }
 
@@ -87,7 +87,7 @@ public final class CatalogStore {
     Catalog catalog = findByStamp(transaction);
     CatalogEditor editor =
         new CatalogEditor(
-            this, transaction, session, addOverlay(catalog, session.getSettings()), true);
+            this, transaction, session, addOverlay(catalog, session.getSessionSettings()), true);
     if (catalog == initialCatalog) {
       catalog.list(CatalogObject.class).forEach(editor::put);
     }
@@ -97,15 +97,14 @@ public final class CatalogStore {
   /** Returns an editor of the session's temporary objects alone, which takes no lock. */
   public CatalogEditor startEditingTemporaryObjects(Transaction transaction, SessionState session) {
     return new CatalogEditor(
-        this, transaction, session, getCatalog(transaction, session.getSettings()), false);
+        this, transaction, session, getCatalog(transaction, session.getSessionSettings()), false);
   }
 
-  private Catalog addOverlay(Catalog permanent, Settings settings) {
-    String text = settings.getTemporaryObjects();
-    return text.isEmpty()
+  private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
+    TemporaryObjects objects = settings.temporaryObjects();
+    return objects.isEmpty()
         ? permanent
-        : overlays.get(
-            new OverlayKey(permanent, text), _ -> TemporaryObjects.decode(text).overlay(permanent));
+        : overlays.get(new OverlayKey(permanent, objects), _ -> objects.overlay(permanent));
   }
 
   void cache(String stamp, Catalog catalog) {

@@ -1,27 +1,31 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The temporary tables and sequences of one session, which overlay the permanent catalog.
  *
- * <p>Their definitions are session state, carried as text with the settings. So they roll back,
- * reach the coordinator and survive a failover as settings do, and changing them takes no schema
- * lock and invalidates no other session's plans. Their rows are replicated like any others. See
- * journal/temporary-tables.md.
- *
- * @param records the encoded objects and comments
- * @param onCommit by table OID, the actions other than PRESERVE ROWS
+ * <p>Their definitions are session state, an immutable part of its {@code SessionSettings}. So they
+ * roll back, reach the coordinator and survive a failover as settings do, and changing them takes
+ * no schema lock and invalidates no other session's plans. Their rows are replicated like any
+ * others. See journal/temporary-tables.md.
  */
-public record TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCommit) {
+public final class TemporaryObjects {
+  public static final TemporaryObjects NONE = new TemporaryObjects(List.of(), Map.of());
+
+  /** In Base64, as a forwarded request carries the records, this is 1 MiB. */
+  private static final int MAX_SIZE_BYTES = 768 << 10;
+
   /** Every session sees its own schema under one OID and name. */
   public static final Schema SCHEMA =
       new Schema(
@@ -30,32 +34,59 @@ public record TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCo
           Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID)
               .grant(Acl.PUBLIC, Set.of(Privilege.USAGE, Privilege.CREATE)));
 
+  private final List<byte[]> records;
+  private final Map<Integer, OnCommit> onCommit;
+
+  /** Computed once, because every statement looks up its catalog by this value. */
+  private final int hashCode;
+
+  /**
+   * Creates a value.
+   *
+   * @param records the objects and comments, as {@link CatalogCodec} stores them; only a permanent
+   *     catalog can resolve their types
+   * @param onCommit by table OID, the actions other than PRESERVE ROWS
+   */
+  public TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCommit) {
+    this.records = List.copyOf(records);
+    this.onCommit = Map.copyOf(onCommit);
+    hashCode = Arrays.deepHashCode(records.toArray());
+  }
+
   /** Returns whether {@code name} is the schema's name or its alias. */
   public static boolean isSchemaName(String name) {
     return name.equals("pg_temp") || name.equals(SCHEMA.name());
   }
 
-  /** Returns whether the objects that {@code text} encodes need any work at commit. */
-  public static boolean hasCommitActions(String text) {
-    return !text.isEmpty() && text.charAt(0) != ';';
+  /** Returns the records, which must not be modified. */
+  public List<byte[]> getRecords() {
+    return records;
   }
 
-  /** Is the inverse of {@link #encode}. */
-  public static TemporaryObjects decode(String text) {
-    List<byte[]> records = new ArrayList<>();
-    Map<Integer, OnCommit> onCommit = new HashMap<>();
-    int separator = text.indexOf(';');
-    if (separator >= 0) {
-      for (String action : split(text.substring(0, separator))) {
-        int colon = action.indexOf(':');
-        onCommit.put(
-            Integer.parseInt(action.substring(0, colon)),
-            OnCommit.valueOf(action.substring(colon + 1)));
-      }
-      split(text.substring(separator + 1))
-          .forEach(record -> records.add(Base64.getDecoder().decode(record)));
-    }
-    return new TemporaryObjects(records, onCommit);
+  public Map<Integer, OnCommit> getCommitActions() {
+    return onCommit;
+  }
+
+  public boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  int getSizeBytes() {
+    return records.stream().mapToInt(record -> record.length).sum();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof TemporaryObjects objects
+            && hashCode == objects.hashCode
+            && onCommit.equals(objects.onCommit)
+            && Arrays.deepEquals(records.toArray(), objects.records.toArray()));
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
   }
 
   /**
@@ -84,7 +115,15 @@ public record TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCo
         keptActions.put(relation.oid(), action);
       }
     }
-    return new TemporaryObjects(records, keptActions);
+    TemporaryObjects objects = new TemporaryObjects(records, keptActions);
+    if (objects.getSizeBytes() > MAX_SIZE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the temporary table definitions of a session cannot exceed "
+              + MAX_SIZE_BYTES
+              + " bytes");
+    }
+    return objects;
   }
 
   /** Returns the OIDs of {@code relation} and of its indexes and constraints. */
@@ -95,19 +134,6 @@ public record TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCo
       table.constraints().forEach(constraint -> oids.add(constraint.oid()));
     }
     return oids;
-  }
-
-  /** Returns {@code oid:action,...;record,...} with the records in Base64, or "" for no objects. */
-  String encode() {
-    if (records.isEmpty()) {
-      return "";
-    }
-    return onCommit.entrySet().stream()
-            .map(entry -> entry.getKey() + ":" + entry.getValue())
-            .collect(Collectors.joining(",", "", ";"))
-        + records.stream()
-            .map(Base64.getEncoder()::encodeToString)
-            .collect(Collectors.joining(","));
   }
 
   /** Returns {@code permanent} with these objects, or with none if a type they use was dropped. */
@@ -125,9 +151,5 @@ public record TemporaryObjects(List<byte[]> records, Map<Integer, OnCommit> onCo
       return permanent;
     }
     return catalog.asOverlayOf(permanent);
-  }
-
-  private static List<String> split(String list) {
-    return list.isEmpty() ? List.of() : List.of(list.split(",", -1));
   }
 }

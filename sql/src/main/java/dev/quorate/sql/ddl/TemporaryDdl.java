@@ -42,7 +42,7 @@ public final class TemporaryDdl {
     SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     Map<Integer, OnCommit> actions =
-        TemporaryObjects.decode(session.getSettings().getTemporaryObjects()).onCommit();
+        session.getSessionSettings().temporaryObjects().getCommitActions();
     for (Relation relation : context.getCatalog().listTemporaryRelations()) {
       if (actions.get(relation.oid()) == OnCommit.DELETE_ROWS) {
         ((Table) relation).getStorageIds().forEach(id -> deleteKeys(transaction, id));
@@ -50,7 +50,7 @@ public final class TemporaryDdl {
     }
     if (actions.containsValue(OnCommit.DROP)) {
       Catalog afterCommit =
-          store.getCatalog(transaction, session.getSessionSettings().dropLocalValues().current());
+          store.getCatalog(transaction, session.getSessionSettings().dropLocalValues());
       TemporaryStorage.updateClaims(transaction, session.getProcessId(), afterCommit);
     }
   }

@@ -11,6 +11,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.ConstraintModes;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,11 +31,6 @@ public final class DeferredChecks implements SessionState.Resource {
    *     columns must have no duplicate
    */
   record Suspect(Object[] values, boolean isFromChild) {}
-
-  // The modes are kept with the settings, so that ROLLBACK TO SAVEPOINT restores them. Their text
-  // is an optional sign for ALL, and then <OID> and a sign for each constraint that was named.
-  private static final String DEFERRED = "+";
-  private static final String IMMEDIATE = "-";
 
   private static final int SUSPECT_OVERHEAD_BYTES = 24;
 
@@ -58,9 +54,10 @@ public final class DeferredChecks implements SessionState.Resource {
   public static void setConstraints(
       ExecutionContext context, UtilityStatement.SetConstraints statement) {
     SessionState session = context.getSession();
-    String sign = statement.deferred() ? DEFERRED : IMMEDIATE;
-    String modes =
-        statement.constraints().isEmpty() ? sign : session.getSettings().getConstraintModes();
+    ConstraintModes modes =
+        statement.constraints().isEmpty()
+            ? new ConstraintModes(statement.deferred(), Map.of())
+            : session.getSessionSettings().constraintModes();
     for (QualifiedName name : statement.constraints()) {
       for (NamedConstraint named : resolveConstraints(context.createResolver(), name)) {
         Constraint constraint = named.constraint();
@@ -69,8 +66,7 @@ public final class DeferredChecks implements SessionState.Resource {
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
         }
-        String entry = "<" + constraint.oid() + ">";
-        modes = modes.replace(entry + DEFERRED, "").replace(entry + IMMEDIATE, "") + entry + sign;
+        modes = modes.withMode(constraint.oid(), statement.deferred());
       }
     }
     session.setSessionSettings(session.getSessionSettings().withConstraintModes(modes));
@@ -133,13 +129,11 @@ public final class DeferredChecks implements SessionState.Resource {
   }
 
   private static boolean isDeferred(SessionState session, Table table, Constraint constraint) {
-    String modes = session.getSettings().getConstraintModes();
-    String entry = "<" + constraint.oid() + ">";
-    int entryStart = modes.indexOf(entry);
-    int signIndex = entryStart < 0 ? 0 : entryStart + entry.length();
-    return modes.startsWith(DEFERRED, signIndex)
-        || (!modes.startsWith(IMMEDIATE, signIndex)
-            && table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED);
+    return session
+        .getSessionSettings()
+        .constraintModes()
+        .isDeferred(
+            constraint.oid(), table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED);
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {

@@ -12,27 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param oid {@link #UNRESOLVED} until the name has been looked up
  */
 public record RoleReference(String name, int oid) {
-  static final int UNRESOLVED = 0;
-
-  /**
-   * Is the inverse of {@link #encode}. A node of an older release changes the name and leaves the
-   * encoded value, which then does not apply.
-   */
-  static RoleReference decode(String name, @Nullable String encoded) {
-    String prefix = name + "=";
-    return new RoleReference(
-        name,
-        encoded != null && encoded.startsWith(prefix) && encoded.indexOf('=', prefix.length()) < 0
-            ? Integer.parseInt(encoded.substring(prefix.length()))
-            : UNRESOLVED);
-  }
-
-  String encode() {
-    return name + "=" + oid;
-  }
+  public static final int UNRESOLVED = 0;
 
   /** Returns null if the role does not exist, or no longer does. */
   public @Nullable Role findIn(Catalog catalog) {
     return oid == UNRESOLVED ? catalog.findRole(name) : catalog.find(Role.class, oid);
+  }
+
+  /** Returns the OID, looking it up if needed. It stays unresolved if there is no such role. */
+  int resolveOid(Catalog catalog) {
+    Role role = oid == UNRESOLVED ? findIn(catalog) : null;
+    return role == null ? oid : role.oid();
   }
 }

@@ -1,19 +1,28 @@
 package dev.quorate.sql.settings;
 
 import dev.quorate.sql.catalog.Catalog;
-import java.util.List;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable settings of a session. To roll back, restore the value from the start of the
- * transaction or the savepoint; at commit, take {@link #dropLocalValues}.
+ * The immutable settings of a session, with its other transactional state. To roll back, restore
+ * the value from the start of the transaction or the savepoint; at commit, take {@link
+ * #dropLocalValues}.
  *
  * @param initial the values that RESET restores
  * @param session the values that outlast the transaction
  * @param current those in force, which include SET LOCAL
+ * @param temporaryObjects those in force
+ * @param lastingTemporaryObjects those that outlast the transaction
  */
-public record SessionSettings(Settings initial, Settings session, Settings current) {
+public record SessionSettings(
+    Settings initial,
+    Settings session,
+    Settings current,
+    TemporaryObjects temporaryObjects,
+    TemporaryObjects lastingTemporaryObjects,
+    ConstraintModes constraintModes) {
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
     return create(user, Map.of(), startupValues);
@@ -22,25 +31,11 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
   /** Also takes {@code nodeValues}, for the unchangeable settings that differ between nodes. */
   public static SessionSettings create(
       String user, Map<String, String> nodeValues, Map<String, String> startupValues) {
-    Settings settings = new Settings(user, nodeValues);
+    Settings settings = new Settings(user, nodeValues, RoleOids.UNRESOLVED);
     for (Map.Entry<String, String> entry : startupValues.entrySet()) {
       settings = settings.withValue(entry.getKey(), entry.getValue());
     }
-    return new SessionSettings(settings, settings, settings);
-  }
-
-  /** Is the inverse of {@link #toMaps}. */
-  public static SessionSettings fromMaps(String user, List<Map<String, String>> maps) {
-    Settings initial = new Settings(user, maps.get(0));
-    Settings session = maps.get(1).equals(maps.get(0)) ? initial : new Settings(user, maps.get(1));
-    Settings current = maps.get(2).equals(maps.get(1)) ? session : new Settings(user, maps.get(2));
-    return new SessionSettings(initial, session, current);
-  }
-
-  /** Returns three maps that, with the authenticated user's name, determine this value. */
-  public List<Map<String, String>> toMaps() {
-    return List.of(
-        initial.getChangedValues(), session.getChangedValues(), current.getChangedValues());
+    return startFrom(settings);
   }
 
   /** Sets {@code name} to {@code value}, or to its initial value if that is null. */
@@ -48,9 +43,9 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
     Settings newCurrent =
         value == null ? current.withValueOf(name, initial) : current.withValue(name, value);
     if (local) {
-      return new SessionSettings(initial, session, newCurrent);
+      return withSettings(initial, session, newCurrent);
     }
-    return new SessionSettings(
+    return withSettings(
         initial,
         session == current ? newCurrent : session.withValueOf(name, newCurrent),
         newCurrent);
@@ -60,42 +55,69 @@ public record SessionSettings(Settings initial, Settings session, Settings curre
   public SessionSettings resolveRoles(Catalog catalog) {
     Settings newInitial = initial.resolveRoles(catalog);
     Settings newSession = session == initial ? newInitial : session.resolveRoles(catalog);
-    return new SessionSettings(
+    return withSettings(
         newInitial, newSession, current == session ? newSession : current.resolveRoles(catalog));
   }
 
-  /** Sets the encoded temporary objects: those in force, and those that outlast the transaction. */
-  public SessionSettings withTemporaryObjects(String currentObjects, String sessionObjects) {
-    Settings newCurrent = current.withInternalValue(Settings.TEMPORARY_OBJECTS, currentObjects);
-    return new SessionSettings(
-        initial,
-        session == current && currentObjects.equals(sessionObjects)
-            ? newCurrent
-            : session.withInternalValue(Settings.TEMPORARY_OBJECTS, sessionObjects),
-        newCurrent);
+  public SessionSettings withTemporaryObjects(
+      TemporaryObjects objects, TemporaryObjects lastingObjects) {
+    return new SessionSettings(initial, session, current, objects, lastingObjects, constraintModes);
   }
 
-  /** Sets the encoded constraint modes until the end of the transaction. */
-  public SessionSettings withConstraintModes(String modes) {
+  public SessionSettings discardTemporaryObjects() {
+    return withTemporaryObjects(TemporaryObjects.NONE, TemporaryObjects.NONE);
+  }
+
+  /** Sets the constraint modes until the end of the transaction. */
+  public SessionSettings withConstraintModes(ConstraintModes modes) {
     return new SessionSettings(
-        initial, session, current.withInternalValue(Settings.CONSTRAINT_MODES, modes));
+        initial, session, current, temporaryObjects, lastingTemporaryObjects, modes);
   }
 
   /** Does RESET ALL, which keeps the role, the session authorization and what is no setting. */
   public SessionSettings resetAll() {
-    return new SessionSettings(initial, resetExceptRoles(session), resetExceptRoles(current))
-        .withTemporaryObjects(current.getTemporaryObjects(), session.getTemporaryObjects())
-        .withConstraintModes(current.getConstraintModes());
+    return withSettings(initial, resetExceptRoles(session), resetExceptRoles(current));
   }
 
   /** Returns the settings as they were when the session began, for DISCARD ALL. */
   public SessionSettings discardAll() {
-    return new SessionSettings(initial, initial, initial);
+    return startFrom(initial);
   }
 
-  /** Returns the settings that follow a commit: this instance if SET LOCAL was not used. */
+  /** Returns the settings that follow a commit: this instance if nothing ends with it. */
   public SessionSettings dropLocalValues() {
-    return current == session ? this : new SessionSettings(initial, session, session);
+    return current == session
+            && temporaryObjects.equals(lastingTemporaryObjects)
+            && constraintModes.equals(ConstraintModes.DEFAULT)
+        ? this
+        : new SessionSettings(
+            initial,
+            session,
+            session,
+            lastingTemporaryObjects,
+            lastingTemporaryObjects,
+            ConstraintModes.DEFAULT);
+  }
+
+  private static SessionSettings startFrom(Settings settings) {
+    return new SessionSettings(
+        settings,
+        settings,
+        settings,
+        TemporaryObjects.NONE,
+        TemporaryObjects.NONE,
+        ConstraintModes.DEFAULT);
+  }
+
+  private SessionSettings withSettings(
+      Settings newInitial, Settings newSession, Settings newCurrent) {
+    return new SessionSettings(
+        newInitial,
+        newSession,
+        newCurrent,
+        temporaryObjects,
+        lastingTemporaryObjects,
+        constraintModes);
   }
 
   private Settings resetExceptRoles(Settings settings) {

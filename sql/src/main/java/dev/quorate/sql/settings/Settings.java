@@ -2,7 +2,6 @@ package dev.quorate.sql.settings;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.TimeZones;
@@ -13,21 +12,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting. Those that statements need are parsed once. */
 public final class Settings {
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
-
-  // Other transactional state of a session. No statement can name these, as they have a capital.
-  static final String TEMPORARY_OBJECTS = "Temporary objects";
-  static final String CONSTRAINT_MODES = "Constraint modes";
-  private static final String AUTHENTICATED_USER_OID = "Authenticated user OID";
-  private static final String SESSION_USER_OID = "Session user OID";
-  private static final String CURRENT_USER_OID = "Current user OID";
 
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
@@ -52,18 +42,18 @@ public final class Settings {
   private final String defaultIsolationName;
   private final boolean defaultReadOnly;
   private final boolean skipsForeignKeys;
-  private final String temporaryObjects;
+  private final RoleOids roleOids;
 
   /** {@code values} holds the normalized values that were set, by their canonical names. */
-  Settings(String authenticatedUser, Map<String, String> values) {
+  public Settings(String authenticatedUser, Map<String, String> values, RoleOids roleOids) {
     this.values = Map.copyOf(values);
     RoleReference authenticated =
-        RoleReference.decode(authenticatedUser, values.get(AUTHENTICATED_USER_OID));
+        new RoleReference(authenticatedUser, roleOids.authenticatedUser());
     String authorization = values.get("session_authorization");
     RoleReference sessionUser =
         authorization == null
             ? authenticated
-            : RoleReference.decode(authorization, values.get(SESSION_USER_OID));
+            : new RoleReference(authorization, roleOids.sessionUser());
     String role = get("role");
     extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
     environment =
@@ -71,9 +61,7 @@ public final class Settings {
             new Environment(
                 authenticated,
                 sessionUser,
-                role.equals("none")
-                    ? sessionUser
-                    : RoleReference.decode(role, values.get(CURRENT_USER_OID)),
+                role.equals("none") ? sessionUser : new RoleReference(role, roleOids.currentUser()),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.parseSetting(get("TimeZone")),
                 extraFloatDigits > 0));
@@ -87,7 +75,7 @@ public final class Settings {
     defaultIsolationName = get("default_transaction_isolation");
     defaultReadOnly = get("default_transaction_read_only").equals("on");
     skipsForeignKeys = get("session_replication_role").equals("replica");
-    temporaryObjects = values.getOrDefault(TEMPORARY_OBJECTS, "");
+    this.roleOids = roleOids;
   }
 
   /** Returns the value of {@code name}, in any case, or null if there is no such setting. */
@@ -192,30 +180,20 @@ public final class Settings {
         >= levels.indexOf(get("client_min_messages"));
   }
 
-  /** Returns the encoded definitions of the session's temporary objects, or "" if it has none. */
-  public String getTemporaryObjects() {
-    return temporaryObjects;
-  }
-
-  /** Returns the encoded effect of the transaction's SET CONSTRAINTS statements, or "". */
-  public String getConstraintModes() {
-    return values.getOrDefault(CONSTRAINT_MODES, "");
-  }
-
-  Settings withInternalValue(String name, String encoded) {
-    Map<String, String> changed = new HashMap<>(values);
-    changed.compute(name, (_, _) -> encoded.isEmpty() ? null : encoded);
-    return withValues(changed);
-  }
-
-  Map<String, String> getChangedValues() {
+  /** Returns the values that were set, by their canonical names. */
+  public Map<String, String> getChangedValues() {
     return values;
+  }
+
+  public RoleOids getRoleOids() {
+    return roleOids;
   }
 
   /** Returns these settings with {@code value} for {@code name}. A name with a dot is custom. */
   Settings withValue(String name, String value) {
     SettingDefinition definition = SettingDefinitions.find(name);
     Map<String, String> changed = new HashMap<>(values);
+    RoleOids changedOids = roleOids;
     if (definition == null) {
       if (name.indexOf('.') <= 0) {
         throw createUnknownNameError(name);
@@ -228,15 +206,16 @@ public final class Settings {
     } else {
       changed.put(definition.name(), definition.normalizer().apply(definition.name(), value));
       if (definition.name().equals("session_authorization")) {
-        changed.keySet().removeAll(Set.of(SESSION_USER_OID, "role", CURRENT_USER_OID));
+        changed.remove("role");
+        changedOids = roleOids.withSessionUser(RoleReference.UNRESOLVED);
       } else if (definition.name().equals("role")) {
-        changed.remove(CURRENT_USER_OID);
+        changedOids = roleOids.withCurrentUser(RoleReference.UNRESOLVED);
       }
     }
-    return withValues(changed);
+    return withValues(changed, changedOids);
   }
 
-  private Settings withValues(Map<String, String> changed) {
+  private Settings withValues(Map<String, String> changed, RoleOids changedOids) {
     long totalLength =
         changed.entrySet().stream()
             .mapToLong(entry -> (long) entry.getKey().length() + entry.getValue().length())
@@ -244,13 +223,11 @@ public final class Settings {
     if (totalLength > MAX_TOTAL_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the settings and temporary table definitions of a session cannot exceed "
-              + MAX_TOTAL_LENGTH
-              + " characters");
+          "the settings of a session cannot exceed " + MAX_TOTAL_LENGTH + " characters");
     }
-    return changed.equals(values)
+    return changed.equals(values) && changedOids.equals(roleOids)
         ? this
-        : new Settings(environment.authenticatedUser().name(), changed);
+        : new Settings(environment.authenticatedUser().name(), changed, changedOids);
   }
 
   /** Returns these settings with the value that {@code source} has for {@code name}. */
@@ -258,28 +235,24 @@ public final class Settings {
     Settings changed = withValue(name, Objects.requireNonNullElse(source.find(name), ""));
     return switch (name.toLowerCase(Locale.ROOT)) {
       case "session_authorization" ->
-          changed.withInternalValue(SESSION_USER_OID, source.environment.sessionUser().encode());
+          changed.withValues(
+              changed.values,
+              changed.roleOids.withSessionUser(source.environment.sessionUser().oid()));
       case "role" ->
-          changed.withInternalValue(
-              CURRENT_USER_OID, source.values.getOrDefault(CURRENT_USER_OID, ""));
+          changed.withValues(
+              changed.values, changed.roleOids.withCurrentUser(source.roleOids.currentUser()));
       default -> changed;
     };
   }
 
   /** Returns these settings with the OID of each role that they held only by name. */
   Settings resolveRoles(Catalog catalog) {
-    return resolveRole(catalog, AUTHENTICATED_USER_OID, Environment::authenticatedUser)
-        .resolveRole(catalog, SESSION_USER_OID, Environment::sessionUser)
-        .resolveRole(catalog, CURRENT_USER_OID, Environment::currentUser);
-  }
-
-  private Settings resolveRole(
-      Catalog catalog, String oidName, Function<Environment, RoleReference> getter) {
-    RoleReference reference = getter.apply(environment);
-    Role role = reference.oid() == RoleReference.UNRESOLVED ? reference.findIn(catalog) : null;
-    return role == null
-        ? this
-        : withInternalValue(oidName, new RoleReference(role.name(), role.oid()).encode());
+    return withValues(
+        values,
+        new RoleOids(
+            environment.authenticatedUser().resolveOid(catalog),
+            environment.sessionUser().resolveOid(catalog),
+            environment.currentUser().resolveOid(catalog)));
   }
 
   public static SqlException createUnknownNameError(String name) {

@@ -34,6 +34,9 @@ public interface KeyWriter {
   /** Locks {@code key} if that needs no wait, for NOWAIT and SKIP LOCKED. */
   boolean tryLock(byte[] key, LockMode mode);
 
+  /** Weakens to {@code mode} the lock on {@code key}, which the transaction has not written. */
+  void downgradeLock(byte[] key, LockMode mode);
+
   /**
    * Records that the statement seeks rows in [{@code from}, {@code to}) with SKIP LOCKED. What it
    * returns is locked, so only an <em>addition</em> can change its result: a change to {@code

@@ -63,11 +63,12 @@ public final class AdvisoryLocks implements SessionState.Resource {
     }
     Map<Request, Integer> changes = Map.copyOf(locks.holdCountChanges);
     changes.forEach((request, change) -> {
-      if (locks.holders.containsKey(request.key())) {
+      // A mode that was released entirely may have passed to another session.
+      if (locks.holdCounts.containsKey(request)) {
         locks.changeHoldCount(request, -change);
       }
     });
-    changes.keySet().forEach(request -> locks.releaseIfUnused(request.key()));
+    changes.keySet().forEach(request -> locks.releaseUnusedModes(request.key()));
   }
 
   boolean lockForTransaction(ExecutionContext context, Request request, boolean isWaiting) {
@@ -105,7 +106,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       }
       return isHeld;
     } finally {
-      releaseIfUnused(key);
+      releaseUnusedModes(key);
     }
   }
 
@@ -121,7 +122,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       return false;
     }
     changeHoldCount(request, -1);
-    releaseIfUnused(request.key());
+    releaseUnusedModes(request.key());
     return true;
   }
 
@@ -145,13 +146,16 @@ public final class AdvisoryLocks implements SessionState.Resource {
     }
   }
 
-  private void releaseIfUnused(Key key) {
-    if (!holdCounts.containsKey(new Request(key, LockMode.FAIR_SHARE))
-        && !holdCounts.containsKey(new Request(key, LockMode.EXCLUSIVE))) {
-      Transaction holder = holders.remove(key);
-      if (holder != null) {
-        SideTransactions.abandon(holder);
-      }
+  private void releaseUnusedModes(Key key) {
+    Transaction holder = holders.get(key);
+    if (holder == null || holdCounts.containsKey(new Request(key, LockMode.EXCLUSIVE))) {
+      return;
+    }
+    if (holdCounts.containsKey(new Request(key, LockMode.FAIR_SHARE))) {
+      holder.downgradeLock(key.encode(), LockMode.FAIR_SHARE);
+    } else {
+      holders.remove(key);
+      SideTransactions.abandon(holder);
     }
   }
 

@@ -43,4 +43,13 @@ class AdvisoryLocksTest extends DatabaseTest {
     assertThat(waiter.join()).isEqualTo("00000");
     assertThat(other.query("SELECT * FROM t")).containsExactly("1");
   }
+
+  @Test
+  void keyHeldInBothModesIsSharedOnceTheExclusiveLockIsReleased() {
+    session.execute("SELECT pg_advisory_lock(1), pg_advisory_lock_shared(1)");
+    CompletableFuture<String> waiter = startBlocked("SELECT pg_advisory_xact_lock_shared(1)");
+    session.execute("SELECT pg_advisory_unlock(1)");
+    assertThat(waiter.join()).isEqualTo("00000");
+    assertThat(other.query("SELECT pg_try_advisory_lock(1)")).containsExactly("f");
+  }
 }

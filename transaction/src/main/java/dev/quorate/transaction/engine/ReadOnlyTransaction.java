@@ -270,6 +270,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public void downgradeLock(byte[] key, LockMode mode) {
+    throw refuseWrite();
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     throw refuseWrite();
   }

@@ -270,6 +270,11 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   }
 
   @Override
+  public void downgradeLock(byte[] key, LockMode mode) {
+    locks.downgrade(new Key(key), LockModes.of(mode));
+  }
+
+  @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     statements.startOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));

@@ -10,6 +10,7 @@ import dev.quorate.transaction.control.StatementControl;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,11 @@ public final class LockOwner {
       waitForGrant();
     }
     return true;
+  }
+
+  /** Weakens the lock on {@code key}, which must be held, to at most {@code mode}. */
+  public void downgrade(Key key, int mode) {
+    table.downgrade(Objects.requireNonNull(table.find(key)), this, mode);
   }
 
   /** Returns the entry if the lock is granted at once, and otherwise null. */

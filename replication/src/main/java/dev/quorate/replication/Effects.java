@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The outputs of a {@link Replica}. They are called on its thread, must not block, and must not
  * call the replica: a completion is a later input. Lists belong to the callee.
  *
- * <p>The log operations (append, sync, truncate, reset, trim) take effect in the order of the
- * calls. A failed write or sync halts the node; it is never retried.
+ * <p>The log operations (append, sync, truncate, reset) take effect in the order of the calls. A
+ * failed write or sync halts the node; it is never retried.
  */
 public interface Effects {
   /** Sends a message, or drops it if the peer is not connected or its queue is full. */

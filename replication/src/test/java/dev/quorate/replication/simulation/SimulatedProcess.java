@@ -278,7 +278,7 @@ public final class SimulatedProcess implements Effects {
     beginEffect();
     long replayLsn = disk.flushedStore.getDescriptor().replayLsn();
     SafetyChecker.check(firstKeptLsn <= replayLsn, "trim to %d past %d", firstKeptLsn, replayLsn);
-    logWriter.submit(() -> disk.trimBefore(firstKeptLsn));
+    disk.trimBefore(firstKeptLsn);
   }
 
   @Override

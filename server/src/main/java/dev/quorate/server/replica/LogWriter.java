@@ -58,10 +58,6 @@ final class LogWriter implements Closeable {
     cycleOperations.add(new Change(() -> log.resetTo(previous.lsn(), previous.term())));
   }
 
-  void trimBefore(long lsn) {
-    cycleOperations.add(new Change(() -> log.trimBefore(lsn)));
-  }
-
   /** Hands over the cycle's operations, with one wake-up. */
   void submitOperations() {
     if (!cycleOperations.isEmpty()) {

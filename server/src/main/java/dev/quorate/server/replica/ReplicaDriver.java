@@ -217,7 +217,8 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void trimLog(long firstKeptLsn) {
-    logWriter.trimBefore(firstKeptLsn);
+    // It does no I/O. The writer's queue would delay it while the writer waits for disk space.
+    storage.log().trimBefore(firstKeptLsn);
   }
 
   @Override

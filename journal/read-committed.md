@@ -37,11 +37,12 @@ statement; without that, `UPDATE t SET n = n + 1` would silently miss the row.
 ## What the differential schedules found
 
 The first schedules locked one row in each write, which hid all of this. With writes of several rows, foreign keys to
-a unique column, savepoints, MERGE, and table and advisory locks, they found three more differences.
+a unique column, savepoints, MERGE, and table and advisory locks, they found four more differences.
 
 - `FOR KEY SHARE` returns the snapshot's row, not the newest, if every later update kept the key. A version therefore
   records whether its writer held an exclusive lock.
 - A foreign key check must not wait for a parent that is not committed yet, even if its inserter has locked it.
+- `ON CONFLICT DO NOTHING` kept the mode with which it had waited, if that was an upgrade of a weaker lock.
 - `current_setting` was cached for the statement, so it missed the statement's own `set_config`.
 
 `FOR KEY SHARE NOWAIT` waits in PostgreSQL when the holder updated the row and only then locked it exclusively. That

@@ -6,8 +6,9 @@
  * <ul>
  *   <li>A writer locks a unique key, present or not, and checks its newest version.
  *   <li>The check of a deferrable unique key locks its value, and then counts its entries.
- *   <li>A referencing row holds a key-share lock on the referenced key. Removing that key takes an
- *       exclusive lock, after which a refreshed snapshot shows every referencing row.
+ *   <li>A referencing row holds key-share locks on the referenced row and key. Removing that key
+ *       takes an exclusive lock, after which a scan at the newest commit shows every referencing
+ *       row.
  *   <li>An index entry is written only under the lock of its row.
  * </ul>
  *

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
@@ -103,6 +105,27 @@ class ConcurrencyTest extends TransactionFixture {
     assertThat(scan(old, 0, 9, false)).isEqualTo(Map.of(1, 10L));
     put(old, 5, 0);
     assertFails(Reason.SERIALIZATION_FAILURE, () -> old.commit().join());
+  }
+
+  @Test
+  void readCommittedLocksTheNewestRowAfterItsSnapshotHasLostItsHistory() {
+    commitValue(1, 10);
+    Transaction old = database.begin(Isolation.READ_COMMITTED);
+    run(
+        old,
+        () -> {
+          old.forbidRerun();
+          byte[] snapshotValue = old.get(encodeKey(1), VALUE_COLUMN);
+          commitValue(1, 11);
+          for (int count = 0; count < 500; count++) {
+            commitValue(2, count);
+          }
+          assertThat(database.getCoordinator().rows.find(new Key(encodeKey(1)))).isNull();
+          assertThat(old.lockTarget(encodeKey(1), snapshotValue, LockMode.UPDATE, VALUE_COLUMN))
+              .isEqualTo(encodeValue(11));
+          assertThat(old.get(encodeKey(1), VALUE_COLUMN)).isEqualTo(encodeValue(10));
+        });
+    old.commit().join();
   }
 
   @Test

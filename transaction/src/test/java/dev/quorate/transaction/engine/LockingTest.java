@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -203,5 +204,23 @@ class LockingTest extends TransactionFixture {
     put(later, 2, 0);
     later.commit().join();
     assertThat(readCommittedRows()).containsOnlyKeys(1, 2);
+  }
+
+  @Test
+  void failsStatementWhoseRerunsGainNoLock() {
+    Transaction transaction = begin();
+    AtomicInteger attemptCount = new AtomicInteger();
+    assertFails(
+        Reason.SERIALIZATION_FAILURE,
+        () ->
+            run(
+                transaction,
+                () -> {
+                  transaction.get(encodeKey(1), VALUE_COLUMN);
+                  commitValue(1, attemptCount.incrementAndGet());
+                  transaction.refreshSnapshot();
+                }));
+    assertThat(attemptCount).hasValue(9);
+    transaction.rollback().join();
   }
 }

@@ -28,6 +28,9 @@ import picocli.CommandLine.Option;
 public final class FaultCampaign implements Callable<Integer> {
   private static final int PORTS_PER_CLUSTER = 300;
 
+  /** At full load, a cluster and its clients use about nine. */
+  private static final int CORES_PER_CLUSTER = 10;
+
   @Option(names = "--failovers", description = "Start runs until this many failovers are planned.")
   int targetFailoverCount = 200;
 
@@ -35,8 +38,7 @@ public final class FaultCampaign implements Callable<Integer> {
   long firstSeed = 1;
 
   @Option(names = "--clusters", description = "The number of runs at a time.")
-  int clusterCount =
-      Math.max(1, Runtime.getRuntime().availableProcessors() / Capacity.FULL_CORE_COUNT);
+  int clusterCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER);
 
   @Option(names = "--faults", split = ",", description = "The faults of each run.")
   List<Fault> faults = List.of(Fault.values());

@@ -207,6 +207,15 @@ class InterruptionTest {
   }
 
   @Test
+  void nodeWithStalledDiskSendsNoKeepAlives() throws Exception {
+    try (Connection waiting = cluster.connect(nodeId, "user=quorate&socketTimeout=1")) {
+      execute(other, "BEGIN; " + UPDATE);
+      cluster.getNode(nodeId).setDiskStalled(true);
+      assertSqlState("08006", () -> execute(waiting, UPDATE));
+    }
+  }
+
+  @Test
   void waitingStatementSendsKeepAlives() throws Exception {
     execute(other, "BEGIN; " + UPDATE);
     try (WireClient waiting = new WireClient(cluster.getPort(nodeId))) {

@@ -51,6 +51,7 @@ final class TestNode implements NodeContext, AutoCloseable {
   private final SqlServer server;
   private volatile CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
+  private volatile boolean diskStalled;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
 
@@ -122,7 +123,11 @@ final class TestNode implements NodeContext, AutoCloseable {
 
   @Override
   public boolean isDiskStalled() {
-    return false;
+    return diskStalled;
+  }
+
+  void setDiskStalled(boolean stalled) {
+    diskStalled = stalled;
   }
 
   @Override

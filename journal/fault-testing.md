@@ -146,7 +146,67 @@ session's node.
   conflicting. A model that did not write the change checked it: any 3 s in which a client can commit nothing is still a
   violation. A period that refused only explicit transactions would pass, and was found only by chance before.
 
-## Results
+## A client for each kind of transaction
+
+The autocommit fallback above weakened the suite: 4 s in which explicit transactions hung and then failed would pass. The
+cause was one measure for two things, contention and availability. They are now separate. The contended writers keep
+their check, since only they show a lock that a failed node's session still holds. Beside them, 36 probes run one kind of
+transaction each on rows of their own, from every node and the wrapper. A probe's outage is the time from its first attempt
+to the acknowledgment, so it excludes the delay between transactions and spans round boundaries. On a healthy node it may get
+one 40001 for each unplanned change of term, and none in a handover.
+
+All client groups now run together, with 80 more clients that offer 2,400 transactions a second. These mix plain transactions
+that never ask for their ID with those that need the coordinator, on the same rows.
+
+### Replies of transactions that abort
+
+| Version | On c58b583 |
+|---|---|
+| An open transaction asks whether an autocommit append is present, and the final state must have it | Nothing in 7 partitions. The server repeats the lost autocommit statement, so the element arrives after all |
+| Half of the writers reveal their ID, which forbids a repeat. A reply also fails if it arrives within a quorum loss in which the writer began | 13 violations in 9 faults |
+
+The second rule does not depend on the commit being lost in the end, so it will survive the replay of open transactions.
+
+### Scaling to two cores
+
+| Version, confined to 2 shared cores, 10 faults | Longest outage, ms | Load average |
+|---|---|---|
+| Delays multiplied by 4, all clients kept | 6,487 | 36 |
+| Delays multiplied by 7, and fewer writers and DDL clients | 2,990 | 31 |
+| Batch and DDL probes no longer all woken at once to show progress | 1,614 | 103 |
+
+Given more cores, the first version used six. `FaultsIT` first took the full load wherever it saw eight cores, and all three
+tests failed at a load average of 122 to 167, where the cluster reached 500 to 1,000 transactions a second. Besides outages of up to
+4.1 s, one 2 s stall caused an election, 2,200 ms after it began; whether the injector or the applier was late was not recorded.
+It now takes half of the idle cores. No limit changed.
+
+### Results of the stricter suite
+
+Each run was made once, on 32 cores that other work shared. Outages are in ms.
+
+| Build | Faults | Load average | Transactions a second | Result |
+|---|---|---|---|---|
+| c58b583 | 9 | 40 to 70 | 1,278 | 13 revealed commits, and 12 outages: 4,657 on a healthy node, 11,111 through the wrapper |
+| With [the probation](stalled-successor.md), before replies were held | 31, seed 1 | 49 to 91 | 1,482 | 5 revealed commits, and nothing else. Longest outage 2,170 |
+| With both | 31, seed 2 | 103 to 159 | 440 to 1,780 | 18 outages of up to 4,005, and nothing else |
+| With both | 31, seed 3 | 58 to 88 | 660 to 2,035 | 8 outages of up to 3,461, and nothing else |
+
+In the three later runs, two stalled disks in a row cost a healthy node's client 950, 1,580 and 1,270 ms.
+
+The last two runs failed. What the histories show:
+
+- Every round with an outage over 3 s had under 750 transactions a second, of about 2,800 offered. Clock jumps, which disturb
+  nothing, had outages of 2.0 and 2.4 s in those runs, and of 0.45 s in seed 1.
+- In seed 2, only DDL probes and contended writers passed 3 s. The other five kinds stayed under 2.2 s.
+- DDL probes share no rows, but all schema changes take one lock. With 11 DDL clients, their median was about 14 times that of
+  an explicit transaction: 0.17 s against 14 ms in a fast round, and 2.2 s against 156 ms in the slowest. So that probe measures a
+  queue as soon as the machine is saturated.
+- A regression was the first guess. But c58b583 and the new build, side by side with clock jumps only at a load average of 77,
+  both reached about 465 transactions a second, with outages of 1.9 and 2.4 s.
+
+This points to starvation, and does not prove it. The full load still has to pass 200 failovers on a quiet machine.
+
+## Results of the earlier suite
 
 ### The last check, on commit 8de6cae
 

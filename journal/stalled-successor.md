@@ -62,6 +62,12 @@ within the limit.
 A client with a 1 s socket timeout now leaves after about 1.25 s. One without a timeout waits, as before. A hung row store
 beside a working log still sends keep-alives.
 
+## What is left
+
+The watchdog notices a stalled disk only through a write that commits. If the disk of an idle coordinator hangs, and the only
+session blocks in an uncached read before it has logged anything, nothing replaces the coordinator. This is from reading the
+code; the fault suite always has other writers. A periodic empty event would close the gap.
+
 ## Results
 
 `StalledSuccessorTest` follows each of four failures with a stall 0 to 900 ms after the takeover. The next coordinator is ready

@@ -206,6 +206,10 @@ The last two runs failed. What the histories show:
 
 This points to starvation, and does not prove it. The full load still has to pass 200 failovers on a quiet machine.
 
+At the two-core scale, `--cores 2 --clusters 3 --seed 4` passed 186 faults and 126 failovers, at 161 transactions a second and a
+load average of 68 to 124. A stalled successor cost a healthy node's client at most 1,807 ms after a pause, and 2,363 ms after another
+stall. The longest outage, 2,931 ms, was a contended wrapper client's in a partial partition.
+
 ## Results of the earlier suite
 
 ### The last check, on commit 8de6cae

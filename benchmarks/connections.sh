@@ -1,28 +1,31 @@
 #!/usr/bin/env bash
 # Holds many TLS and SCRAM connections to each of five local nodes, and runs the ledger over them.
-# It prints each node's memory for one idle connection, then the report of each client process.
+# Without "kill", it first prints each node's memory for one idle connection.
 #
 #   connections.sh [CONNECTIONS_PER_NODE] [TRANSACTIONS_PER_SECOND] [SECONDS] [kill]    default 6800 15000 20
 #
 # Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 30) before the
-# measurement, and rises to its full rate over RAMP_SECONDS (30). With "kill", the coordinator gets SIGKILL 5 s into
-# the measurement, and all its clients reconnect at once. BENCH_OPTIONS go to the clients, QUORATE_JAVA_OPTIONS to all.
+# measurement, and rises to its full rate over RAMP_SECONDS (20). With "kill", the coordinator gets SIGKILL in the first
+# batch of the measurement, and all its clients reconnect at once. BENCH_OPTIONS go to the clients, QUORATE_JAVA_OPTIONS
+# to all. MEMORY is that of each node, and SHIPMENTS (1000000) the size of the ledger.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
 # shellcheck source=scripts/find-jdk.sh
 source "$root/scripts/find-jdk.sh"
 connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
 first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-30}
-read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-30} ${BENCH_OPTIONS:-}"
+read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-20} ${BENCH_OPTIONS:-}"
 nodes=(1 2 3 4 5)
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((5 * connection_count + 16999) / 17000))
 directory=$(mktemp -d)
-export QUORATE_PASSWORD=benchmark PGPASSWORD=benchmark
+export QUORATE_PASSWORD=benchmark
 
-# With a fixed, resident heap, growth of the resident set is native memory.
-QUORATE_JAVA_OPTIONS="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
-    --data-dir "$directory/data" --sql-port "$first_port" --memory 7g >"$directory/dev.log" &
+# With a fixed, resident heap, growth of the resident set is native memory. A failover runs with the defaults.
+heap_options=
+[[ $fault == kill ]] || heap_options="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch" MEMORY=${MEMORY:-7g}
+QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
+    --data-dir "$directory/data" --sql-port "$first_port" ${MEMORY:+--memory "$MEMORY"} >"$directory/dev.log" &
 cluster_pid=$!
 declare -a heap resident client_pids
 trap 'kill "$cluster_pid" "${client_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
@@ -35,53 +38,58 @@ get_port() { echo $((first_port + $1 - 1)); }
 get_pid() { awk -v node="$1" '$1 == "node" && $2 == node && $3 == "pid" { print $4 }' "$directory/dev.log"; }
 get_resident_bytes() { awk '/^VmRSS/ { printf "%.0f", $2 * 1024 }' "/proc/$(get_pid "$1")/status"; }
 get_live_heap_bytes() { "$JAVA_HOME/bin/jcmd" "$(get_pid "$1")" GC.class_histogram | awk '/^Total/ { print $3 }'; }
-count_sessions() { psql -XAt -h 127.0.0.1 -p "$(get_port "$1")" -U quorate -c 'SELECT count(*) FROM pg_stat_activity'; }
 get_status_field() { curl -sS "http://127.0.0.1:$(($(get_port "$1") + 200))/status" | grep -oP "\"$2\" *: *\K[0-9]+"; }
 
 hosts=$(for node in "${nodes[@]}"; do echo "127.0.0.1:$(get_port "$node")"; done | paste -sd,)
-"$root/bin/quorate" bench load --hosts "$hosts" --shipments 1000000
-# A node frees the buffers of the load about 10 s after it.
-sleep 15
-for node in "${nodes[@]}"; do
-    heap[node]=$(get_live_heap_bytes "$node") resident[node]=$(get_resident_bytes "$node")
-done
+"$root/bin/quorate" bench load --hosts "$hosts" --shipments "${SHIPMENTS:-1000000}"
+coordinator=$(get_status_field 1 coordinator_id) first_term=$(get_status_field 1 term)
+first_process_options=(--batch-rate 1)
+if [[ $fault == kill ]]; then
+    bench_options+=(--expect-failover)
+    first_process_options+=(--fault-command "kill -KILL $(get_pid "$coordinator")")
+else
+    # A node frees the buffers of the load about 10 s after it.
+    sleep 15
+    for node in "${nodes[@]}"; do
+        heap[node]=$(get_live_heap_bytes "$node") resident[node]=$(get_resident_bytes "$node")
+    done
+fi
 
 clients_per_process=$((5 * ((connection_count + process_count - 1) / process_count)))
 for ((process = 1; process <= process_count; process++)); do
-    "$root/bin/quorate" bench run --hosts "$hosts" -p sslmode=require --shared --skip-invariants --reconnect-idle \
-        --clients "$clients_per_process" --rate $((rate / process_count)) --batch-rate $((process == 1)) \
+    process_options=(--batch-rate 0)
+    ((process > 1)) || process_options=("${first_process_options[@]}")
+    "$root/bin/quorate" bench run --hosts "$hosts" --shared --skip-invariants --reconnect-idle \
+        --clients "$clients_per_process" --rate $((rate / process_count)) "${process_options[@]}" \
         --start-file "$directory/start" --warmup "$warmup_seconds" --seconds "$seconds" "${bench_options[@]}" \
         >"$directory/client$process.log" 2>"$directory/progress$process.log" &
     client_pids+=($!)
 done
-for node in "${nodes[@]}"; do
-    until (($(count_sessions "$node") > connection_count)); do
-        kill -0 "${client_pids[@]}"
-        sleep 1
+for ((process = 1; process <= process_count; process++)); do
+    until grep -qs '^Connected' "$directory/progress$process.log"; do
+        kill -0 "${client_pids[process - 1]}" || { cat "$directory/progress$process.log" >&2 && exit 1; }
+        sleep 0.2
     done
 done
-for node in "${nodes[@]}"; do
-    echo "node $node, for each connection:" \
-        "$((($(get_live_heap_bytes "$node") - heap[node]) / connection_count)) bytes of heap," \
-        "$((($(get_resident_bytes "$node") - resident[node]) / connection_count)) bytes of native memory"
-done
-
-coordinator=$(get_status_field 1 coordinator_id) first_term=$(get_status_field 1 term)
-touch "$directory/start"
-if [[ $fault == kill ]]; then
-    sleep $((warmup_seconds + 5))
-    kill -KILL "$(get_pid "$coordinator")"
+if [[ $fault != kill ]]; then
+    for node in "${nodes[@]}"; do
+        echo "node $node, for each connection:" \
+            "$((($(get_live_heap_bytes "$node") - heap[node]) / connection_count)) bytes of heap," \
+            "$((($(get_resident_bytes "$node") - resident[node]) / connection_count)) bytes of native memory"
+    done
 fi
+
+touch "$directory/start"
 exit_code=0
 for pid in "${client_pids[@]}"; do
     wait "$pid" || exit_code=$?
 done
 cat "$directory"/client*.log
-"$root/bin/quorate" bench check --hosts "$hosts"
+summary=$("$root/benchmarks/summarize-failover.sh" "$directory"/client*.log)
+"$root/bin/quorate" bench check --hosts "$hosts" --acknowledged "$(grep -oP 'acknowledged=\K[0-9]+' <<<"$summary")"
 echo "writes/p99 in ms, for each second:"
 awk '$2 == "s" { writes[$1] += $3; if ($11 > p99[$1]) p99[$1] = $11; if ($1 > last) last = $1 }
     END { for (second = 1; second <= last; second++) printf "%d/%.0f ", writes[second], p99[second]; print "" }' \
     "$directory"/progress*.log
-grep -hE '^(Longest|write_tps)' "$directory"/client*.log
-echo "elections: $(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
+echo "$summary elections=$(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
 exit "$exit_code"

@@ -15,9 +15,13 @@ final class CommitCuttingProxy implements AutoCloseable {
   enum Cut {
     /** The node never receives COMMIT. */
     REQUEST,
+    /** The node receives COMMIT only after the client has lost its connection. */
+    LATE_REQUEST,
     /** The node commits, and the client never receives the reply. */
     REPLY
   }
+
+  private static final long LATE_REQUEST_DELAY_MILLIS = 100;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicReference<Cut> nextCut = new AtomicReference<>();
@@ -59,9 +63,15 @@ final class CommitCuttingProxy implements AutoCloseable {
         if (text.contains("COMMIT\0") && nextCut.compareAndSet(direction, null)) {
           return;
         }
+        if (text.contains("COMMIT\0")
+            && direction == Cut.REQUEST
+            && nextCut.compareAndSet(Cut.LATE_REQUEST, null)) {
+          source.close();
+          Thread.sleep(LATE_REQUEST_DELAY_MILLIS);
+        }
         destination.getOutputStream().write(buffer, 0, length);
       }
-    } catch (IOException expected) {
+    } catch (IOException | InterruptedException expected) {
       // The other direction has closed both sockets.
     }
   }

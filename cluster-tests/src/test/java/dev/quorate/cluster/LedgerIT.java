@@ -9,11 +9,16 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ledger through stock psql and pgbench, and through {@code quorate bench}. */
@@ -47,7 +52,7 @@ class LedgerIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "--protocol=pipelined --retain-shipments=16",
+        "--protocol=pipelined --retain-shipments=16 --read-committed --transaction-ids",
         "--protocol=simple --single-hot-row --rate=20 --read-rate=20 --wrapper"
       })
   void benchVerifiesItsTransactions(String options) throws Exception {
@@ -55,6 +60,31 @@ class LedgerIT {
         runBench("run --seconds=2 --warmup=0 --clients=10 --skip-invariants " + options)
             .assertSuccess();
     assertThat(output).contains("Every acknowledged transaction is stored", " failed=0 ");
+  }
+
+  @ParameterizedTest
+  @EnumSource(CommitCuttingProxy.Cut.class)
+  void benchStoresEachTransactionOnceWhenCommitsAreCut(CommitCuttingProxy.Cut cut)
+      throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(findFollower()));
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      // The number is bounded, so that the last retry gets through however slow the machine is.
+      AtomicInteger remainingCutCount = new AtomicInteger(20);
+      Runnable armCut =
+          () -> {
+            if (proxy.hasCut() && remainingCutCount.getAndDecrement() > 0) {
+              proxy.cutNextCommit(cut);
+            }
+          };
+      var _ = timer.scheduleAtFixedRate(armCut, 0, 50, TimeUnit.MILLISECONDS);
+      String arguments =
+          "bench run --seconds=2 --warmup=0 --clients=2 --protocol=simple --retain-shipments=4"
+              + " --batch-rate=2 --skip-invariants --sslmode=disable --hosts=127.0.0.1:";
+      String output =
+          CommandResult.runQuorate((arguments + proxy.getPort()).split(" ")).assertSuccess();
+
+      assertThat(output).contains(" failed=0 ").doesNotContain(" 0 uncertain commits");
+    }
   }
 
   @Test

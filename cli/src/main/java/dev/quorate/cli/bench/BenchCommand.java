@@ -76,6 +76,18 @@ public final class BenchCommand {
         description = "Do not scan all tables for the invariants; bench check does so later.")
     boolean skipInvariants;
 
+    @Option(
+        names = "--expect-failover",
+        description = "Report the recovery from the longest write outage after the warm-up.")
+    boolean expectsFailover;
+
+    @Option(
+        names = "--fault-command",
+        paramLabel = "COMMAND",
+        description =
+            "Run this shell command in the first batch after the warm-up, before its commit.")
+    @Nullable String faultCommand;
+
     @Override
     public Integer call() throws SQLException, IOException, InterruptedException {
       LedgerRun run =
@@ -84,14 +96,28 @@ public final class BenchCommand {
       run.setStartFile(startFile);
       LedgerVerifier verifier = new LedgerVerifier(target);
       long initialCount = shared ? 0 : verifier.countStoredRows();
-      RunResult result = run.run(System.err, () -> {});
+      if (expectsFailover) {
+        run.expectFailover();
+      }
+      FaultCommand fault = faultCommand == null ? null : new FaultCommand(faultCommand);
+      RunResult result =
+          run.run(
+              System.err,
+              () -> {
+                if (fault != null) {
+                  run.setBatchListener(fault::runOnce);
+                }
+              });
+      if (fault != null) {
+        fault.checkSucceeded();
+      }
       result.print(System.out);
       if (timelineFile != null) {
         result.timeline().writeCsv(timelineFile);
       }
       verifier.checkAcknowledged(result);
       if (!shared) {
-        verifier.checkStoredRowCount(initialCount, result.history());
+        verifier.checkStoredRowCount(initialCount, result.history().getRowCount());
       }
       if (!skipInvariants) {
         verifier.checkInvariants();
@@ -100,7 +126,8 @@ public final class BenchCommand {
       if (!verifier.report("Every acknowledged transaction is stored" + invariants)) {
         return 1;
       }
-      System.out.println(result.formatSummary());
+      String failover = expectsFailover ? " " + run.analyzeFailover(result).formatSummary() : "";
+      System.out.println(result.formatSummary() + failover);
       return 0;
     }
   }
@@ -112,9 +139,19 @@ public final class BenchCommand {
   static final class Check implements Callable<Integer> {
     @Mixin Target target = new Target();
 
+    @Option(
+        names = "--acknowledged",
+        paramLabel = "COUNT",
+        description =
+            "The sum of acknowledged= over all runs since the load. Exactly so many must be stored.")
+    @Nullable Long acknowledgedCount;
+
     @Override
     public Integer call() throws SQLException, IOException {
       LedgerVerifier verifier = new LedgerVerifier(target);
+      if (acknowledgedCount != null) {
+        verifier.checkStoredRowCount(0, acknowledgedCount);
+      }
       verifier.checkInvariants();
       return verifier.report("The invariants hold.") ? 0 : 1;
     }

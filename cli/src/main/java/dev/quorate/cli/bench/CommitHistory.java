@@ -23,7 +23,7 @@ final class CommitHistory {
   /** By ID, whether each transaction that met an error nevertheless committed. */
   final Map<Long, Boolean> interruptedTransactions = new HashMap<>();
 
-  /** The commits whose outcome only the outcome query told. */
+  /** The commits that got no reply, or one that did not tell their outcome. */
   int uncertainCommitCount;
 
   /** The commits whose outcome the client never learned. */

@@ -34,6 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static boolean runDemo(LocalCluster cluster, Target target)
       throws IOException, SQLException, InterruptedException {
     Workload workload = new Workload();
+    workload.requestsTransactionIds = true;
     workload.clientCount = Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 10, 64);
     System.out.printf(
         "%nRunning the ledger with %d clients of stock pgjdbc, spread over all five nodes.%n",
@@ -72,7 +73,7 @@ public final class DemoCommand implements Callable<Integer> {
     LedgerVerifier verifier =
         new LedgerVerifier(Target.of(List.of(cluster.getSqlAddresses().get(restartedId - 1))));
     verifier.checkAcknowledged(result);
-    verifier.checkStoredRowCount(0, history);
+    verifier.checkStoredRowCount(0, history.getRowCount());
     verifier.checkInvariants();
     for (String host : cluster.getSqlAddresses()) {
       verifier.checkOutcomes(host, history);

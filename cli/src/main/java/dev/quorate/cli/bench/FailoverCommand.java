@@ -37,7 +37,6 @@ import picocli.CommandLine.Option;
       "Each trial connects anew, warms up, injects the fault, restores the node and verifies."
     })
 final class FailoverCommand implements Callable<Integer> {
-  private static final double P99_LIMIT_MILLIS = 25;
   private static final PrintStream NO_PROGRESS = new PrintStream(OutputStream.nullOutputStream());
 
   enum Fault {
@@ -49,7 +48,11 @@ final class FailoverCommand implements Callable<Integer> {
   }
 
   private record Trial(
-      RunResult result, double takeoverMillis, double recoveryMillis, String takeover) {}
+      RunResult result,
+      double takeoverMillis,
+      double recoveryMillis,
+      FailoverResult failover,
+      String takeover) {}
 
   @Option(
       names = "--fault",
@@ -116,7 +119,7 @@ final class FailoverCommand implements Callable<Integer> {
         trial.result().timeline().writeCsv(timelineDirectory.resolve("trial" + number + ".csv"));
       }
     }
-    verifier.checkStoredRowCount(0, history);
+    verifier.checkStoredRowCount(0, history.getRowCount());
     verifier.checkInvariants();
     for (String host : cluster.getSqlAddresses()) {
       verifier.checkOutcomes(host, history);
@@ -145,6 +148,7 @@ final class FailoverCommand implements Callable<Integer> {
         new LedgerRun(
             target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
     Map<Long, Long> writeEndsByStart = new ConcurrentHashMap<>();
+    run.expectFailover();
     run.setWriteListener(writeEndsByStart::put);
     LaggingTakeover lagging =
         fault == Fault.KILL_WITH_LAG ? new LaggingTakeover(cluster, victimId) : null;
@@ -172,12 +176,12 @@ final class FailoverCommand implements Callable<Integer> {
       case SWITCHOVER -> {}
     }
     cluster.waitUntilCaughtUp();
-    long recoveryNanos = result.timeline().findRecoveryNanos(faultNanos, P99_LIMIT_MILLIS);
     return new Trial(
         result,
         measureMillisToFirstWrite(
             run, writeEndsByStart, findElectionStart(cluster, victimTerm + 1)),
-        recoveryNanos < 0 ? Double.POSITIVE_INFINITY : (recoveryNanos - faultNanos) / 1e6,
+        result.timeline().measureRecoveryMillis(faultNanos),
+        run.analyzeFailover(result),
         String.valueOf(
             cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().lastTakeover()));
   }
@@ -243,7 +247,7 @@ final class FailoverCommand implements Callable<Integer> {
         Locale.ROOT,
         "trial=%d outage_ms=%.0f longest_wait_ms=%.0f latency_ms=%.0f takeover_ms=%.0f"
             + " p99_recovery_ms=%.0f write_tps=%.0f"
-            + " interrupted=%d uncertain=%d failed=%d steal_percent=%.1f errors=%s%n  %s%n",
+            + " interrupted=%d uncertain=%d failed=%d %s steal_percent=%.1f errors=%s%n  %s%n",
         number,
         result.getOutageMillis(),
         result.getLongestWaitMillis(),
@@ -254,6 +258,7 @@ final class FailoverCommand implements Callable<Integer> {
         result.total().interruptedCount(),
         result.history().uncertainCommitCount,
         result.total().failedCount(),
+        trial.failover().formatOpenTransactions(),
         result.stealPercent(),
         result.errors().entrySet().stream()
             .map(entry -> entry.getKey() + ":" + entry.getValue().count().sum())

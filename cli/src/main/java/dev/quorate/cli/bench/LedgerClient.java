@@ -1,16 +1,20 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.bench.LedgerTransaction.Attempt;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's retry loop: it reconnects, and resolves an uncertain commit by its ID. */
+/**
+ * One connection's retry loop: it reconnects, and resolves an uncertain commit by its ID if it has
+ * one, and otherwise by a retry that writes the same key.
+ */
 final class LedgerClient implements AutoCloseable {
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
+  private static final String SERIALIZATION_FAILURE = "40001";
   private static final int MAX_BACKOFF_MILLIS = 20;
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 1_000;
 
@@ -82,31 +86,40 @@ final class LedgerClient implements AutoCloseable {
 
   /** Runs a transaction until it commits, and returns false if it fails for good. */
   boolean run(LedgerTransaction transaction) throws InterruptedException {
+    boolean isWrite = !(transaction instanceof LedgerTransaction.Track);
     long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
-    for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
-      backOff(attempt);
+    Attempt inDoubt = null;
+    for (int attemptIndex = 0; System.nanoTime() - deadlineNanos < 0; attemptIndex++) {
+      backOff(attemptIndex);
       StatementPipeline current = null;
-      Consumer<CommitHistory> recordCommit = null;
+      Attempt attempt = null;
+      long startNanos = 0;
       try {
         current = connect();
-        recordCommit = transaction.execute(current);
-        if (!(transaction instanceof LedgerTransaction.Track)) {
+        startNanos = System.nanoTime();
+        attempt = transaction.execute(current, inDoubt);
+        if (isWrite) {
           current.commit();
+          measurements.recordWriteAttempt(startNanos, false);
         }
-        recordCommit.accept(history);
+        attempt.recorder().accept(history);
         return true;
       } catch (SQLException e) {
         measurements.recordError(e, current != null);
+        if (isWrite && getState(e).equals(SERIALIZATION_FAILURE)) {
+          measurements.recordWriteAttempt(startNanos, true);
+        }
         recover(e);
         long id = current == null ? 0 : current.getTransactionId();
-        if (recordCommit != null && !isRollback(e)) {
-          Boolean committed = resolveOutcome(id);
+        if (attempt != null && !isRollback(e)) {
+          history.uncertainCommitCount++;
+          Boolean committed = id == 0 ? null : resolveOutcome(id);
           if (committed == null) {
-            return false;
-          }
-          if (committed) {
+            inDoubt = attempt;
+            id = 0;
+          } else if (committed) {
             history.interruptedTransactions.put(id, true);
-            recordCommit.accept(history);
+            attempt.recorder().accept(history);
             return true;
           }
         }
@@ -114,19 +127,21 @@ final class LedgerClient implements AutoCloseable {
           history.interruptedTransactions.put(id, false);
         }
         if (!isTransient(e)) {
-          return false;
+          break;
         }
         if (isOverload(e)) {
           Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_OVERLOAD_DELAY_MILLIS));
         }
       }
     }
+    if (inDoubt != null) {
+      history.unresolvedCommitCount++;
+    }
     return false;
   }
 
   /** Returns whether the transaction committed, or null if no node tells before the timeout. */
   private @Nullable Boolean resolveOutcome(long transactionId) throws InterruptedException {
-    history.uncertainCommitCount++;
     long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
     for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
       backOff(attempt);
@@ -140,7 +155,6 @@ final class LedgerClient implements AutoCloseable {
         recover(e);
       }
     }
-    history.unresolvedCommitCount++;
     return null;
   }
 
@@ -155,9 +169,7 @@ final class LedgerClient implements AutoCloseable {
     if (pipeline == null) {
       hostIndex = (hostIndex + 1) % hosts.size();
       pipeline =
-          new StatementPipeline(
-              target.connectClient(hosts.get(hostIndex), workload),
-              workload.protocol == Workload.Protocol.PIPELINED);
+          new StatementPipeline(target.connectClient(hosts.get(hostIndex), workload), workload);
       verifiedNanos = System.nanoTime();
     }
     return pipeline;
@@ -187,7 +199,7 @@ final class LedgerClient implements AutoCloseable {
   }
 
   private static boolean isRollback(SQLException failure) {
-    return getState(failure).equals("40001") || getState(failure).equals("40P01");
+    return getState(failure).equals(SERIALIZATION_FAILURE) || getState(failure).equals("40P01");
   }
 
   private static boolean isConnectionFailure(SQLException failure) {

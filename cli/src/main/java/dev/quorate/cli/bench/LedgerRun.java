@@ -41,6 +41,7 @@ final class LedgerRun {
   private final long warmupNanos;
   private final long endNanos;
   private final Measurements measurements = new Measurements();
+  private final WriteAttempts writeAttempts = new WriteAttempts();
   private final List<Worker> workers = new ArrayList<>();
   private final Queue<Thread> workerThreads = new ConcurrentLinkedQueue<>();
   private final HostFailures hostFailures =
@@ -73,6 +74,23 @@ final class LedgerRun {
   /** Makes the connected clients wait until {@code startFile} exists. */
   void setStartFile(@Nullable Path startFile) {
     this.startFile = startFile;
+  }
+
+  /** Makes the run keep what {@link #analyzeFailover} needs. */
+  void expectFailover() {
+    measurements.setWriteAttempts(writeAttempts);
+  }
+
+  /** Takes the start of the longest write outage after the warm-up as the time of the fault. */
+  FailoverResult analyzeFailover(RunResult result) {
+    WriteAttempts.Outage outage =
+        writeAttempts.findLongestOutage(originNanos + warmupNanos, originNanos + endNanos);
+    long faultNanos = outage.startNanos() - originNanos;
+    return new FailoverResult(
+        result.getLongestDelayMillis(),
+        result.timeline().measureRecoveryMillis(faultNanos),
+        writeAttempts.countOpen(outage.startNanos(), outage.startNanos()),
+        writeAttempts.countOpen(outage.startNanos(), outage.endNanos()));
   }
 
   long getElapsedNanos() {
@@ -110,6 +128,9 @@ final class LedgerRun {
     try {
       ParallelTasks.runAll(
           workers, CONNECT_PARALLELISM, worker -> worker.client().connectInitially());
+      if (startFile != null) {
+        progress.printf("Connected %d clients. Waiting for %s.%n", workers.size(), startFile);
+      }
       while (startFile != null && !Files.exists(startFile)) {
         Thread.sleep(START_FILE_POLL_MILLIS);
       }
@@ -132,7 +153,9 @@ final class LedgerRun {
 
   private CompletableFuture<Void> startWorkers() {
     Thread.Builder threads =
-        workers.size() > MAX_PLATFORM_THREADS ? Thread.ofVirtual() : Thread.ofPlatform().daemon();
+        workers.size() > MAX_PLATFORM_THREADS && !workload.usesPlatformThreads
+            ? Thread.ofVirtual()
+            : Thread.ofPlatform().daemon();
     CompletableFuture<Void> started = new CompletableFuture<>();
     CompletableFuture<?>[] futures =
         workers.stream()

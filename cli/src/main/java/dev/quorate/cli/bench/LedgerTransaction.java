@@ -3,6 +3,7 @@ package dev.quorate.cli.bench;
 import dev.quorate.cli.bench.CommitHistory.ExpectedRow;
 import java.sql.SQLException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One transaction of the workload, with its random inputs fixed so that a retry repeats it. */
 sealed interface LedgerTransaction {
@@ -13,29 +14,52 @@ sealed interface LedgerTransaction {
       "UPDATE inventory SET on_hand = on_hand - ?, staged = staged + ?"
           + " WHERE warehouse_id = ? AND sku = ?";
 
-  /** Runs everything before COMMIT, and returns how to record the transaction if it commits. */
-  Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException;
+  /**
+   * An attempt that has run everything before COMMIT.
+   *
+   * @param key the unique key of a row that it inserts or deletes
+   * @param recorder records the transaction, once it has committed
+   */
+  record Attempt(long key, Consumer<CommitHistory> recorder) {}
+
+  /**
+   * Runs everything before COMMIT.
+   *
+   * <p>{@code inDoubt} is an earlier attempt whose COMMIT got no reply. That COMMIT may still be in
+   * flight, so finding nothing stored proves nothing. The new attempt therefore writes the same
+   * key, which lets at most one of the two commit. If {@code inDoubt} has committed, it writes
+   * nothing, and returns {@code inDoubt}.
+   */
+  Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt) throws SQLException;
 
   /** dispatch.sql. */
   record Dispatch(int origin, int customer, int service, int sku, int quantity, long nonce)
       implements LedgerTransaction {
+    private static final String MANIFEST =
+        "rpad('ref=' || md5(?::text), 300, ';pallet,standard,dry')";
+    private static final String INSERT_SHIPMENT =
+        "INSERT INTO shipment (customer_id, location_id, sku, quantity, manifest)"
+            + (" VALUES (?, ?, ?, ?, " + MANIFEST + ") RETURNING id AS shipment_id");
+    private static final String REINSERT_SHIPMENT =
+        "INSERT INTO shipment (id, customer_id, location_id, sku, quantity, manifest)"
+            + (" VALUES (?, ?, ?, ?, ?, " + MANIFEST + ") ON CONFLICT DO NOTHING RETURNING id");
+
     @Override
-    public Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException {
+    public Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt)
+        throws SQLException {
       pipeline.begin();
       long amount =
           quantity * pipeline.query("SELECT unit_rate FROM warehouse WHERE id = ?", 1, origin)[0];
+      if (inDoubt != null
+          && pipeline.queryOptional(
+                  REINSERT_SHIPMENT, 1, inDoubt.key(), customer, origin, sku, quantity, nonce)
+              == null) {
+        return inDoubt;
+      }
       long shipmentId =
-          pipeline
-              .query(
-                  "INSERT INTO shipment (customer_id, location_id, sku, quantity, manifest) VALUES (?,"
-                      + " ?, ?, ?, rpad('ref=' || md5(?::text), 300, ';pallet,standard,dry'))"
-                      + " RETURNING id AS shipment_id",
-                  1,
-                  customer,
-                  origin,
-                  sku,
-                  quantity,
-                  nonce)[0];
+          inDoubt != null
+              ? inDoubt.key()
+              : pipeline.query(INSERT_SHIPMENT, 1, customer, origin, sku, quantity, nonce)[0];
       pipeline.update(
           "INSERT INTO shipment_event (shipment_id, event_number, warehouse_id, kind)"
               + " VALUES (?, 1, ?, 'dispatched')",
@@ -57,14 +81,20 @@ sealed interface LedgerTransaction {
       pipeline.update(STAGE_STOCK, 1, (long) quantity, (long) quantity, origin, sku);
       pipeline.update(DEBIT_ACCOUNT, 1, amount, customer);
       pipeline.update(CREDIT_ACCOUNT, 1, amount, service);
-      return history -> history.dispatches.add(ExpectedRow.of(shipmentId, customer, amount));
+      return new Attempt(
+          shipmentId,
+          history -> history.dispatches.add(ExpectedRow.of(shipmentId, customer, amount)));
     }
   }
 
   /** move.sql. */
   record Move(long shipmentId, int destination) implements LedgerTransaction {
+    private static final String SELECT_DESTINATION =
+        "SELECT warehouse_id FROM shipment_event WHERE shipment_id = ? AND event_number = ?";
+
     @Override
-    public Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException {
+    public Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt)
+        throws SQLException {
       pipeline.begin();
       long[] shipment =
           pipeline.query(
@@ -77,6 +107,13 @@ sealed interface LedgerTransaction {
       int sku = (int) shipment[1];
       long lowDelta = lowId == destination ? shipment[2] : -shipment[2];
       int eventNumber = (int) shipment[3];
+      // If another move has taken its event number, the attempt in doubt can never commit.
+      if (inDoubt != null
+          && eventNumber > inDoubt.key()
+          && pipeline.query(SELECT_DESTINATION, 1, shipmentId, (int) inDoubt.key())[0]
+              == destination) {
+        return inDoubt;
+      }
       pipeline.update(
           "UPDATE shipment SET location_id = ?, event_count = ? WHERE id = ?",
           1,
@@ -104,14 +141,17 @@ sealed interface LedgerTransaction {
           sku);
       pipeline.update(
           "UPDATE warehouse SET scan_count = scan_count + 1 WHERE id = ?", 1, destination);
-      return history -> history.moves.add(ExpectedRow.of(shipmentId, eventNumber, destination));
+      return new Attempt(
+          eventNumber,
+          history -> history.moves.add(ExpectedRow.of(shipmentId, eventNumber, destination)));
     }
   }
 
   /** track.sql. */
   record Track(long shipmentId) implements LedgerTransaction {
     @Override
-    public Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException {
+    public Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt)
+        throws SQLException {
       pipeline.beginAutocommit();
       pipeline.query(
           "SELECT s.location_id, e.event_number, e.kind, e.recorded_at"
@@ -119,7 +159,7 @@ sealed interface LedgerTransaction {
               + " WHERE s.id = ? ORDER BY e.event_number DESC LIMIT 10",
           2,
           shipmentId);
-      return _ -> {};
+      return new Attempt(shipmentId, _ -> {});
     }
   }
 
@@ -129,35 +169,50 @@ sealed interface LedgerTransaction {
    * @param onUpdated runs after the 5,000 rows are updated and before the transaction commits
    */
   record Batch(long firstId, Runnable onUpdated) implements LedgerTransaction {
+    private static final String INSERT_RUN =
+        "INSERT INTO batch_run (first_shipment_id) VALUES (?) RETURNING id";
+    private static final String REINSERT_RUN =
+        "INSERT INTO batch_run (id, first_shipment_id) OVERRIDING SYSTEM VALUE VALUES (?, ?)"
+            + " ON CONFLICT DO NOTHING RETURNING id";
+
     @Override
-    public Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException {
+    public Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt)
+        throws SQLException {
       pipeline.begin();
+      if (inDoubt != null
+          && pipeline.queryOptional(REINSERT_RUN, 1, inDoubt.key(), firstId) == null) {
+        return inDoubt;
+      }
       pipeline.update(
           "UPDATE shipment SET rate_revision = rate_revision + 1 WHERE id BETWEEN ? AND ?",
           BATCH_ROW_COUNT,
           firstId,
           firstId + BATCH_ROW_COUNT - 1);
-      // The client must hold the transaction ID before it sends COMMIT.
       pipeline.flush();
       onUpdated.run();
-      pipeline.update("INSERT INTO batch_run (first_shipment_id) VALUES (?)", 1, firstId);
-      return history -> history.batches.add(new ExpectedRow(firstId, 0));
+      long runId = inDoubt != null ? inDoubt.key() : pipeline.query(INSERT_RUN, 1, firstId)[0];
+      return new Attempt(runId, history -> history.batches.add(new ExpectedRow(firstId, 0)));
     }
   }
 
   /** Reverses a client's oldest dispatch, locking rows in the same order, so invariants hold. */
   record Purge(long shipmentId) implements LedgerTransaction {
+    private static final String DELETE_SHIPMENT =
+        "DELETE FROM shipment WHERE id = ? RETURNING location_id, sku, quantity";
     private static final String DELETE_ENTRY =
         "DELETE FROM ledger_entry WHERE shipment_id = ? AND leg = ? RETURNING account_id, amount";
 
     @Override
-    public Consumer<CommitHistory> execute(StatementPipeline pipeline) throws SQLException {
+    public Attempt execute(StatementPipeline pipeline, @Nullable Attempt inDoubt)
+        throws SQLException {
       pipeline.begin();
-      long[] shipment =
-          pipeline.query(
-              "DELETE FROM shipment WHERE id = ? RETURNING location_id, sku, quantity",
-              3,
-              shipmentId);
+      long[] shipment = pipeline.queryOptional(DELETE_SHIPMENT, 3, shipmentId);
+      if (shipment == null) {
+        if (inDoubt == null) {
+          throw StatementPipeline.createMissingRowError(DELETE_SHIPMENT, shipmentId);
+        }
+        return inDoubt;
+      }
       pipeline.update("DELETE FROM shipment_event WHERE shipment_id = ?", 1, shipmentId);
       long[] debit = pipeline.query(DELETE_ENTRY, 2, shipmentId, (short) 1);
       long[] credit = pipeline.query(DELETE_ENTRY, 2, shipmentId, (short) 2);
@@ -165,7 +220,7 @@ sealed interface LedgerTransaction {
           STAGE_STOCK, 1, -shipment[2], -shipment[2], (int) shipment[0], (int) shipment[1]);
       pipeline.update(DEBIT_ACCOUNT, 1, debit[1], (int) debit[0]);
       pipeline.update(DEBIT_ACCOUNT, 1, credit[1], (int) credit[0]);
-      return history -> history.dispatches.removeFirst();
+      return new Attempt(shipmentId, history -> history.dispatches.removeFirst());
     }
   }
 }

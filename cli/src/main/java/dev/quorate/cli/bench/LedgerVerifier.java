@@ -74,11 +74,10 @@ final class LedgerVerifier {
   }
 
   /** Checks that nothing but the acknowledged transactions was stored since the initial count. */
-  void checkStoredRowCount(long initialCount, CommitHistory history) throws SQLException {
+  void checkStoredRowCount(long initialCount, long acknowledgedCount) throws SQLException {
     long storedCount = countStoredRows() - initialCount;
-    if (storedCount != history.getRowCount()) {
-      violations.add(
-          "acknowledged " + history.getRowCount() + " transactions, stored " + storedCount);
+    if (storedCount != acknowledgedCount) {
+      violations.add("acknowledged " + acknowledgedCount + " transactions, stored " + storedCount);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what all clients observe. Times are nanoseconds from the start of the run. */
 final class Measurements {
@@ -62,6 +63,7 @@ final class Measurements {
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   private final Map<String, ErrorGroup> errors = new ConcurrentSkipListMap<>();
+  private @Nullable WriteAttempts writeAttempts;
 
   void recordTransaction(
       LedgerTransaction transaction,
@@ -83,6 +85,18 @@ final class Measurements {
     } else {
       writes.recordValue(latencyMicros);
       recordWriteGap(endNanos);
+    }
+  }
+
+  /** Makes {@link #recordWriteAttempt} keep every attempt, which takes memory. */
+  void setWriteAttempts(WriteAttempts writeAttempts) {
+    this.writeAttempts = writeAttempts;
+  }
+
+  /** Records an attempt that began at {@code startNanos} of {@link System#nanoTime}. */
+  void recordWriteAttempt(long startNanos, boolean isSerializationFailure) {
+    if (writeAttempts != null) {
+      writeAttempts.add(startNanos, System.nanoTime(), isSerializationFailure);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.quorate.cli.bench.Measurements.Sample;
 import java.io.PrintStream;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -31,6 +32,13 @@ record RunResult(
     return total.longestWaitNanos() / 1e6;
   }
 
+  /** Returns the longest reconnection, or latency of a transaction of any kind. */
+  double getLongestDelayMillis() {
+    return Stream.of(total.writes(), total.reads(), total.batches())
+        .map(histogram -> getPercentileMillis(histogram, 100))
+        .reduce(getLongestWaitMillis(), Math::max);
+  }
+
   void print(PrintStream output) {
     output.printf(
         "%-8s %10s %10s %9s %9s %9s %9s%n",
@@ -42,7 +50,7 @@ record RunResult(
         "Longest write outage %.0f ms. Longest wait of a client %.0f ms. CPU steal %.1f%%.%n",
         getOutageMillis(), getLongestWaitMillis(), stealPercent);
     output.printf(
-        "%d attempts interrupted, %d uncertain commits queried by ID, %d transactions failed.%n",
+        "%d attempts interrupted, %d uncertain commits, %d transactions failed.%n",
         total.interruptedCount(), history.uncertainCommitCount, total.failedCount());
     errors.forEach((state, group) ->
         output.printf(
@@ -69,7 +77,8 @@ record RunResult(
     return String.format(
         Locale.ROOT,
         "write_tps=%.0f p50_ms=%.2f p99_ms=%.2f p999_ms=%.2f read_tps=%.0f read_p99_ms=%.2f"
-            + " batch_max_ms=%.0f outage_ms=%.0f interrupted=%d failed=%d steal_percent=%.1f",
+            + " batch_max_ms=%.0f outage_ms=%.0f interrupted=%d failed=%d steal_percent=%.1f"
+            + " acknowledged=%d",
         total.writes().getTotalCount() / seconds,
         getPercentileMillis(total.writes(), 50),
         getPercentileMillis(total.writes(), 99),
@@ -80,6 +89,7 @@ record RunResult(
         getOutageMillis(),
         total.interruptedCount(),
         total.failedCount(),
-        stealPercent);
+        stealPercent,
+        history.getRowCount());
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs statements on one connection and checks how many rows each changed. When pipelined, it holds
@@ -24,15 +25,17 @@ final class StatementPipeline implements AutoCloseable {
 
   private final Connection connection;
   private final boolean pipelined;
+  private final boolean requestsTransactionIds;
   private final Map<String, PreparedStatement> preparedStatements = new HashMap<>();
   private final List<String> pendingSql = new ArrayList<>();
   private final List<Integer> pendingRowCounts = new ArrayList<>();
   private final List<Object> pendingParameters = new ArrayList<>();
   private long transactionId;
 
-  StatementPipeline(Connection connection, boolean pipelined) {
+  StatementPipeline(Connection connection, Workload workload) {
     this.connection = connection;
-    this.pipelined = pipelined;
+    pipelined = workload.protocol == Workload.Protocol.PIPELINED;
+    requestsTransactionIds = workload.requestsTransactionIds;
   }
 
   /** Returns the ID of the latest transaction, or 0 if the server has not revealed it. */
@@ -51,7 +54,9 @@ final class StatementPipeline implements AutoCloseable {
   void begin() throws SQLException {
     transactionId = 0;
     connection.setAutoCommit(false);
-    update(SELECT_TRANSACTION_ID, ANY_ROW_COUNT);
+    if (requestsTransactionIds) {
+      update(SELECT_TRANSACTION_ID, ANY_ROW_COUNT);
+    }
   }
 
   void beginAutocommit() throws SQLException {
@@ -68,10 +73,24 @@ final class StatementPipeline implements AutoCloseable {
 
   /** Returns the integer columns of the statement's first row, which must exist. */
   long[] query(String sql, int columnCount, Object... parameters) throws SQLException {
+    long[] values = queryOptional(sql, columnCount, parameters);
+    if (values == null) {
+      throw createMissingRowError(sql, parameters);
+    }
+    return values;
+  }
+
+  static SQLException createMissingRowError(String sql, Object... parameters) {
+    return new SQLException("no row for " + List.of(parameters) + " from " + sql, WRONG_RESULT);
+  }
+
+  /** Returns the integer columns of the statement's first row, or null if it has no rows. */
+  long @Nullable [] queryOptional(String sql, int columnCount, Object... parameters)
+      throws SQLException {
     enqueue(sql, ANY_ROW_COUNT, parameters);
     try (ResultSet rows = send().getResultSet()) {
       if (!rows.next()) {
-        throw new SQLException("no row for " + List.of(parameters) + " from " + sql, WRONG_RESULT);
+        return null;
       }
       long[] values = new long[columnCount];
       for (int index = 0; index < columnCount; index++) {

@@ -37,6 +37,9 @@ public final class Target extends ConnectionOptions {
     if (workload.protocol == Workload.Protocol.SIMPLE) {
       properties.put("preferQueryMode", "simple");
     }
+    if (workload.usesReadCommitted) {
+      properties.put("options", "-c default_transaction_isolation=read\\ committed");
+    }
     if (!workload.useWrapper) {
       properties.put("connectTimeout", "2");
       properties.put("socketTimeout", "10");

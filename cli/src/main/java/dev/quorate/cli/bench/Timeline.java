@@ -12,6 +12,7 @@ import org.HdrHistogram.Histogram;
 /** A run as a series of 100 ms intervals. */
 final class Timeline {
   static final long INTERVAL_NANOS = 100_000_000;
+  private static final double P99_LIMIT_MILLIS = 25;
 
   /** One interval, which ended {@code endNanos} into the run, at the time {@code epochMillis}. */
   record Interval(
@@ -72,6 +73,12 @@ final class Timeline {
       }
     }
     return -1;
+  }
+
+  /** Returns the time from {@code faultNanos} until p99 is at most 25 ms again, or infinity. */
+  double measureRecoveryMillis(long faultNanos) {
+    long recoveryNanos = findRecoveryNanos(faultNanos, P99_LIMIT_MILLIS);
+    return recoveryNanos < 0 ? Double.POSITIVE_INFINITY : (recoveryNanos - faultNanos) / 1e6;
   }
 
   void writeCsv(Path file) throws IOException {

@@ -78,6 +78,24 @@ final class Workload {
       })
   long retainedShipmentCount;
 
+  @Option(
+      names = "--read-committed",
+      description = "Run at READ COMMITTED, not at the server's default isolation level.")
+  boolean usesReadCommitted;
+
+  @Option(
+      names = "--transaction-ids",
+      description = {
+        "Ask for pg_current_xact_id() at BEGIN, and resolve an uncertain commit with"
+            + " pg_xact_status(). A transaction whose ID is known does not survive a failover."
+      })
+  boolean requestsTransactionIds;
+
+  @Option(
+      names = "--platform-threads",
+      description = "Give each client a platform thread, also when there are over 1,024.")
+  boolean usesPlatformThreads;
+
   @Option(names = "--wrapper", description = "Connect through quorate-jdbc, not stock pgjdbc.")
   boolean useWrapper;
 

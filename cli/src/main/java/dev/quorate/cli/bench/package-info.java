@@ -4,10 +4,11 @@
  *
  * <ul>
  *   <li>The statements are those of the pgbench scripts in {@code benchmarks/ledger}. The one
- *       addition is {@code pg_current_xact_id()}, which shares the round trip of {@code BEGIN}.
+ *       addition is that a batch asks for the ID of its {@code batch_run} row.
  *   <li>Latency runs from a transaction's scheduled time to its final reply, so it includes
  *       queueing, retries, reconnection and the outcome query.
- *   <li>A transaction is retried only when it is known not to have committed.
+ *   <li>A transaction is retried only when it is known not to have committed, or so that at most
+ *       one attempt can commit.
  *   <li>A run fails unless every acknowledged transaction is stored and the invariants hold.
  * </ul>
  */

@@ -34,6 +34,21 @@ class MeasurementsTest {
   }
 
   @Test
+  void serializationFailuresCountOnlyIfTheyOverlapTheOutage() {
+    WriteAttempts attempts = new WriteAttempts();
+    attempts.add(0, 5, true);
+    attempts.add(0, 10, false);
+    attempts.add(8, 150, true);
+    attempts.add(9, 200, false);
+    attempts.add(100, 210, false);
+    attempts.add(220, 230, true);
+
+    assertThat(attempts.findLongestOutage(0, 300)).isEqualTo(new WriteAttempts.Outage(10, 200));
+    assertThat(attempts.countOpen(10, 10)).isEqualTo(new WriteAttempts.Counts(2, 1));
+    assertThat(attempts.countOpen(10, 200)).isEqualTo(new WriteAttempts.Counts(3, 1));
+  }
+
+  @Test
   void arrivalsIgnoreHowLateTheClientsAre() {
     ArrivalSchedule schedule = new ArrivalSchedule(1_000, 0, true);
     long arrivalNanos = 0;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /** One immutable version of the schema. Lists are in OID order. */
@@ -73,7 +74,11 @@ public final class Catalog {
 
   /** Returns the stored schemas, roles, enums, tables, views or sequences. */
   public <T extends CatalogObject> List<T> list(Class<T> kind) {
-    return maps.storedObjects.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+    PMap<Integer, CatalogObject> candidates =
+        kind.isRecord()
+            ? maps.storedObjectsByClass.getOrDefault(kind, TreePMap.empty())
+            : maps.storedObjects;
+    return candidates.values().stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Returns the version that this one overlays with temporary objects, or else this one. */
@@ -277,6 +282,9 @@ public final class Catalog {
   Catalog withRefreshedColumnTypes() {
     CatalogMaps changed = maps.copy();
     for (Relation relation : list(Relation.class)) {
+      if (relation.columns().stream().allMatch(column -> column.type().getOid() < FIRST_USER_OID)) {
+        continue;
+      }
       // The encoding of a type is its OID.
       changed.store(
           relation.oid(), (Relation) CatalogCodec.decode(CatalogCodec.encode(relation), this));

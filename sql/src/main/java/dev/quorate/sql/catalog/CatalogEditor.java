@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,15 @@ public final class CatalogEditor {
   private final SessionState session;
   private final boolean holdsSchemaLock;
   private final Set<Integer> changedOids = new TreeSet<>();
+  private final Set<Integer> commentedOids = new TreeSet<>();
   private final Map<Integer, OnCommit> onCommit;
   private Catalog permanent;
 
   /** {@link #permanent} as of the last {@link #publish}. */
   private Catalog published;
+
+  /** The stamp of {@link #published}. */
+  private String stamp;
 
   /** {@link #permanent} with the temporary objects. */
   private Catalog catalog;
@@ -45,7 +48,9 @@ public final class CatalogEditor {
       Transaction transaction,
       SessionState session,
       Catalog catalog,
+      String stamp,
       boolean holdsSchemaLock) {
+    this.stamp = stamp;
     this.store = store;
     this.transaction = transaction;
     this.session = session;
@@ -123,8 +128,13 @@ public final class CatalogEditor {
     if (hasPermanentChanges) {
       CatalogReads.markChanges(transaction, published, permanent, changedOids);
       published = permanent;
+      changedOids.addAll(commentedOids);
+      stamp =
+          permanent.getClusterVersion().isAtLeast(ClusterVersion.V2)
+              ? CatalogChangeLog.append(transaction, stamp, changedOids)
+              : CatalogChangeLog.createUnloggedStamp();
       changedOids.clear();
-      String stamp = UUID.randomUUID().toString();
+      commentedOids.clear();
       transaction.put(
           CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
       transaction.markSchemaChanged();
@@ -192,6 +202,7 @@ public final class CatalogEditor {
     if (isTemporary) {
       return;
     }
+    commentedOids.add(objectOid);
     byte[] key = KeySpace.COMMENT.getPrefix(objectOid);
     if (comments.isEmpty()) {
       transaction.delete(key);

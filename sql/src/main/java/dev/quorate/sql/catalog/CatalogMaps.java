@@ -23,6 +23,9 @@ final class CatalogMaps {
 
   PMap<Integer, Relation> temporaryRelations = TreePMap.empty();
 
+  /** The part of {@link #storedObjects} that each class has. */
+  PMap<Class<?>, PMap<Integer, CatalogObject>> storedObjectsByClass = HashTreePMap.empty();
+
   /** This and the next include the indexes and the system relations. */
   PMap<Integer, CatalogObject> objectsByOid = HashTreePMap.empty();
 
@@ -34,6 +37,7 @@ final class CatalogMaps {
   CatalogMaps copy() {
     CatalogMaps copy = new CatalogMaps();
     copy.storedObjects = storedObjects;
+    copy.storedObjectsByClass = storedObjectsByClass;
     copy.commentsByObject = commentsByObject;
     copy.temporaryRelations = temporaryRelations;
     copy.objectsByOid = objectsByOid;
@@ -49,6 +53,7 @@ final class CatalogMaps {
     CatalogObject old = storedObjects.get(oid);
     if (old != null) {
       index(old, false);
+      storedObjectsByClass = updateGroup(storedObjectsByClass, old.getClass(), oid, old, false);
     }
     storedObjects = object == null ? storedObjects.minus(oid) : storedObjects.plus(oid, object);
     temporaryRelations =
@@ -57,6 +62,8 @@ final class CatalogMaps {
             : temporaryRelations.minus(oid);
     if (object != null) {
       index(object, true);
+      storedObjectsByClass =
+          updateGroup(storedObjectsByClass, object.getClass(), oid, object, true);
     }
   }
 
@@ -102,10 +109,9 @@ final class CatalogMaps {
     return adds ? map.plus(key, value) : map.minus(key);
   }
 
-  private static <V> PMap<Integer, PMap<Integer, V>> updateGroup(
-      PMap<Integer, PMap<Integer, V>> groups, int tableOid, int oid, V value, boolean adds) {
-    PMap<Integer, V> group =
-        update(groups.getOrDefault(tableOid, TreePMap.empty()), oid, value, adds);
-    return update(groups, tableOid, group, !group.isEmpty());
+  private static <K, V> PMap<K, PMap<Integer, V>> updateGroup(
+      PMap<K, PMap<Integer, V>> groups, K key, int oid, V value, boolean adds) {
+    PMap<Integer, V> group = update(groups.getOrDefault(key, TreePMap.empty()), oid, value, adds);
+    return update(groups, key, group, !group.isEmpty());
   }
 }

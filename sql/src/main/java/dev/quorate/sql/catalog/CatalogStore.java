@@ -11,11 +11,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +26,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every schema change stores a new random stamp. The stamp identifies a catalog before and after
  * its transaction commits, so the node that ran the change never decodes what it has just written.
+ * Other nodes decode what the {@link CatalogChangeLog} lists since a catalog that they have.
  */
 public final class CatalogStore {
   static final byte[] STAMP_KEY = KeySpace.CATALOG.getPrefix(0);
 
   private static final byte[] FIRST_OBJECT_KEY = KeySpace.CATALOG.getPrefix(1);
+
+  /** Stands for the stamp of a cluster that has had no schema change. */
+  private static final String NO_STAMP = "";
+
   private static final int MAX_CACHED_CATALOG_COUNT = 16;
 
   private static final int MAX_CACHED_OVERLAY_BYTES = 6 << 20;
 
   private record OverlayKey(Catalog permanent, TemporaryObjects temporaryObjects) {}
 
-  private record Versioned(long schemaVersion, Catalog catalog) {}
+  private record Versioned(long schemaVersion, String stamp, Catalog catalog) {}
 
   /** A decoded catalog, and the stored values that it came from by their keys. */
   private record Decoded(Catalog catalog, Map<ByteBuffer, byte[]> values) {}
@@ -69,9 +77,10 @@ public final class CatalogStore {
     if (cached != null && cached.schemaVersion() == schemaVersion) {
       return cached.catalog();
     }
-    Catalog catalog = findByStamp(transaction);
+    String stamp = readStamp(transaction);
+    Catalog catalog = getByStamp(transaction, stamp);
     if (schemaVersion >= 0) {
-      newest = new Versioned(schemaVersion, catalog);
+      newest = new Versioned(schemaVersion, stamp, catalog);
     }
     return catalog;
   }
@@ -84,10 +93,16 @@ public final class CatalogStore {
   /** Locks the schema and returns an editor of its newest version. */
   public CatalogEditor startEditing(Transaction transaction, SessionState session) {
     transaction.lockSchema();
-    Catalog catalog = findByStamp(transaction);
+    String stamp = readStamp(transaction);
+    Catalog catalog = getByStamp(transaction, stamp);
     CatalogEditor editor =
         new CatalogEditor(
-            this, transaction, session, addOverlay(catalog, session.getSessionSettings()), true);
+            this,
+            transaction,
+            session,
+            addOverlay(catalog, session.getSessionSettings()),
+            stamp,
+            true);
     if (catalog == initialCatalog) {
       catalog.list(CatalogObject.class).forEach(editor::put);
     }
@@ -97,7 +112,12 @@ public final class CatalogStore {
   /** Returns an editor of the session's temporary objects alone, which takes no lock. */
   public CatalogEditor startEditingTemporaryObjects(Transaction transaction, SessionState session) {
     return new CatalogEditor(
-        this, transaction, session, getCatalog(transaction, session.getSessionSettings()), false);
+        this,
+        transaction,
+        session,
+        getCatalog(transaction, session.getSessionSettings()),
+        NO_STAMP,
+        false);
   }
 
   private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
@@ -111,24 +131,65 @@ public final class CatalogStore {
     catalogsByStamp.put(stamp, catalog);
   }
 
-  private Catalog findByStamp(Transaction transaction) {
-    String stamp;
-    try (KeyCursor cursor = transaction.scanWithoutValidation(STAMP_KEY, FIRST_OBJECT_KEY, false)) {
-      if (!cursor.next()) {
-        return initialCatalog;
+  /** Reads without validation. A local transaction can do that only by a scan. */
+  static byte @Nullable [] readValue(Transaction transaction, KeySpace space, int id) {
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(space.getPrefix(id), space.getPrefix(id + 1), false)) {
+      return cursor.next() ? cursor.getValue() : null;
+    }
+  }
+
+  private static String readStamp(Transaction transaction) {
+    byte[] stamp = readValue(transaction, KeySpace.CATALOG, 0);
+    return stamp == null ? NO_STAMP : new String(stamp, StandardCharsets.US_ASCII);
+  }
+
+  private Catalog getByStamp(Transaction transaction, String stamp) {
+    Catalog catalog = stamp.equals(NO_STAMP) ? initialCatalog : findCached(stamp);
+    if (catalog != null) {
+      return catalog;
+    }
+    Catalog updated = tryLoadChanges(transaction, stamp);
+    Catalog loaded = updated != null ? updated : loadAll(transaction);
+    // Statements that load at once agree on one instance, by which plans are cached.
+    return catalogsByStamp.get(stamp, _ -> loaded);
+  }
+
+  private @Nullable Catalog findCached(String stamp) {
+    Versioned cached = newest;
+    return cached != null && cached.stamp().equals(stamp) && !stamp.equals(NO_STAMP)
+        ? cached.catalog()
+        : catalogsByStamp.getIfPresent(stamp);
+  }
+
+  /** Returns null unless the log leads back from {@code stamp} to a cached catalog. */
+  private @Nullable Catalog tryLoadChanges(Transaction transaction, String stamp) {
+    if (newest == null) {
+      return null;
+    }
+    Set<Integer> changedOids = new TreeSet<>();
+    for (CatalogChangeLog.Entry entry = CatalogChangeLog.findEntry(transaction, stamp);
+        entry != null;
+        entry = CatalogChangeLog.findEntry(transaction, entry.previousStamp())) {
+      Arrays.stream(entry.changedOids()).forEach(changedOids::add);
+      Catalog base = findCached(entry.previousStamp());
+      if (base != null) {
+        Map<ByteBuffer, byte[]> values = new HashMap<>();
+        List<ByteBuffer> keys = new ArrayList<>();
+        for (int oid : changedOids) {
+          for (KeySpace space : List.of(KeySpace.CATALOG, KeySpace.COMMENT)) {
+            keys.add(ByteBuffer.wrap(space.getPrefix(oid)));
+            values.compute(keys.getLast(), (_, _) -> readValue(transaction, space, oid));
+          }
+        }
+        return applyChanges(base, keys, values);
       }
-      stamp = new String(cursor.getValue(), StandardCharsets.US_ASCII);
     }
-    Catalog catalog = catalogsByStamp.getIfPresent(stamp);
-    if (catalog == null) {
-      catalog = load(transaction);
-      cache(stamp, catalog);
-    }
-    return catalog;
+    return null;
   }
 
   /** Decodes only the values that differ from those of the last catalog that was decoded. */
-  private Catalog load(Transaction transaction) {
+  private Catalog loadAll(Transaction transaction) {
     Map<ByteBuffer, byte[]> values = new HashMap<>();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(FIRST_OBJECT_KEY, KeySpace.COMMENT.getEnd(), false)) {
@@ -137,19 +198,30 @@ public final class CatalogStore {
       }
     }
     Decoded base = lastDecoded;
-    Catalog catalog = base.catalog();
+    Catalog catalog =
+        applyChanges(
+            base.catalog(),
+            findChanges(base.values(), values).keySet(),
+            findChanges(values, base.values()));
+    lastDecoded = new Decoded(catalog, values);
+    return catalog;
+  }
+
+  private static Catalog applyChanges(
+      Catalog base, Collection<ByteBuffer> removedKeys, Map<ByteBuffer, byte[]> values) {
+    Catalog catalog = base;
     boolean changesEnum = false;
     // Removals come first, so that an object can take the name that another one had.
-    for (ByteBuffer key : findChangedKeys(base.values(), values)) {
-      Class<?> kind = CatalogCodec.getKind(Objects.requireNonNull(base.values().get(key)));
+    for (ByteBuffer key : removedKeys) {
       int oid = KeySpace.getId(key.array());
-      catalog =
-          kind == Comment[].class
-              ? catalog.withComments(oid, List.of())
-              : catalog.withObject(oid, null);
-      changesEnum |= kind == EnumType.class;
+      if (Arrays.equals(key.array(), KeySpace.COMMENT.getPrefix(oid))) {
+        catalog = catalog.withComments(oid, List.of());
+      } else {
+        changesEnum |= base.find(EnumType.class, oid) != null;
+        catalog = catalog.withObject(oid, null);
+      }
     }
-    List<ByteBuffer> addedKeys = findChangedKeys(values, base.values());
+    List<ByteBuffer> addedKeys = new ArrayList<>(values.keySet());
     // Relations come last, because their columns may have enum types.
     addedKeys.sort(
         Comparator.comparing(key ->
@@ -163,18 +235,14 @@ public final class CatalogStore {
               ? catalog.withComments(oid, List.of(comments))
               : catalog.withObject(oid, (CatalogObject) decoded);
     }
-    if (changesEnum) {
-      catalog = catalog.withRefreshedColumnTypes();
-    }
-    lastDecoded = new Decoded(catalog, values);
-    return catalog;
+    return changesEnum ? catalog.withRefreshedColumnTypes() : catalog;
   }
 
-  /** Returns the keys of {@code values} that {@code others} lacks or maps to something else. */
-  private static List<ByteBuffer> findChangedKeys(
+  /** Returns the entries of {@code values} that {@code others} lacks or maps to something else. */
+  private static Map<ByteBuffer, byte[]> findChanges(
       Map<ByteBuffer, byte[]> values, Map<ByteBuffer, byte[]> others) {
-    List<ByteBuffer> keys = new ArrayList<>(values.keySet());
-    keys.removeIf(key -> Arrays.equals(values.get(key), others.get(key)));
-    return keys;
+    Map<ByteBuffer, byte[]> changes = new HashMap<>(values);
+    changes.keySet().removeIf(key -> Arrays.equals(values.get(key), others.get(key)));
+    return changes;
   }
 }

@@ -16,7 +16,9 @@ public enum KeySpace {
   ADVISORY_LOCK(5),
   IDEMPOTENCY(6),
   /** The storage IDs of temporary objects, by the process ID of their session. */
-  TEMPORARY_STORAGE(7);
+  TEMPORARY_STORAGE(7),
+  /** The recent schema changes, by their index in a ring. */
+  CATALOG_CHANGE(8);
 
   public static final int PREFIX_LENGTH = 5;
 

@@ -1,6 +1,5 @@
 package dev.quorate.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
@@ -9,7 +8,6 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.peer.PeerDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -38,14 +36,20 @@ import picocli.CommandLine.TypeConversionException;
           + " or QUORATE_PASSWORD_FILE and QUORATE_CLUSTER_SECRET_FILE."
     })
 final class ServerCommand implements Callable<Integer> {
-  /** bin/quorate derives the default heap size from the same percentage. */
-  private static final int DEFAULT_MEMORY_PERCENT = 15;
+  /** bin/quorate makes half of the memory heap. The collector and network buffers add a fifth. */
+  private static final int HEAP_AND_BUFFERS_PERCENT = 60;
 
-  /** 60% is heap, and the last 10% is for the JVM itself and for network buffers. */
-  private static final int ROW_STORE_PERCENT = 30;
+  /** Compiled code, classes, thread stacks and the collector's fixed tables. */
+  private static final long JVM_BYTES = 220L << 20;
+
+  /** The row store's part of the rest. Its compactions and malloc's waste take the remainder. */
+  private static final int ROW_STORE_PERCENT = 80;
+
+  /** It applies to a node with under 1 GB, which can therefore exceed its limit. */
+  private static final int MIN_ROW_STORE_PERCENT = 15;
 
   /** Part of the heap. It matters only for a node with under 1 GB. */
-  private static final int LOG_CACHE_PERCENT = 10;
+  private static final int LOG_CACHE_PERCENT = 8;
 
   private static final int MAX_PORT = 65_535;
 
@@ -96,8 +100,9 @@ final class ServerCommand implements Callable<Integer> {
       names = "--memory",
       paramLabel = "SIZE",
       converter = MemoryConverter.class,
-      description = "Memory of this node, such as 512m or 16g. Default: 15%% of the machine's.")
-  @Nullable Long memoryBytes;
+      defaultValue = "${sys:quorate.defaultMemory:-1g}",
+      description = "The limit of this process's memory, such as 16g. Default: ${DEFAULT-VALUE}.")
+  long memoryBytes;
 
   @Option(
       names = "--max-connections",
@@ -146,6 +151,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     Node node = Node.start(config);
+    NativeHeapTrimmer.start(memoryBytes);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());
@@ -176,12 +182,7 @@ final class ServerCommand implements Callable<Integer> {
     if (electionTimeoutMillis < 100) {
       throw new IllegalArgumentException("--election-timeout must be at least 100");
     }
-    long budgetBytes =
-        memoryBytes != null
-            ? memoryBytes
-            : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-                / 100
-                * DEFAULT_MEMORY_PERCENT;
+
     return new NodeConfig(
         nodeId,
         dataDirectory,
@@ -190,11 +191,11 @@ final class ServerCommand implements Callable<Integer> {
         sqlPort,
         httpPort,
         bootstrap,
-        budgetBytes / 100 * ROW_STORE_PERCENT,
+        computeRowStoreBytes(),
         maxConnections,
         ReplicaSettings.DEFAULTS
             .withElectionTimeout(electionTimeoutMillis)
-            .withCacheLimit(budgetBytes / 100 * LOG_CACHE_PERCENT)
+            .withCacheLimit(memoryBytes / 100 * LOG_CACHE_PERCENT)
             .withCatchUp(createCatchUpSettings()),
         NodeConfig.Secrets.readFrom(System.getenv()));
   }
@@ -218,6 +219,11 @@ final class ServerCommand implements Callable<Integer> {
         maxBytes,
         retainedLogMebibytes == null ? defaults.absenceMillis() : 0,
         (long) snapshotMebibytes << 20);
+  }
+
+  private long computeRowStoreBytes() {
+    long remainingBytes = memoryBytes - memoryBytes * HEAP_AND_BUFFERS_PERCENT / 100 - JVM_BYTES;
+    return Math.max(remainingBytes * ROW_STORE_PERCENT, memoryBytes * MIN_ROW_STORE_PERCENT) / 100;
   }
 
   static final class NodeIdConverter implements ITypeConverter<Integer> {

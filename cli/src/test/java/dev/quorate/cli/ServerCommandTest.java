@@ -15,11 +15,11 @@ import picocli.CommandLine;
 class ServerCommandTest {
   @Test
   void derivesThePeerPortAndTheRowStoreBudget() {
-    NodeConfig config = parse("--cluster=1=[::1]:7001,2=db_2:7002 --memory=1000m");
+    NodeConfig config = parse("--cluster=1=[::1]:7001,2=db_2:7002 --memory=2000m");
 
     assertThat(config.getPeerPort()).isEqualTo(7001);
     assertThat(config.cluster().get(1).getHostString()).isEqualTo("::1");
-    assertThat(config.offHeapBytes()).isEqualTo(300L << 20);
+    assertThat(config.offHeapBytes()).isEqualTo(464L << 20);
   }
 
   @Test

@@ -1,0 +1,72 @@
+package dev.quorate.cli;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Returns malloc's free pages to the kernel when the process nears its memory limit. Each glibc
+ * arena keeps the cache blocks that were freed in it. A trim locks the arenas in turn, so a process
+ * that is below its limit does none. See journal/memory-budget.md.
+ */
+final class NativeHeapTrimmer implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NativeHeapTrimmer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final int TRIM_PERCENT = 94;
+
+  /** A process that trimming does not shrink spends at most a twentieth of its time on it. */
+  private static final int PAUSE_FACTOR = 20;
+
+  private final long thresholdBytes;
+
+  private NativeHeapTrimmer(long limitBytes) {
+    thresholdBytes = limitBytes / 100 * TRIM_PERCENT;
+  }
+
+  static void start(long limitBytes) {
+    Thread.ofPlatform().name("native-trimmer").daemon().start(new NativeHeapTrimmer(limitBytes));
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        Thread.sleep(CHECK_INTERVAL);
+        if (readAnonymousBytes() > thresholdBytes) {
+          long startNanos = System.nanoTime();
+          trimNativeHeap();
+          Thread.sleep(Duration.ofNanos(PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+        }
+      }
+    } catch (IOException | JMException | InterruptedException e) {
+      LOGGER.warn("free native memory is no longer returned, so --memory can be exceeded", e);
+    }
+  }
+
+  /** Mapped files do not count, since the kernel can reclaim their pages. */
+  private static long readAnonymousBytes() throws IOException {
+    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+      if (line.startsWith("RssAnon:")) {
+        return Long.parseLong(line.replaceAll("[^0-9]", "")) << 10;
+      }
+    }
+    throw new IOException("/proc/self/status has no RssAnon");
+  }
+
+  private static void trimNativeHeap() throws JMException {
+    Object report =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "systemTrimNativeHeap",
+                null,
+                null);
+    LOGGER.debug("{}", report);
+  }
+}

@@ -9,8 +9,10 @@ import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class Node implements AutoCloseable {
   private final DataDirectory directory;
   private final CloseStack resources = new CloseStack();
   private final NodeMetrics metrics;
+  private final SqlWatchdog watchdog;
   private final AtomicBoolean reopening = new AtomicBoolean();
   private @Nullable CompletableFuture<Void> warmUpResult;
   private volatile @Nullable NodeRuntime runtime;
@@ -44,6 +47,12 @@ public final class Node implements AutoCloseable {
     this.config = config;
     directory = resources.add(DataDirectory.open(config.dataDirectory()));
     metrics = resources.add(new NodeMetrics(directory::getUsableBytes));
+    watchdog = resources.add(new SqlWatchdog(this::getSqlEventLoops, Node::haltProcess));
+  }
+
+  private Iterable<? extends Executor> getSqlEventLoops() {
+    NodeRuntime current = runtime;
+    return current == null ? List.<Executor>of() : current.getEventLoopGroup();
   }
 
   /** Opens the data directory and the listeners. The node then joins its cluster by itself. */
@@ -65,6 +74,7 @@ public final class Node implements AutoCloseable {
 
   private void startListeners() throws IOException {
     directory.claimForNode(config.nodeId());
+    watchdog.start();
     resources.add(
         new StatusServer(
             new InetSocketAddress(config.listenAddress(), config.httpPort()),
@@ -127,7 +137,9 @@ public final class Node implements AutoCloseable {
       return NodeStatus.createUnavailable(config, waitingReason);
     }
     try {
-      return current.getReplica().requestNodeStatus().join();
+      NodeStatus status = current.getReplica().requestNodeStatus().join();
+      String hangReason = watchdog.findHangReason();
+      return hangReason == null ? status : status.withWaitingReason(hangReason);
     } catch (CompletionException e) {
       return NodeStatus.createUnavailable(config, "the protocol thread does not answer");
     }

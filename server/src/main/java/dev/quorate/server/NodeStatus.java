@@ -65,6 +65,32 @@ public record NodeStatus(
         null);
   }
 
+  /** Returns this status for a node that is not ready. */
+  NodeStatus withWaitingReason(String reason) {
+    return new NodeStatus(
+        nodeId,
+        role,
+        term,
+        coordinatorId,
+        commitLsn,
+        appliedLsn,
+        durableLsn,
+        firstLsn,
+        lastLsn,
+        logBytes,
+        clusterId,
+        sqlPort,
+        false,
+        reason,
+        replicaMargin,
+        inFlightTransactions,
+        members,
+        lastTakeover,
+        version,
+        clusterVersion,
+        upgradeNotices);
+  }
+
   /**
    * One member of the configuration.
    *

@@ -15,6 +15,7 @@ import java.util.List;
  * @param hasWritingView whether a view that it reads locks rows or calls a function that writes
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
+ * @param sizeBytes what planning allocated, which bounds what the plan retains
  */
 record CompiledStatement(
     Catalog catalog,
@@ -27,4 +28,5 @@ record CompiledStatement(
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
     LengthPredictor lengthPredictor,
-    StatementPlan plan) {}
+    StatementPlan plan,
+    long sizeBytes) {}

@@ -1,7 +1,5 @@
 package dev.quorate.sql;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -16,7 +14,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
-import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.EngineEnvironment;
@@ -32,7 +29,7 @@ import dev.quorate.sql.upgrade.MigrationTransactions;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
-import java.nio.IntBuffer;
+import dev.quorate.transaction.memory.MemoryBudget;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,23 +50,15 @@ public final class SqlEngine {
 
   private static final int[] NO_TYPES = {};
 
-  /** The statement cache holds this many characters; a plan takes about 50 bytes for each. */
-  private static final int MAX_CACHED_LENGTH = 2 << 20;
-
-  private static final int MIN_CACHE_WEIGHT = 128;
-
-  private record CacheKey(String sql, IntBuffer typeOids) {}
+  /** A smaller cached plan is not charged to the transactions whose reads refer to it. */
+  private static final long MIN_CHARGED_PLAN_BYTES = 1 << 20;
 
   private final EngineEnvironment environment;
   private final CatalogStore catalogStore;
   private final StatementClassifier classifier;
 
-  private final Cache<CacheKey, List<SqlStatement>> statementCache =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_LENGTH)
-          .<CacheKey, List<SqlStatement>>weigher(
-              (key, _) -> MIN_CACHE_WEIGHT + key.sql().length() + key.typeOids().capacity())
-          .build();
+  private final StatementCache statementCache =
+      new StatementCache(MemoryBudget.PROCESS.getCacheBytes());
 
   /** The first two parameters are those of {@link EngineEnvironment}. */
   public SqlEngine(
@@ -239,6 +228,8 @@ public final class SqlEngine {
     SessionSettings settingsBefore = session.getSessionSettings();
     CommandResult result = null;
     try {
+      context.setPlanBytes(
+          compiled.sizeBytes() < MIN_CHARGED_PLAN_BYTES ? 0 : compiled.sizeBytes());
       result = choosePlan(statement, compiled, context).execute(context, sink);
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -307,23 +298,20 @@ public final class SqlEngine {
             context.getCatalog(), context.getSession().getSettings().getEnvironment());
     if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
       plan = new StatementCompiler(this, catalogStore, context, statement).compile();
-      statement.addPlan(plan);
+      statementCache.addPlan(statement, plan);
     }
     return plan;
   }
 
   private List<SqlStatement> parseCached(String sql, int[] typeOids) {
-    CacheKey key = new CacheKey(sql, IntBuffer.wrap(typeOids));
-    List<SqlStatement> statements = statementCache.getIfPresent(key);
-    if (statements == null) {
-      List<SqlStatement> created = new ArrayList<>();
-      for (ParsedStatement parsed : Parser.parseScript(sql)) {
-        created.add(
-            new SqlStatement(parsed, classifier.classify(parsed.statement()), typeOids.clone()));
-      }
-      statements = List.copyOf(created);
-      statementCache.put(key, statements);
-    }
-    return statements;
+    return statementCache.getStatements(
+        sql,
+        typeOids,
+        () ->
+            Parser.parseScript(sql).stream()
+                .map(parsed ->
+                    new SqlStatement(
+                        parsed, classifier.classify(parsed.statement()), typeOids.clone()))
+                .toList());
   }
 }

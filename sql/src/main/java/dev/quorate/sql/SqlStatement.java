@@ -8,8 +8,10 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.ReplaceableLiterals;
 import dev.quorate.sql.settings.Settings;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ public final class SqlStatement {
 
   /** Newest first, and all for one permanent catalog. A lost update costs only a replan. */
   private volatile CompiledStatement[] plans = NO_PLANS;
+
+  /** They serve until they are collected, so a plan too large to cache is not made at each use. */
+  private volatile @Nullable WeakReference<CompiledStatement[]> evictedPlans;
 
   /** Computed on first use, since only a {@link LiteralTemplate} needs it. */
   private volatile @Nullable BitSet replaceableLiterals;
@@ -100,7 +105,12 @@ public final class SqlStatement {
   }
 
   @Nullable CompiledStatement findPlan(Catalog catalog, Settings.Environment environment) {
-    for (CompiledStatement plan : plans) {
+    CompiledStatement[] candidates = plans;
+    WeakReference<CompiledStatement[]> evicted = evictedPlans;
+    if (candidates.length == 0 && evicted != null) {
+      candidates = Objects.requireNonNullElse(evicted.get(), NO_PLANS);
+    }
+    for (CompiledStatement plan : candidates) {
       if (plan.catalog() == catalog && plan.environment().equals(environment)) {
         return plan;
       }
@@ -108,7 +118,17 @@ public final class SqlStatement {
     return null;
   }
 
-  void addPlan(CompiledStatement plan) {
+  void evictPlans() {
+    evictedPlans = new WeakReference<>(plans);
+    plans = NO_PLANS;
+  }
+
+  boolean retainsPlans() {
+    return plans.length > 0;
+  }
+
+  /** Returns the size of all the plans that the statement now has. */
+  long addPlan(CompiledStatement plan) {
     Stream<CompiledStatement> kept =
         Arrays.stream(plans)
             .filter(old ->
@@ -119,5 +139,6 @@ public final class SqlStatement {
         Stream.concat(Stream.of(plan), kept)
             .limit(MAX_PLAN_COUNT)
             .toArray(CompiledStatement[]::new);
+    return Arrays.stream(plans).mapToLong(CompiledStatement::sizeBytes).sum();
   }
 }

@@ -25,6 +25,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.memory.HeapMonitor;
 import java.util.Arrays;
 import java.util.List;
 
@@ -52,6 +53,7 @@ final class StatementCompiler {
   CompiledStatement compile() {
     context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
     long startNanos = System.nanoTime();
+    long startBytes = HeapMonitor.getAllocatedBytes();
     NameResolver resolver = context.createResolver();
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
@@ -84,7 +86,8 @@ final class StatementCompiler {
             .filter(literal -> literal.dependsOnSession(context))
             .toList(),
         new LengthPredictor(),
-        plan);
+        plan,
+        HeapMonitor.getAllocatedBytes() - startBytes);
   }
 
   /**

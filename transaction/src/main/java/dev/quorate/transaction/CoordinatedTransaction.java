@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import dev.quorate.transaction.memory.MemoryConsumer;
+
 /**
  * A read-write transaction on the coordinator, which can take over from a {@link LocalTransaction}.
  */
@@ -16,4 +18,7 @@ public interface CoordinatedTransaction extends Transaction {
    * follow. Small writes then wait for the commit record, and the reply barrier covers only errors.
    */
   void expectCommit();
+
+  /** Lets the memory budget shed the transaction. It must precede the first statement. */
+  void setMemoryConsumer(MemoryConsumer consumer);
 }

@@ -8,4 +8,9 @@ package dev.quorate.transaction;
 @FunctionalInterface
 public interface RowPredicate {
   boolean matches(byte[] key, byte[] value);
+
+  /** Returns the heap that the predicate keeps reachable, beyond a few small objects. */
+  default long estimateBytes() {
+    return 0;
+  }
 }

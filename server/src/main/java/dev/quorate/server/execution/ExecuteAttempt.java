@@ -12,11 +12,11 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.memory.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -161,10 +161,10 @@ final class ExecuteAttempt extends ResultEncoder {
     mayBufferMore =
         mayBufferMore
             && sizeBytes < FIRST_WRITE_CHUNK_BYTES
-            && LargeValueBudget.PROCESS.tryReserveBuffer(2L * Integer.highestOneBit(sizeBytes));
+            && StatementMemory.tryReserveBuffer(2L * Integer.highestOneBit(sizeBytes));
     if (!mayBufferMore) {
       transaction.forbidRerun();
-      LargeValueBudget.PROCESS.reserve(READ_CHUNK_BYTES);
+      StatementMemory.reserveValue(READ_CHUNK_BYTES);
       running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
     }
   }

@@ -21,7 +21,7 @@ public record ExecutionServices(
     Database database,
     WorkerPool workers,
     AdmissionGate admissionGate,
-    StatementMemory statementMemory,
+    PlanningMemory planningMemory,
     ReplayCounters replayCounters) {
 
   /** Evaluates {@code query} on linearizable data, without blocking {@code eventLoop}. */

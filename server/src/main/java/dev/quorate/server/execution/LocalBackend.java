@@ -17,8 +17,10 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.memory.MemoryConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,12 @@ public final class LocalBackend implements Backend {
   private long reservationNanos;
   private @Nullable RunningStatement running;
   private CompletableFuture<Reply> lastReply = COMPLETED;
+
+  /** The error of every request to a transaction that was rolled back to free memory. */
+  private @Nullable Reply shedReply;
+
+  /** When the last statement ended, or 0 while one runs. */
+  private volatile long idleStartNanos;
 
   /** With a null {@code coordinator}, the transactions are read-only, at a read index. */
   public LocalBackend(
@@ -166,6 +174,7 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> admitAndDispatch(Request request) {
     isBeginPending = false;
+    shedReply = null;
     replayedSavepoints.clear();
     Isolation isolation =
         session.isSerializable() ? Isolation.SERIALIZABLE : Isolation.READ_COMMITTED;
@@ -192,6 +201,8 @@ public final class LocalBackend implements Backend {
                       ? replay.transactionId()
                       : takeTransactionId(coordinator);
               transaction = coordinator.begin(transactionId, isolation, lockGroup);
+              ((CoordinatedTransaction) transaction)
+                  .setMemoryConsumer(new OpenTransaction(transaction));
               return dispatch(request);
             })
         .thenCompose(Function.identity());
@@ -206,7 +217,9 @@ public final class LocalBackend implements Backend {
       return drawSequenceValues(draw);
     }
     if (open == null) {
-      return request == Step.ROLLBACK ? COMPLETED : completedFuture(Reply.createLost());
+      return request == Step.ROLLBACK
+          ? COMPLETED
+          : completedFuture(shedReply != null ? shedReply : Reply.createLost());
     }
     try {
       return switch (request) {
@@ -300,7 +313,7 @@ public final class LocalBackend implements Backend {
         statement -> {
           session.restore(checkpoint);
           return isLong
-              ? services.statementMemory().runWithin(source.text(), () -> attempt.apply(statement))
+              ? services.planningMemory().runWithin(source.text(), () -> attempt.apply(statement))
               : attempt.apply(statement);
         };
     running =
@@ -314,10 +327,12 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> trackStatement(
       Transaction open, int positionOffset, CompletableFuture<Reply> pendingReply) {
+    idleStartNanos = 0;
     if (permit != null) {
       permit.renewForStatement();
     }
     return pendingReply.thenApply(reply -> {
+      idleStartNanos = System.nanoTime();
       if (permit != null) {
         permit.renewForIdleTime();
       }
@@ -396,5 +411,39 @@ public final class LocalBackend implements Backend {
   private <T, R> CompletableFuture<R> handleOnEventLoop(
       CompletableFuture<T> future, BiFunction<T, Throwable, R> handler) {
     return future.isDone() ? future.handle(handler) : future.handleAsync(handler, eventLoop);
+  }
+
+  /** Shedding it fails its running request, and then rolls it back. */
+  private final class OpenTransaction implements MemoryConsumer {
+    private final Transaction open;
+
+    OpenTransaction(Transaction open) {
+      this.open = open;
+    }
+
+    @Override
+    public void shed(TransactionException reason) {
+      eventLoop.execute(() -> {
+        if (!open.equals(transaction)) {
+          return;
+        }
+        if (running != null) {
+          running.shed(reason);
+        }
+        if (!lastReply.isDone()) {
+          interruptReason = Errors.toSqlException(reason);
+          var _ = lastReply.thenRun(() -> shed(reason));
+        } else if (running == null) {
+          shedReply = Errors.toReply(reason);
+          var _ = endTransaction(open.rollback());
+        }
+      });
+    }
+
+    @Override
+    public long getIdleNanos() {
+      long startNanos = idleStartNanos;
+      return startNanos == 0 ? 0 : System.nanoTime() - startNanos;
+    }
   }
 }

@@ -12,8 +12,8 @@ import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.memory.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -145,6 +145,6 @@ public class ResultEncoder implements ResultSink {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a result row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
-    LargeValueBudget.PROCESS.reserve(sizeBytes);
+    StatementMemory.reserveValue(sizeBytes);
   }
 }

@@ -2,9 +2,11 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.type.LargeValueBudget;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.memory.MemoryConsumer;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 // Each callback completes a reply, and throws nothing.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class RunningStatement implements Supplier<Reply> {
+final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Ends a statement whose remaining rows are not needed. */
   static final class Stopped extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -53,6 +55,14 @@ final class RunningStatement implements Supplier<Reply> {
   private volatile @Nullable RuntimeException interruptReason;
   private volatile @Nullable Thread worker;
   private long sliceStartNanos;
+
+  private volatile boolean isShed;
+  private volatile boolean hasEnded;
+
+  /** What the worker waits on until the session's next request, and since when. */
+  private record ClientWait(CompletableFuture<?> wakeUp, long startNanos) {}
+
+  private volatile @Nullable ClientWait clientWait;
 
   // These hold for one attempt.
   private boolean isReplyBarrierWaived;
@@ -97,6 +107,27 @@ final class RunningStatement implements Supplier<Reply> {
     LockSupport.unpark(worker);
   }
 
+  /** Unlike an interrupt, it also ends a wait for the client, who gets the error later. */
+  @Override
+  public void shed(TransactionException reason) {
+    eventLoop.execute(() -> {
+      if (!hasEnded) {
+        interrupt(reason);
+        isShed = true;
+        ClientWait wait = clientWait;
+        if (wait != null) {
+          wait.wakeUp().complete(null);
+        }
+      }
+    });
+  }
+
+  @Override
+  public long getIdleNanos() {
+    ClientWait wait = clientWait;
+    return wait == null ? 0 : System.nanoTime() - wait.startNanos();
+  }
+
   @Override
   public Reply get() {
     // The transaction ignores an interrupt that came before the statement's first attempt.
@@ -129,7 +160,7 @@ final class RunningStatement implements Supplier<Reply> {
       barrier.join();
     }
     if (awaitedReply == null) {
-      takeFollowUp();
+      takeFollowUpUnlessShed();
     }
     transaction.countWork(0);
     CompletableFuture<Reply> reply = Objects.requireNonNull(awaitedReply);
@@ -146,13 +177,26 @@ final class RunningStatement implements Supplier<Reply> {
 
   /** Returns the next part of the data, or null at its end. */
   private byte @Nullable [] receiveCopyData() {
-    Request request = takeFollowUp();
+    Request request = takeFollowUpUnlessShed();
     transaction.countWork(0);
     if (request instanceof Request.CopyData copyData) {
       sendIntermediate(Reply.Status.AWAITING_COPY_DATA, Reply.NO_OUTPUT);
       return copyData.data();
     }
     return null;
+  }
+
+  private Request takeFollowUpUnlessShed() {
+    CompletableFuture<?> wakeUp = Objects.requireNonNull(followUp, "followUp").copy();
+    clientWait = new ClientWait(wakeUp, System.nanoTime());
+    if (!isShed) {
+      wakeUp.join();
+    }
+    clientWait = null;
+    if (isShed) {
+      throw Objects.requireNonNull(interruptReason);
+    }
+    return takeFollowUp();
   }
 
   private Request takeFollowUp() {
@@ -168,7 +212,7 @@ final class RunningStatement implements Supplier<Reply> {
 
   private void runNonBlocking(boolean isOnEventLoop) {
     Reply reply;
-    try (var _ = LargeValueBudget.PROCESS.openScope()) {
+    try (var _ = StatementMemory.open(this)) {
       reply = transaction.runStatement(this);
     } catch (WouldBlockException wait) {
       CompletableFuture<?> readiness = wait.getReadiness();
@@ -214,13 +258,15 @@ final class RunningStatement implements Supplier<Reply> {
     worker = Thread.currentThread();
     sliceStartNanos = System.nanoTime();
     transaction.setThrottle(this::pauseIfOverloaded);
-    // The scope includes the wait for the client to read the last chunk.
-    try (var _ = LargeValueBudget.PROCESS.openScope()) {
+
+    // The scope includes the wait for the client to read the last chunk, unless there is none.
+    try (StatementMemory memory = StatementMemory.openForLongStatement(this)) {
       Reply reply;
       try {
         reply = transaction.runStatement(this);
       } catch (RuntimeException | Error failure) {
         reply = toReply(failure);
+        memory.close();
       }
       worker = null;
       sendFinal(reply, false);
@@ -228,6 +274,7 @@ final class RunningStatement implements Supplier<Reply> {
   }
 
   private void pauseIfOverloaded() {
+    StatementMemory.checkHeap();
     long now = System.nanoTime();
     long pauseNanos = workers.getThrottle().chargeTime(now - sliceStartNanos, now);
     if (pauseNanos > 0 && interruptReason == null) {
@@ -237,6 +284,7 @@ final class RunningStatement implements Supplier<Reply> {
   }
 
   private void sendFinal(Reply reply, boolean isOnEventLoop) {
+    hasEnded = true;
     if (awaitedReply == null) {
       takeFollowUp();
     }

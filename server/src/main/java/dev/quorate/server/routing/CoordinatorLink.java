@@ -170,6 +170,7 @@ final class CoordinatorLink {
   /** Prepares for the next transaction, after the reply to a commit. */
   void reset() {
     state = State.UNOPENED;
+    record.releaseMemory();
     record = new ReplayRecord();
     transactionId = 0;
   }
@@ -207,6 +208,7 @@ final class CoordinatorLink {
 
   void close() {
     isClosed = true;
+    record.releaseMemory();
     disconnect();
   }
 

@@ -1,6 +1,9 @@
 package dev.quorate.server.routing;
 
 import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,17 +15,33 @@ final class ReplayRecord {
   private static final int MAX_STEP_COUNT = 128;
   private static final long MAX_BYTES = 256 << 10;
 
+  /** A record up to this size needs no reservation. */
+  private static final long ALLOWANCE_BYTES = 16 << 10;
+
+  private final MemoryReservation memory =
+      MemoryBudget.PROCESS.createReservation(MemoryUse.SPILLABLE, null);
   private final List<ReplayStep> steps = new ArrayList<>();
   private int sentCount;
   private long sizeBytes;
   private int savepointCount;
   private boolean isReplayable = true;
+  private boolean isReleased;
   private boolean hasWrites;
   private boolean hasProvisionalValues;
   private boolean hasDeferredRowLocks;
 
   boolean hasRoomFor(ReplayStep step) {
-    return steps.size() < MAX_STEP_COUNT && sizeBytes + step.estimateBytes() <= MAX_BYTES;
+    long newBytes = sizeBytes + step.estimateBytes();
+    // A local transaction buffers the same writes again.
+    return steps.size() < MAX_STEP_COUNT
+        && newBytes <= MAX_BYTES
+        && (newBytes <= ALLOWANCE_BYTES || (!isReleased && memory.tryResize(2 * newBytes)));
+  }
+
+  /** Follows the end of the transaction. */
+  void releaseMemory() {
+    isReleased = true;
+    memory.close();
   }
 
   /** Adds a step that this node has answered by itself. */

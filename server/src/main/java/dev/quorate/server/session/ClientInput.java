@@ -2,16 +2,15 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.FrontendDecoder;
 import dev.quorate.pgwire.FrontendMessage;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * a small limit or the one message that is incomplete, so a pipeline is held back by TCP.
  */
 final class ClientInput {
-  private static final int MAX_BUFFERED_BYTES = 128 << 10;
+  /** What a connection holds without a reservation, and the most that one read adds. */
+  private static final int ALLOWANCE_BYTES = 16 << 10;
+
+  /** The limit while memory is plentiful. A message up to this size is never refused. */
+  private static final int READ_AHEAD_BYTES = 128 << 10;
+
   private static final int MAX_REMOVED_COUNT = 64;
 
   private final Channel channel;
   private final SessionTimer timer;
-  private final Semaphore largeMessageBudget;
+  private final ConnectionMemory memory;
   private final Consumer<RuntimeException> onFatalError;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
 
@@ -34,27 +38,38 @@ final class ClientInput {
 
   private int headIndex;
   private @Nullable CompletableFuture<Void> arrival;
+
+  /** How much may be buffered, if that is more than the allowance. */
   private int reservedBytes;
 
-  /**
-   * @param largeMessageBudget the bytes that all connections may use for messages above the limit
-   * @param onFatalError ends the connection when its input cannot be read any further
-   */
+  /** The size of {@link #decoded}. */
+  private int decodedBytes;
+
+  /** {@code onFatalError} ends the connection when its input cannot be read any further. */
   ClientInput(
       Channel channel,
       SessionTimer timer,
-      Semaphore largeMessageBudget,
+      ConnectionMemory memory,
       Consumer<RuntimeException> onFatalError) {
     this.channel = channel;
     this.timer = timer;
-    this.largeMessageBudget = largeMessageBudget;
+    this.memory = memory;
     this.onFatalError = onFatalError;
+  }
+
+  static RecvByteBufAllocator createReadAllocator() {
+    return new AdaptiveRecvByteBufAllocator(
+        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+        ALLOWANCE_BYTES);
   }
 
   void append(ByteBuf data) {
     buffer = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), buffer, data);
-    if (buffer.readableBytes() > Math.max(MAX_BUFFERED_BYTES, reservedBytes)) {
-      channel.config().setAutoRead(false);
+    int heldBytes = buffer.capacity() + decodedBytes;
+    if (heldBytes > ALLOWANCE_BYTES) {
+      limitReading();
+      memory.setInputBytes(Math.max(reservedBytes, heldBytes));
     }
     CompletableFuture<Void> awaited = arrival;
     if (awaited != null) {
@@ -89,6 +104,10 @@ final class ClientInput {
     } else if (++headIndex == decoded.size() || headIndex == MAX_REMOVED_COUNT) {
       decoded.subList(0, headIndex).clear();
       headIndex = 0;
+      decodedBytes = decoded.isEmpty() ? 0 : Math.min(decodedBytes, READ_AHEAD_BYTES);
+    }
+    if (memory.holdsInput()) {
+      memory.recordProgress();
     }
     return message;
   }
@@ -122,8 +141,11 @@ final class ClientInput {
       return null;
     }
     try {
-      reserveMemory(FrontendDecoder.getFrameSize(buffer));
-      return FrontendDecoder.decode(buffer);
+      int frameSize = FrontendDecoder.getFrameSize(buffer);
+      reserveMemory(frameSize);
+      FrontendMessage message = FrontendDecoder.decode(buffer);
+      decodedBytes += message == null ? 0 : frameSize;
+      return message;
     } catch (RuntimeException error) {
       onFatalError.accept(error);
       return null;
@@ -142,24 +164,30 @@ final class ClientInput {
     }
   }
 
+  private void limitReading() {
+    if (reservedBytes < READ_AHEAD_BYTES
+        && buffer.readableBytes() > ALLOWANCE_BYTES
+        && memory.mayReadAhead()) {
+      reservedBytes = READ_AHEAD_BYTES;
+    }
+    if (buffer.readableBytes() > Math.max(ALLOWANCE_BYTES, reservedBytes)) {
+      channel.config().setAutoRead(false);
+    }
+  }
+
   private void reserveMemory(int frameSize) {
-    if (frameSize <= Math.max(MAX_BUFFERED_BYTES, reservedBytes)) {
-      return;
+    if (frameSize > Math.max(READ_AHEAD_BYTES, reservedBytes)) {
+      memory.reserveMessage(frameSize);
     }
-    if (!largeMessageBudget.tryAcquire(frameSize - reservedBytes)) {
-      throw new SqlException(
-          SqlState.OUT_OF_MEMORY,
-          "no memory is free for a message of "
-              + frameSize
-              + " bytes, because other connections are sending large messages");
+    if (frameSize > Math.max(ALLOWANCE_BYTES, reservedBytes)) {
+      reservedBytes = frameSize;
     }
-    reservedBytes = frameSize;
   }
 
   private void releaseReservation() {
-    if (reservedBytes > 0) {
-      largeMessageBudget.release(reservedBytes);
-      reservedBytes = 0;
+    reservedBytes = 0;
+    if (memory.holdsInput()) {
+      memory.setInputBytes(0);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,17 @@ final class ClientOutput implements RowDestination {
   private final Channel channel;
   private final SessionState session;
   private final SessionTimer timer;
+  private final ConnectionMemory memory;
+  private final AcknowledgmentMonitor acknowledgments;
   private @Nullable ByteBuf buffer;
   private boolean isFlushRequested;
   private @Nullable CompletableFuture<Void> writability;
 
-  ClientOutput(Channel channel, SessionState session, SessionTimer timer) {
+  ClientOutput(Channel channel, SessionState session, SessionTimer timer, ConnectionMemory memory) {
+    this.memory = memory;
+    acknowledgments =
+        new AcknowledgmentMonitor(
+            (EpollSocketChannel) channel, AcknowledgmentMonitor.DEFAULT_TIMEOUT);
     this.channel = channel;
     this.session = session;
     this.timer = timer;
@@ -85,7 +92,7 @@ final class ClientOutput implements RowDestination {
     buffer = null;
     isFlushRequested = false;
     if (messages != null) {
-      channel.writeAndFlush(messages, channel.voidPromise());
+      send(messages);
     }
   }
 
@@ -97,6 +104,8 @@ final class ClientOutput implements RowDestination {
       channel.eventLoop().execute(() -> drained.complete(null));
     } else {
       writability = drained;
+      // A closed channel reports no limit to its backlog.
+      memory.setOutputBytes(channel.isOpen() ? channel.bytesBeforeWritable() : 0);
       timer.startClientWait();
     }
     return drained;
@@ -106,6 +115,7 @@ final class ClientOutput implements RowDestination {
     CompletableFuture<Void> drained = writability;
     if (drained != null) {
       writability = null;
+      memory.setOutputBytes(0);
       timer.endClientWait();
       channel.eventLoop().execute(() -> drained.complete(null));
     }
@@ -120,10 +130,16 @@ final class ClientOutput implements RowDestination {
   void sendKeepAlive() {
     ByteBuf message = channel.alloc().ioBuffer();
     BackendEncoder.writeParameterStatus(message, "in_hot_standby", "off");
-    channel.writeAndFlush(message, channel.voidPromise());
+    send(message);
+  }
+
+  private void send(ByteBuf messages) {
+    channel.writeAndFlush(messages, channel.voidPromise());
+    acknowledgments.handleWrite();
   }
 
   void close() {
+    memory.setOutputBytes(0);
     if (buffer != null) {
       buffer.release();
       buffer = null;

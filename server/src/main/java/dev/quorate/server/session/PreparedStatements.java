@@ -1,6 +1,6 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.execution.StatementMemory;
+import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.session.SessionMemory.Reservation;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
@@ -118,6 +118,6 @@ final class PreparedStatements {
     }
     SqlStatement statement = prepared.getStatement();
     return name.length()
-        + (statement == null ? 0 : StatementMemory.estimateBytes(statement.getText()));
+        + (statement == null ? 0 : PlanningMemory.estimateBytes(statement.getText()));
   }
 }

@@ -3,12 +3,8 @@ package dev.quorate.server.session;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.quorate.sql.executor.TemporaryFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -21,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * process.
  */
 final class RowSpool implements AutoCloseable {
-  /** For all cursors of a node, which must leave file descriptors for its log. */
-  static final int MAX_FILE_COUNT = 1_024;
-
   private static final int MAX_MEMORY_BYTES = 1 << 20;
   private static final long MAX_FILE_BYTES = 4L << 30;
 
@@ -34,12 +27,14 @@ final class RowSpool implements AutoCloseable {
   private final NavigableMap<Long, Chunk> chunksByFirstRow = new TreeMap<>();
   private long rowCount;
   private long memoryBytes;
-  private long fileBytes;
-  private @Nullable FileChannel file;
+  private @Nullable TemporaryFile file;
   private boolean isClosed;
 
   private long loadedFirstRow;
   private byte[] loadedBytes = {};
+
+  /** The size of the loaded chunk, if that came from the file. */
+  private int reservedLoadedBytes;
 
   /** The offset of each row of the loaded chunk, followed by the chunk's length. */
   private int[] loadedOffsets = {0};
@@ -62,9 +57,7 @@ final class RowSpool implements AutoCloseable {
       chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, rows, 0));
       memoryBytes += rows.length;
     } else {
-      writeToFile(rows);
-      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, null, fileBytes));
-      fileBytes += rows.length;
+      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, null, writeToFile(rows)));
     }
     rowCount += count;
   }
@@ -87,11 +80,11 @@ final class RowSpool implements AutoCloseable {
       chunksByFirstRow.pollFirstEntry();
       if (first.getValue().bytes() != null) {
         memoryBytes -= first.getValue().length();
-        services.memory().releaseBytes(first.getValue().length());
+        services.memory().releaseRows(first.getValue().length());
       }
     }
-    if (chunksByFirstRow.isEmpty()) {
-      fileBytes = 0;
+    if (chunksByFirstRow.isEmpty() && file != null && file.getSizeBytes() > 0) {
+      file.clear();
     }
   }
 
@@ -101,75 +94,44 @@ final class RowSpool implements AutoCloseable {
       return;
     }
     isClosed = true;
+    TemporaryFile closedFile = file;
+    file = null;
     discardBefore(rowCount);
-    try {
-      if (file != null) {
-        services.cursorFileBudget().release();
-        file.close();
-      }
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
+    services.memory().resizeLoadedRows(reservedLoadedBytes, 0);
+    if (closedFile != null) {
+      closedFile.close();
     }
   }
 
-  private void writeToFile(byte[] rows) {
-    if (fileBytes + rows.length > MAX_FILE_BYTES) {
+  /** Returns the offset of {@code rows} in the file. */
+  private long writeToFile(byte[] rows) {
+    if (file == null) {
+      file = new TemporaryFile(services.temporaryDirectory());
+    }
+    long offset = file.getSizeBytes();
+    if (offset + rows.length > MAX_FILE_BYTES) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "the unread rows of a cursor exceed the limit of " + MAX_FILE_BYTES + " bytes");
     }
-    try {
-      if (file == null) {
-        file = openFile();
-      }
-      for (ByteBuffer buffer = ByteBuffer.wrap(rows); buffer.hasRemaining(); ) {
-        file.write(buffer, fileBytes + buffer.position());
-      }
-    } catch (IOException error) {
-      throw new SqlException(SqlState.IO_ERROR, "cannot write a cursor's rows to disk: " + error);
-    }
-  }
-
-  private FileChannel openFile() throws IOException {
-    if (!services.cursorFileBudget().tryAcquire()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "this node has its limit of " + MAX_FILE_COUNT + " cursors with unread rows on disk");
-    }
-    try {
-      return FileChannel.open(
-          Files.createTempFile(services.temporaryDirectory(), "cursor", null),
-          StandardOpenOption.READ,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.DELETE_ON_CLOSE);
-    } catch (IOException error) {
-      services.cursorFileBudget().release();
-      throw error;
-    }
+    file.append(ByteBuffer.wrap(rows));
+    return offset;
   }
 
   private void loadChunk(Map.Entry<Long, Chunk> entry) {
     Chunk chunk = entry.getValue();
-    loadedBytes = chunk.bytes() != null ? chunk.bytes() : readFromFile(chunk);
+    int readBytes = chunk.bytes() == null ? chunk.length() : 0;
+    services.memory().resizeLoadedRows(reservedLoadedBytes, readBytes);
+    reservedLoadedBytes = readBytes;
+    loadedBytes =
+        chunk.bytes() != null
+            ? chunk.bytes()
+            : Objects.requireNonNull(file).readBytes(chunk.fileOffset(), chunk.length());
     loadedFirstRow = entry.getKey();
     loadedOffsets = new int[chunk.rowCount() + 1];
     for (int index = 0; index < chunk.rowCount(); index++) {
       int offset = loadedOffsets[index];
       loadedOffsets[index + 1] = offset + Reply.getMessageSize(loadedBytes, offset);
     }
-  }
-
-  private byte[] readFromFile(Chunk chunk) {
-    ByteBuffer buffer = ByteBuffer.allocate(chunk.length());
-    try {
-      while (buffer.hasRemaining()) {
-        if (Objects.requireNonNull(file).read(buffer, chunk.fileOffset() + buffer.position()) < 0) {
-          throw new IOException("the file is truncated");
-        }
-      }
-    } catch (IOException error) {
-      throw new SqlException(SqlState.IO_ERROR, "cannot read a cursor's rows from disk: " + error);
-    }
-    return buffer.array();
   }
 }

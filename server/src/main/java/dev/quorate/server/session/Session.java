@@ -47,6 +47,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final Router router;
   private final Channel channel;
   private final SessionTimer timer;
+  private final ConnectionMemory memory =
+      new ConnectionMemory(reason -> requestTermination(Errors.toSqlException(reason)));
   private final MessageHandler messages;
   private final int secretKey;
 
@@ -84,12 +86,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     statements = new PreparedStatements(services.memory());
     timer = new SessionTimer(eventLoop, services.keepAlives(), this);
     input =
-        new ClientInput(
-            channel,
-            timer,
-            services.largeMessageBudget(),
-            error -> terminate(Errors.toSqlException(error)));
-    output = new ClientOutput(channel, state, timer);
+        new ClientInput(channel, timer, memory, error -> terminate(Errors.toSqlException(error)));
+    output = new ClientOutput(channel, state, timer, memory);
     transaction =
         new RoutedTransaction(
             state, router, new LocalBackend(services.execution(), eventLoop, state, null));
@@ -144,8 +142,14 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   CompletableFuture<?> requestTermination() {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     channel.closeFuture().addListener(_ -> ended.complete(null));
-    eventLoop.execute(this::startTermination);
+    requestTermination(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     return ended;
+  }
+
+  private void requestTermination(SqlException reason) {
+    eventLoop.execute(() -> startTermination(reason));
   }
 
   void checkNotCanceled() {
@@ -205,10 +209,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     disconnect();
   }
 
-  /** A client that is slow to read a result on this node holds no locks, so it gets no timeout. */
+  /** The timeout applies whenever the session holds something for its client. */
   @Override
   public long getClientTimeoutMillis() {
-    boolean isLimited = block.isOpen() && (transaction.isReadWrite() || !output.isStalled());
+    boolean isLimited = block.isOpen() || output.isStalled() || memory.holdsInput();
     return isLimited ? state.getSettings().getIdleInTransactionTimeoutMillis() : 0;
   }
 
@@ -353,10 +357,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     }
   }
 
-  private void startTermination() {
-    SqlException reason =
-        new SqlException(
-            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+  private void startTermination(SqlException reason) {
     if (!isBusy) {
       terminate(reason);
       return;

@@ -1,15 +1,16 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.execution.StatementMemory;
+import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that all sessions of a node retain between messages: prepared statements,
+ * Reserves the heap that all sessions of a node retain between messages: prepared statements,
  * parameter values and the unread rows of cursors. A statement that sessions share through the
  * engine's cache counts once. It is thread-safe.
  */
@@ -23,73 +24,77 @@ final class SessionMemory {
   /** Memory that one prepared statement or portal has reserved. */
   record Reservation(@Nullable SqlStatement statement, long ownBytes) {}
 
-  private final long limitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
-  private final ConcurrentHashMap<SqlStatement, Integer> referenceCounts =
-      new ConcurrentHashMap<>();
+  private final MemoryReservation retained;
+  private final MemoryReservation rows;
+  private final Map<SqlStatement, Integer> referenceCounts = new HashMap<>();
 
-  SessionMemory(long limitBytes) {
-    this.limitBytes = limitBytes;
+  SessionMemory(MemoryBudget budget) {
+    retained = budget.createReservation(MemoryUse.SESSIONS, null);
+    rows = budget.createReservation(MemoryUse.SPILLABLE, null);
   }
 
   /**
    * Reserves memory for a reference to {@code statement} and {@code valueBytes}, or throws 53200.
    */
-  Reservation reserve(@Nullable SqlStatement statement, long valueBytes) {
-    Reservation reservation = addReference(statement, REFERENCE_BYTES + valueBytes);
-    if (usedBytes.get() > limitBytes) {
-      release(reservation);
-      throw new SqlException(
-              SqlState.OUT_OF_MEMORY,
-              "the prepared statements and portals of this node have reached their limit of %d MB"
-                  .formatted(limitBytes >> 20))
-          .with(SqlException.Field.HINT, "Deallocate statements, or close cursors.");
-    }
-    return reservation;
+  synchronized Reservation reserve(@Nullable SqlStatement statement, long valueBytes) {
+    long ownBytes = REFERENCE_BYTES + valueBytes;
+    retained.resize(retained.getSizeBytes() + countAddedBytes(statement, ownBytes));
+    return addReference(statement, ownBytes);
   }
 
   /** Moves {@code reservation} to {@code statement}, which has the same text. It never fails. */
-  Reservation transfer(Reservation reservation, @Nullable SqlStatement statement) {
+  synchronized Reservation transfer(Reservation reservation, @Nullable SqlStatement statement) {
     release(reservation);
+    retained.forceResize(
+        retained.getSizeBytes() + countAddedBytes(statement, reservation.ownBytes()));
     return addReference(statement, reservation.ownBytes());
   }
 
-  void release(Reservation reservation) {
+  synchronized void release(Reservation reservation) {
     SqlStatement statement = reservation.statement();
     boolean isLast =
         statement != null
             && referenceCounts.computeIfPresent(
                     statement, (_, count) -> count == 1 ? null : count - 1)
                 == null;
-    releaseBytes(reservation.ownBytes() + (isLast ? estimateBytes(statement) : 0));
+    retained.forceResize(
+        retained.getSizeBytes() - reservation.ownBytes() - (isLast ? estimateBytes(statement) : 0));
   }
 
-  /** Reserves memory for rows, which may take only the first half since they can go to a file. */
-  boolean tryReserveRows(long sizeBytes) {
-    if (usedBytes.addAndGet(sizeBytes) > limitBytes / 2) {
-      releaseBytes(sizeBytes);
-      return false;
-    }
-    return true;
+  /** Reserves memory for rows that can go to a file instead. */
+  synchronized boolean tryReserveRows(long sizeBytes) {
+    return rows.tryResize(rows.getSizeBytes() + sizeBytes);
   }
 
-  void releaseBytes(long sizeBytes) {
-    usedBytes.addAndGet(-sizeBytes);
+  synchronized void releaseRows(long sizeBytes) {
+    rows.forceResize(rows.getSizeBytes() - sizeBytes);
   }
 
-  long getUsedBytes() {
-    return usedBytes.get();
+  /**
+   * Replaces {@code oldBytes} of rows that must be in memory by {@code newBytes}, or throws 53200.
+   */
+  synchronized void resizeLoadedRows(long oldBytes, long newBytes) {
+    retained.resize(retained.getSizeBytes() - oldBytes + newBytes);
+  }
+
+  synchronized long getUsedBytes() {
+    return retained.getSizeBytes() + rows.getSizeBytes();
+  }
+
+  private long countAddedBytes(@Nullable SqlStatement statement, long ownBytes) {
+    return ownBytes + (referenceCounts.containsKey(statement) ? 0 : estimateBytes(statement));
   }
 
   private Reservation addReference(@Nullable SqlStatement statement, long ownBytes) {
-    boolean isFirst = statement != null && referenceCounts.merge(statement, 1, Integer::sum) == 1;
-    usedBytes.addAndGet(ownBytes + (isFirst ? estimateBytes(statement) : 0));
+    if (statement != null) {
+      referenceCounts.merge(statement, 1, Integer::sum);
+    }
     return new Reservation(statement, ownBytes);
   }
 
   private static long estimateBytes(@Nullable SqlStatement statement) {
     return statement == null
         ? 0
-        : MIN_STATEMENT_BYTES + StatementMemory.estimateBytes(statement.getText());
+        : MIN_STATEMENT_BYTES + PlanningMemory.estimateBytes(statement.getText());
   }
 }

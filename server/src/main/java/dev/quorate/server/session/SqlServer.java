@@ -8,8 +8,8 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.execution.ReplayCounters;
-import dev.quorate.server.execution.StatementMemory;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;
 import dev.quorate.sql.SqlEngine;
@@ -19,6 +19,9 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryUse;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -34,10 +37,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
@@ -51,6 +54,12 @@ public final class SqlServer implements AutoCloseable {
   private static final int TCP_KEEP_ALIVE_IDLE_SECONDS = 10;
   private static final int TCP_KEEP_ALIVE_INTERVAL_SECONDS = 5;
   private static final int TCP_KEEP_ALIVE_PROBE_COUNT = 4;
+
+  /**
+   * Socket buffers count against a container's memory, and would grow to 4 MiB for a stalled
+   * reader.
+   */
+  private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
 
   private final SessionServices services;
   private final Map<EventLoop, Router> routers = new HashMap<>();
@@ -81,6 +90,16 @@ public final class SqlServer implements AutoCloseable {
     Gauge.builder("quorate.sessions.memory", services.memory()::getUsedBytes)
         .description("Estimated heap of the prepared statements, portals and cursors on this node")
         .baseUnit("bytes")
+        .register(node.getMeterRegistry());
+    for (MemoryUse use : MemoryUse.values()) {
+      Gauge.builder("quorate.memory.reserved", () -> MemoryBudget.PROCESS.getUsedBytes(use))
+          .description("Memory that the budget of this node has granted")
+          .tag("use", use.name().toLowerCase(Locale.ROOT))
+          .baseUnit("bytes")
+          .register(node.getMeterRegistry());
+    }
+    FunctionCounter.builder("quorate.memory.shed", MemoryBudget.PROCESS, MemoryBudget::getShedCount)
+        .description("Statements, transactions and connections that were failed to free memory")
         .register(node.getMeterRegistry());
     Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
         .description("Client sessions on this node")
@@ -123,23 +142,21 @@ public final class SqlServer implements AutoCloseable {
     allExtensions.add(new ActivityExtension(registry));
     SqlEngine engine =
         new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+
     ExecutionServices execution =
         new ExecutionServices(
             engine,
             node.getDatabase(),
             new WorkerPool(),
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
-            new StatementMemory(heapBytes / 4),
+            new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(node.getMeterRegistry()));
-    int largeMessageBytes = (int) Math.min(Integer.MAX_VALUE, heapBytes / 8);
+
     return new SessionServices(
         execution,
         registry,
         temporaryDirectory,
-        new Semaphore(largeMessageBytes),
-        new Semaphore(RowSpool.MAX_FILE_COUNT),
-        new SessionMemory(heapBytes / 8),
+        new SessionMemory(MemoryBudget.PROCESS),
         new KeepAlivePacer(),
         node.getMeterRegistry());
   }
@@ -183,6 +200,8 @@ public final class SqlServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, ClientInput.createReadAllocator())
+            .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, TCP_KEEP_ALIVE_IDLE_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPINTVL, TCP_KEEP_ALIVE_INTERVAL_SECONDS)

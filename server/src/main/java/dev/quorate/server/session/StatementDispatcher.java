@@ -57,7 +57,7 @@ final class StatementDispatcher {
     ExecutionServices services = session.services.execution();
     return services
         .workers()
-        .supply(() -> services.statementMemory().runWithin(sql, parser), session.eventLoop);
+        .supply(() -> services.planningMemory().runWithin(sql, parser), session.eventLoop);
   }
 
   /** Parses {@code sql} without analyzing it. */

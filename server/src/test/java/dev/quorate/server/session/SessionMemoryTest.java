@@ -4,7 +4,9 @@ import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.sql.type.LargeValueBudget;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -91,8 +93,9 @@ class SessionMemoryTest {
   void largeValuesAndResultsAreRefusedWhileOthersHoldTheBudget() throws IOException {
     String largeValue = "SELECT length(repeat('x', 200000))";
     try (WireClient client = connect()) {
-      try (var _ = LargeValueBudget.PROCESS.openScope()) {
-        LargeValueBudget.PROCESS.reserve(Runtime.getRuntime().maxMemory());
+      try (MemoryReservation others =
+          MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null)) {
+        others.forceResize(MemoryBudget.PROCESS.getCapacityBytes());
 
         assertThat(client.query(largeValue)).isEqualTo("E(53200) Z(I)");
         assertThat(client.query("SELECT generate_series(1, 100000)")).isEqualTo("E(53200) Z(I)");

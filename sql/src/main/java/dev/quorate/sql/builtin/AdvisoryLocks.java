@@ -10,6 +10,9 @@ import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +30,9 @@ import java.util.Set;
 public final class AdvisoryLocks implements SessionState.Resource {
   private static final int MAX_SESSION_LOCK_COUNT = 10_000;
 
+  /** The size of the transaction that holds a session-level lock. */
+  private static final long HOLDER_BYTES = 2 << 10;
+
   /** The one-argument and two-argument functions have separate keys. */
   record Key(long value, int argumentCount) {
     byte[] encode() {
@@ -42,6 +48,8 @@ public final class AdvisoryLocks implements SessionState.Resource {
   private final Map<Key, Transaction> holders = new HashMap<>();
   private final Map<Request, Integer> holdCounts = new HashMap<>();
   private final Set<Key> transactionKeys = new HashSet<>();
+  private final MemoryReservation holderMemory =
+      MemoryBudget.PROCESS.createReservation(MemoryUse.SESSIONS, null);
 
   /** The net change of {@link #holdCounts} in the running transaction, without zeros. */
   private final Map<Request, Integer> holdCountChanges = new HashMap<>();
@@ -96,6 +104,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
           SqlState.OUT_OF_MEMORY,
           "a session cannot hold more than " + MAX_SESSION_LOCK_COUNT + " advisory locks");
     }
+    holderMemory.resize(HOLDER_BYTES * (holders.size() + 1L));
     Transaction holder =
         holders.computeIfAbsent(key, _ -> context.getTransaction().beginInSameLockGroup());
     try {
@@ -136,6 +145,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
   public void close() {
     holders.values().forEach(SideTransactions::abandon);
     holders.clear();
+    holderMemory.close();
     holdCounts.clear();
     holdCountChanges.clear();
   }
@@ -157,6 +167,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       holders.remove(key);
       SideTransactions.abandon(holder);
     }
+    holderMemory.forceResize(HOLDER_BYTES * holders.size());
   }
 
   private static boolean acquire(Transaction transaction, Request request, boolean isWaiting) {

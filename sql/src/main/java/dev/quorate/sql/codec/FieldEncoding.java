@@ -7,12 +7,12 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
-import dev.quorate.sql.type.HeapGuard;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Values;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -54,7 +54,7 @@ final class FieldEncoding {
       input.position += Math.max(length, 0);
       return null;
     }
-    HeapGuard.checkNewValue(length);
+    StatementMemory.countNewValue(length);
     return switch (type.getRepresentation()) {
       case BOOLEAN -> input.readSigned(length) != 0;
       case LONG -> input.readSigned(length);

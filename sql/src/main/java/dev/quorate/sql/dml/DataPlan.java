@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -67,8 +68,10 @@ public final class DataPlan implements StatementPlan {
       while (cursor.next()) {
         rowCount++;
         if (row != null) {
+          long rowBytes = 0;
           for (int index = 0; index < row.length; index++) {
             row[index] = outputs[index].evaluate(frame, context);
+            rowBytes = Scalars.reserveRow(rowBytes, outputs[index], row[index]);
           }
           consumer.addRow(row);
         }

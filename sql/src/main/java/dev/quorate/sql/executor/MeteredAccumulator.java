@@ -12,7 +12,7 @@ final class MeteredAccumulator implements Accumulator {
 
   private MeteredAccumulator(Accumulator state, Workspace workspace) {
     this.state = state;
-    this.memory = workspace.createUnspillableReservation();
+    this.memory = workspace.createReservation();
   }
 
   /** Returns a new state of {@code aggregate}, which is metered if it can grow. */
@@ -25,7 +25,7 @@ final class MeteredAccumulator implements Accumulator {
   @Override
   public void add(Object[] arguments) {
     state.add(arguments);
-    memory.require(state.estimateBytes(), "the state of an aggregate");
+    memory.require(state.estimateBytes());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import java.util.List;
 
@@ -28,8 +29,11 @@ public final class Project implements Operator {
         if (!source.next()) {
           return false;
         }
+        long rowBytes = 0;
         for (int i = 0; i < slots.length; i++) {
-          frame[slots[i]] = values[i].evaluate(frame, context);
+          Object value = values[i].evaluate(frame, context);
+          frame[slots[i]] = value;
+          rowBytes = Scalars.reserveRow(rowBytes, values[i], value);
         }
         return true;
       }

@@ -19,4 +19,7 @@ public interface QueryContext extends EvaluationContext {
   Object @Nullable [] getLeaderFrame();
 
   Workspace getWorkspace();
+
+  /** Returns the bytes that keeping them past the statement adds: their size, and then 0. */
+  long retainPlanAndParameters();
 }

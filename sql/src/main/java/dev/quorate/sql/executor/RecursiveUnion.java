@@ -20,7 +20,7 @@ public record RecursiveUnion(
   public Cursor open(Object[] frame, QueryContext context) {
     Workspace workspace = context.getWorkspace();
     RowHashTable seenRows = distinctKeys == null ? null : new RowHashTable(distinctKeys);
-    Workspace.Reservation memory = workspace.createUnspillableReservation();
+    Workspace.Reservation memory = workspace.createReservation();
     return new Cursor() {
       private Cursor source = anchor.open(frame, context);
       private RowStore workTable = new RowStore(layout, workspace);
@@ -63,7 +63,7 @@ public record RecursiveUnion(
     if (seenRows.findFirst(row, hash) != RowHashTable.NONE) {
       return false;
     }
-    memory.require(seenRows.getSizeBytes(), "duplicate removal in a recursive UNION");
+    memory.require(seenRows.getSizeBytes());
     seenRows.add(row, hash);
     return true;
   }

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowStore implements Spillable {
 
-  private static final int MAX_BLOCK_BYTES = 64 << 10;
+  static final int MAX_BLOCK_BYTES = 64 << 10;
 
   private final RowLayout layout;
   private final Workspace workspace;
 
-  /** Null if no row stays in memory. */
+  /** Null if no row stays in memory, and the file belongs to the caller. */
   private final Workspace.@Nullable Reservation memory;
 
   private final List<Object[]> residentRows = new ArrayList<>();
@@ -46,8 +46,21 @@ final class RowStore implements Spillable {
     this.memory = memory;
   }
 
-  static RowStore createOnDisk(RowLayout layout, Workspace workspace) {
-    return new RowStore(layout, workspace, null);
+  /**
+   * Returns a store that appends to {@code file}, which nothing else may do until {@link #flush}.
+   */
+  static RowStore createOnDisk(RowLayout layout, Workspace workspace, TemporaryFile file) {
+    RowStore store = new RowStore(layout, workspace, null);
+    store.file = file;
+    store.blockOffsets[0] = file.getSizeBytes();
+    return store;
+  }
+
+  /** Writes the rows that do not fill a block. */
+  void flush() {
+    if (!pendingRows.isEmpty()) {
+      writeBlock();
+    }
   }
 
   void add(Object[] row) {
@@ -97,9 +110,9 @@ final class RowStore implements Spillable {
   public void close() {
     if (memory != null) {
       memory.release();
-    }
-    if (file != null) {
-      file.close();
+      if (file != null) {
+        file.close();
+      }
     }
   }
 

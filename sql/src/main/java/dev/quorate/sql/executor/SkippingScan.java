@@ -27,8 +27,11 @@ public final class SkippingScan implements RowPredicate {
    */
   public record Plan(TableReader reader, Scalar filter, @Nullable List<OrderKey> order) {}
 
+  private static final long KEY_BYTES = 100;
+
   private final Plan plan;
   private final Object[] parameters;
+  private final long retainedBytes;
   private final Set<Key> skippedKeys = new HashSet<>();
 
   /** Returned rows that changed after they were sorted, and so may be out of order. */
@@ -39,14 +42,16 @@ public final class SkippingScan implements RowPredicate {
   private boolean isExhausted;
   private boolean isClosed;
 
-  private SkippingScan(Plan plan, Object[] parameters) {
+  private SkippingScan(Plan plan, Object[] parameters, long retainedBytes) {
+    this.retainedBytes = retainedBytes;
     this.plan = plan;
     this.parameters = parameters;
   }
 
   /** Returns a scan that the transaction of {@code context} will validate. */
   static SkippingScan start(Plan plan, LockMode mode, QueryContext context) {
-    SkippingScan scan = new SkippingScan(plan, context.getParameters());
+    SkippingScan scan =
+        new SkippingScan(plan, context.getParameters(), context.retainPlanAndParameters());
     TableReader reader = plan.reader();
     context
         .getTransaction()
@@ -103,6 +108,11 @@ public final class SkippingScan implements RowPredicate {
                 .compare(
                     computeSortKey(order, key, value), computeSortKey(order, lastKey, lastValue))
             < 0;
+  }
+
+  @Override
+  public long estimateBytes() {
+    return retainedBytes + KEY_BYTES * (skippedKeys.size() + changedKeys.size());
   }
 
   private Object[] computeSortKey(List<OrderKey> order, byte[] key, byte[] value) {

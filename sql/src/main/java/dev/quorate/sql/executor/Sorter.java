@@ -28,9 +28,13 @@ public final class Sorter implements AutoCloseable {
   private final Workspace.Reservation memory;
   private final List<Object[]> buffer = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
+
+  /** The runs of one level share a file, and are merged together. */
+  private final List<TemporaryFile> filesByLevel = new ArrayList<>(0);
+
   private long bufferBytes;
 
-  /** A merge holds at least one row of each run, which matters only if rows are huge. */
+  /** A merge holds one block of each run, which ends with a row of any size. */
   private final Workspace.Reservation mergeMemory;
 
   private long maxRowBytes;
@@ -48,7 +52,7 @@ public final class Sorter implements AutoCloseable {
     this.order = order;
     this.rowLimit = Math.max(rowLimit, 1);
     this.context = context;
-    this.mergeMemory = context.getWorkspace().createUnspillableReservation();
+    this.mergeMemory = context.getWorkspace().createReservation();
     this.memory = context.getWorkspace().createReservation();
   }
 
@@ -81,6 +85,7 @@ public final class Sorter implements AutoCloseable {
         PrefixSort.sortRows(buffer, order);
       } else {
         writeRun();
+        memory.release();
         merge = new Merge(runs);
       }
     }
@@ -122,13 +127,13 @@ public final class Sorter implements AutoCloseable {
 
   private void writeRun() {
     PrefixSort.sortRows(buffer, order);
-    RowStore rows = createRunStore();
+    RowStore rows = createRunStore(0);
     buffer.forEach(rows::add);
+    rows.flush();
     buffer.clear();
     bufferBytes = 0;
     runs.add(new Run(rows, 0, maxRowBytes));
     maxRowBytes = 0;
-    mergeMemory.require(runs.stream().mapToLong(Run::maxRowBytes).sum(), "merging sorted runs");
     while (runs.size() >= MERGE_WIDTH
         && runs.get(runs.size() - MERGE_WIDTH).level() == runs.getLast().level()) {
       mergeLastRuns();
@@ -138,27 +143,31 @@ public final class Sorter implements AutoCloseable {
   private void mergeLastRuns() {
     List<Run> inputs = runs.subList(runs.size() - MERGE_WIDTH, runs.size());
     long mergedMaxRowBytes = inputs.stream().mapToLong(Run::maxRowBytes).max().orElseThrow();
-    Run merged = new Run(createRunStore(), inputs.getFirst().level() + 1, mergedMaxRowBytes);
+    int level = inputs.getFirst().level();
+    Run merged = new Run(createRunStore(level + 1), level + 1, mergedMaxRowBytes);
     Merge inputMerge = new Merge(inputs);
     for (Object[] row = inputMerge.takeRow(); row != null; row = inputMerge.takeRow()) {
       merged.rows().add(row);
     }
-    inputs.forEach(run -> run.rows().close());
+    merged.rows().flush();
+    mergeMemory.release();
+    filesByLevel.get(level).clear();
     inputs.clear();
     runs.add(merged);
   }
 
-  private RowStore createRunStore() {
-    return RowStore.createOnDisk(layout, context.getWorkspace());
+  private RowStore createRunStore(int level) {
+    if (level == filesByLevel.size()) {
+      filesByLevel.add(context.getWorkspace().createFile());
+    }
+    return RowStore.createOnDisk(layout, context.getWorkspace(), filesByLevel.get(level));
   }
 
   @Override
   public void close() {
     memory.release();
     mergeMemory.release();
-    for (Run run : runs) {
-      run.rows().close();
-    }
+    filesByLevel.forEach(TemporaryFile::close);
   }
 
   private static final class RunPosition {
@@ -180,6 +189,8 @@ public final class Sorter implements AutoCloseable {
     private final PriorityQueue<RunPosition> heap = new PriorityQueue<>(this::comparePositions);
 
     Merge(List<Run> inputs) {
+      mergeMemory.require(
+          inputs.stream().mapToLong(run -> RowStore.MAX_BLOCK_BYTES + run.maxRowBytes()).sum());
       for (Run run : inputs) {
         if (run.rows().getRowCount() > 0) {
           heap.add(new RunPosition(heap.size(), run.rows()));

@@ -63,14 +63,13 @@ public record Subplan(
 
   private ArrayValue readArray(Cursor rows, Object[] frame, EvaluationContext context) {
     List<@Nullable Object> elements = new ArrayList<>();
-    Workspace.Reservation memory =
-        ((QueryContext) context).getWorkspace().createUnspillableReservation();
+    Workspace.Reservation memory = ((QueryContext) context).getWorkspace().createReservation();
     long sizeBytes = 0;
     while (rows.next()) {
       ArrayValue.checkElementCount(elements.size() + 1L);
       elements.add(value.evaluate(frame, context));
       sizeBytes += Long.BYTES + Values.estimateBytes(elements.getLast());
-      memory.require(sizeBytes, "ARRAY(subquery)");
+      memory.require(sizeBytes);
     }
     memory.release();
     return value.type().isArray() ? ArrayValue.stack(elements.toArray()) : ArrayValue.of(elements);

@@ -6,6 +6,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.KeyReader;
@@ -81,18 +82,37 @@ public record TableScan(
     if (condition == null || context.getReader().isReadOnly()) {
       return null;
     }
-    TableReader rowReader = reader;
-    Object[] parameters = context.getParameters();
+
     BitSet slots = Scalars.getSlots(condition);
     Object[] outerValues = new Object[Math.max(slots.length(), reader.getValueSlot() + 1)];
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-      outerValues[slot] = frame[slot];
+      boolean isScanned = slot >= reader.firstSlot() && slot <= reader.getValueSlot();
+      outerValues[slot] = isScanned ? null : frame[slot];
     }
-    return (key, value) -> {
+    long retainedBytes = context.retainPlanAndParameters() + Values.estimateRowBytes(outerValues);
+    return new ScanPredicate(
+        reader, condition, outerValues, context.getParameters(), retainedBytes);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record ScanPredicate(
+      TableReader reader,
+      Scalar condition,
+      Object[] outerValues,
+      Object[] parameters,
+      long retainedBytes)
+      implements RowPredicate {
+    @Override
+    public boolean matches(byte[] key, byte[] value) {
       Object[] privateFrame = outerValues.clone();
-      rowReader.loadRow(key, value, privateFrame);
+      reader.loadRow(key, value, privateFrame);
       return condition.test(privateFrame, new DetachedContext(parameters));
-    };
+    }
+
+    @Override
+    public long estimateBytes() {
+      return retainedBytes;
+    }
   }
 
   @Override

@@ -10,19 +10,39 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.function.IntConsumer;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** An append-only file that has no name, so it disappears when it is closed or the process dies. */
-final class TemporaryFile implements AutoCloseable {
+/**
+ * An append-only file that has no name, so it disappears when it is closed or the process dies.
+ * Such files share a disk and the process's descriptors with the log, and leave it enough of both.
+ */
+public final class TemporaryFile implements AutoCloseable {
+  private static final long RESERVED_DISK_BYTES = 1L << 30;
+  private static final long DISK_CHECK_INTERVAL_BYTES = 256 << 10;
+  private static final int MAX_FILE_COUNT = 1_024;
+  private static final Semaphore FILE_PERMITS = new Semaphore(MAX_FILE_COUNT);
+
+  /** The JDK copies each transfer through a direct buffer of its size, which the thread keeps. */
+  private static final int MAX_TRANSFER_BYTES = 64 << 10;
+
+  private final Path directory;
   private final FileChannel channel;
-  private final IntConsumer writeListener;
+  private long checkedSizeBytes;
   private long sizeBytes;
+  private boolean isClosed;
   private @Nullable Arena mapping;
 
-  /** {@code writeListener} receives the size of each write, and may throw to refuse it. */
-  TemporaryFile(Path directory, IntConsumer writeListener) {
-    this.writeListener = writeListener;
+  /** Creates the file, or throws 53000 if the process has too many. */
+  public TemporaryFile(Path directory) {
+    this.directory = directory;
+    if (!FILE_PERMITS.tryAcquire()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "this node has its limit of "
+              + MAX_FILE_COUNT
+              + " temporary files for sorts and cursors");
+    }
     try {
       channel =
           FileChannel.open(
@@ -31,32 +51,51 @@ final class TemporaryFile implements AutoCloseable {
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);
     } catch (IOException e) {
+      FILE_PERMITS.release();
       throw toSqlException(e);
     }
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
   }
 
-  void append(ByteBuffer bytes) {
-    writeListener.accept(bytes.remaining());
+  /** Throws 53100 if the disk would be left with too little space. */
+  public void append(ByteBuffer bytes) {
+    if (sizeBytes + bytes.remaining() > checkedSizeBytes) {
+      checkDiskSpace(bytes.remaining() + DISK_CHECK_INTERVAL_BYTES);
+    }
     try {
       while (bytes.hasRemaining()) {
-        sizeBytes += channel.write(bytes, sizeBytes);
+        int writtenBytes = channel.write(sliceTransfer(bytes), sizeBytes);
+        bytes.position(bytes.position() + writtenBytes);
+        sizeBytes += writtenBytes;
       }
     } catch (IOException e) {
       throw toSqlException(e);
     }
   }
 
-  byte[] readBytes(long offset, int length) {
+  /** Discards the contents, and frees their disk space. */
+  public void clear() {
+    try {
+      channel.truncate(0);
+    } catch (IOException e) {
+      throw toSqlException(e);
+    }
+    sizeBytes = 0;
+    checkedSizeBytes = 0;
+  }
+
+  public byte[] readBytes(long offset, int length) {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     try {
       while (bytes.hasRemaining()) {
-        if (channel.read(bytes, offset + bytes.position()) < 0) {
+        int readBytes = channel.read(sliceTransfer(bytes), offset + bytes.position());
+        if (readBytes < 0) {
           throw new IOException("the file ends before offset " + (offset + length));
         }
+        bytes.position(bytes.position() + readBytes);
       }
     } catch (IOException e) {
       throw toSqlException(e);
@@ -76,11 +115,16 @@ final class TemporaryFile implements AutoCloseable {
   }
 
   boolean isClosed() {
-    return !channel.isOpen();
+    return isClosed;
   }
 
   @Override
   public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    FILE_PERMITS.release();
     if (mapping != null) {
       mapping.close();
       mapping = null;
@@ -90,6 +134,20 @@ final class TemporaryFile implements AutoCloseable {
     } catch (IOException e) {
       throw toSqlException(e);
     }
+  }
+
+  private void checkDiskSpace(long addedBytes) {
+    if (directory.toFile().getUsableSpace() - addedBytes < RESERVED_DISK_BYTES) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "could not write to a temporary file: less than %d MiB of disk space is free"
+              .formatted(RESERVED_DISK_BYTES >> 20));
+    }
+    checkedSizeBytes = sizeBytes + addedBytes;
+  }
+
+  private static ByteBuffer sliceTransfer(ByteBuffer bytes) {
+    return bytes.slice(bytes.position(), Math.min(bytes.remaining(), MAX_TRANSFER_BYTES));
   }
 
   private static SqlException toSqlException(IOException cause) {

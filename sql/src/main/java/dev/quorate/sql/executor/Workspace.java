@@ -1,7 +1,9 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,113 +13,97 @@ import java.util.List;
  * but one thread at a time uses a reservation.
  */
 public final class Workspace implements AutoCloseable {
-  /** Temporary files share a disk with the log, so they must leave it this much free space. */
-  private static final long RESERVED_DISK_BYTES = 1L << 30;
-
-  private static final long DISK_CHECK_INTERVAL_BYTES = 16L << 20;
-
-  /** What each operator may hold without the pool, and the unit in which it takes more. */
+  /** What an operator takes at a time, and may always hold before it spills. */
   private static final long MEMORY_UNIT_BYTES = 256 << 10;
 
+  /** What an operator holds without a reservation. */
+  private static final long ALLOWANCE_BYTES = 64 << 10;
+
   private final long memoryLimitBytes;
-  private final MemoryPool pool;
+  private final MemoryReservation spillableMemory;
+  private final MemoryReservation requiredMemory;
   private final Path temporaryDirectory;
   private final List<TemporaryFile> files = new ArrayList<>();
-  private long uncheckedBytes;
-  private long pooledBytes;
+  private boolean isClosed;
 
   /** {@code memoryLimitBytes} applies to each operator that holds rows, like {@code work_mem}. */
-  public Workspace(long memoryLimitBytes, MemoryPool pool, Path temporaryDirectory) {
-    this.pool = pool;
+  public Workspace(long memoryLimitBytes, MemoryBudget budget, Path temporaryDirectory) {
     this.memoryLimitBytes = memoryLimitBytes;
     this.temporaryDirectory = temporaryDirectory;
+    spillableMemory = budget.createReservation(MemoryUse.SPILLABLE, StatementMemory.getConsumer());
+    requiredMemory = budget.createReservation(MemoryUse.STATEMENTS, StatementMemory.getConsumer());
   }
 
   Reservation createReservation() {
-    return new Reservation(true);
-  }
-
-  /** Returns a reservation for state that cannot spill, and so is limited only by the pool. */
-  Reservation createUnspillableReservation() {
-    return new Reservation(false);
+    return new Reservation();
   }
 
   synchronized TemporaryFile createFile() {
     files.removeIf(TemporaryFile::isClosed);
-    files.add(new TemporaryFile(temporaryDirectory, this::checkDiskSpace));
+    files.add(new TemporaryFile(temporaryDirectory));
     return files.getLast();
   }
 
-  private synchronized void checkDiskSpace(int writtenBytes) {
-    uncheckedBytes += writtenBytes;
-    if (uncheckedBytes < DISK_CHECK_INTERVAL_BYTES) {
-      return;
-    }
-    uncheckedBytes = 0;
-    if (temporaryDirectory.toFile().getUsableSpace() < RESERVED_DISK_BYTES) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "could not write to a temporary file: less than %d MiB of disk space is free"
-              .formatted(RESERVED_DISK_BYTES >> 20));
-    }
+  private synchronized boolean tryAddSpillableUnit() {
+    return !isClosed
+        && spillableMemory.tryResize(spillableMemory.getSizeBytes() + MEMORY_UNIT_BYTES);
   }
 
-  private synchronized boolean tryAcquireUnit(boolean mayOverdraw) {
-    boolean isAcquired = pool.tryAcquire(MEMORY_UNIT_BYTES, mayOverdraw);
-    pooledBytes += isAcquired ? MEMORY_UNIT_BYTES : 0;
-    return isAcquired;
-  }
-
-  private synchronized void releaseBytes(long bytes) {
+  private synchronized void addBytes(MemoryReservation memory, long bytes) {
     // Closing the workspace has already released everything.
-    if (pooledBytes > 0) {
-      pool.release(bytes);
-      pooledBytes -= bytes;
+    if (!isClosed) {
+      memory.resize(memory.getSizeBytes() + bytes);
     }
   }
 
   @Override
   public synchronized void close() {
-    releaseBytes(pooledBytes);
+    isClosed = true;
+    spillableMemory.close();
+    requiredMemory.close();
     files.forEach(TemporaryFile::close);
   }
 
   /** The memory of one operator. */
   final class Reservation {
-    private final boolean canSpill;
-    private long limitBytes;
-    private long acquiredBytes;
+    private long limitBytes = memoryLimitBytes;
+    private long spillableBytes;
+    private long requiredBytes;
 
-    private Reservation(boolean canSpill) {
-      this.canSpill = canSpill;
-      this.limitBytes = canSpill ? memoryLimitBytes : Long.MAX_VALUE;
-    }
+    private Reservation() {}
 
-    /** Returns whether the operator may hold {@code bytes}. After a refusal it gets no more. */
+    /**
+     * Returns whether the operator may hold {@code bytes} of rows that it could spill. After a
+     * refusal it gets no more. Throws 53200 if there is not even memory to spill with.
+     */
     boolean tryCover(long bytes) {
-      while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + acquiredBytes) {
-        if (tryAcquireUnit(!canSpill)) {
-          acquiredBytes += MEMORY_UNIT_BYTES;
+      require(Math.min(bytes, MEMORY_UNIT_BYTES));
+      while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + spillableBytes) {
+        if (tryAddSpillableUnit()) {
+          spillableBytes += MEMORY_UNIT_BYTES;
         } else {
-          limitBytes = MEMORY_UNIT_BYTES + acquiredBytes;
+          limitBytes = MEMORY_UNIT_BYTES + spillableBytes;
         }
       }
       return bytes < limitBytes;
     }
 
-    /** Throws 53200 unless the operator may hold {@code bytes} for {@code purpose}. */
-    void require(long bytes, String purpose) {
-      if (!tryCover(bytes)) {
-        throw new SqlException(
-            SqlState.OUT_OF_MEMORY,
-            "out of memory: %s needs more than %d bytes".formatted(purpose, limitBytes));
+    /** Throws 53200 unless the operator may hold {@code bytes} that it cannot spill. */
+    void require(long bytes) {
+      if (bytes > ALLOWANCE_BYTES && bytes > requiredBytes) {
+        long addedBytes =
+            Math.ceilDiv(bytes - requiredBytes, MEMORY_UNIT_BYTES) * MEMORY_UNIT_BYTES;
+        addBytes(requiredMemory, addedBytes);
+        requiredBytes += addedBytes;
       }
     }
 
     void release() {
-      if (acquiredBytes > 0) {
-        releaseBytes(acquiredBytes);
-        acquiredBytes = 0;
+      if (requiredBytes > 0) {
+        addBytes(spillableMemory, -spillableBytes);
+        addBytes(requiredMemory, -requiredBytes);
+        spillableBytes = 0;
+        requiredBytes = 0;
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.quorate.sql.expression;
 
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Traversal and rewriting of expressions. */
 public final class Scalars {
@@ -81,10 +83,20 @@ public final class Scalars {
   public static Object[] evaluateAll(
       List<Scalar> scalars, Object[] frame, EvaluationContext context) {
     Object[] values = new Object[scalars.size()];
+    long rowBytes = 0;
     for (int i = 0; i < values.length; i++) {
-      values[i] = scalars.get(i).evaluate(frame, context);
+      Scalar scalar = scalars.get(i);
+      values[i] = scalar.evaluate(frame, context);
+      rowBytes = reserveRow(rowBytes, scalar, values[i]);
     }
     return values;
+  }
+
+  /** Is {@link Values#reserveRow} for the {@code value} of {@code scalar}, unless it is shared. */
+  public static long reserveRow(long rowBytes, Scalar scalar, @Nullable Object value) {
+    return scalar instanceof Slot || scalar instanceof Constant || scalar instanceof Parameter
+        ? rowBytes
+        : Values.reserveRow(rowBytes, value);
   }
 
   public static List<DataType> getTypes(List<? extends Scalar> scalars) {

@@ -5,6 +5,8 @@ import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -80,7 +82,9 @@ public final class Simplifier {
       }
     }
     try {
-      return new Constant(node.type(), node.evaluate(EMPTY, new DetachedContext(EMPTY)));
+      Object value = node.evaluate(EMPTY, new DetachedContext(EMPTY));
+      StatementMemory.reserveConstant(Values.estimateBytesBySampling(value));
+      return new Constant(node.type(), value);
     } catch (SqlException _) {
       // The error is raised again if execution reaches the expression.
       return node;

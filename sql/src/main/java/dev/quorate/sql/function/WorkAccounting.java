@@ -2,9 +2,9 @@ package dev.quorate.sql.function;
 
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.HeapGuard;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.Texts;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,7 @@ final class WorkAccounting {
   static @Nullable Object chargeResult(FunctionContext context, @Nullable Object value) {
     int units = countUnits(value);
     chargeUnits(context, units);
-    HeapGuard.checkNewValue((long) units * CHARACTERS_PER_UNIT);
+    StatementMemory.countNewValue((long) units * CHARACTERS_PER_UNIT);
     return value;
   }
 

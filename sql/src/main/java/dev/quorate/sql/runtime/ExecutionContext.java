@@ -5,7 +5,6 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.executor.MemoryPool;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.function.FunctionContext;
@@ -14,10 +13,12 @@ import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.memory.MemoryBudget;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,6 +56,11 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable ExecutionContext storedContext;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable List<Notice> notices;
+
+  /** The size of the plan, if that is large. */
+  private long planBytes;
+
+  private boolean isRetained;
 
   public ExecutionContext(
       EngineEnvironment environment,
@@ -170,6 +176,20 @@ public final class ExecutionContext implements QueryContext {
     return parameters;
   }
 
+  public void setPlanBytes(long planBytes) {
+    this.planBytes = planBytes;
+  }
+
+  @Override
+  public long retainPlanAndParameters() {
+    if (parent != null) {
+      return parent.retainPlanAndParameters();
+    }
+    long addedBytes = isRetained ? 0 : planBytes + Values.estimateRowBytes(parameters);
+    isRetained = true;
+    return addedBytes;
+  }
+
   @Override
   public Workspace getWorkspace() {
     if (parent != null) {
@@ -179,7 +199,7 @@ public final class ExecutionContext implements QueryContext {
       workspace =
           new Workspace(
               session.getSettings().getWorkMemoryBytes(),
-              MemoryPool.PROCESS,
+              MemoryBudget.PROCESS,
               environment.temporaryDirectory());
     }
     return workspace;

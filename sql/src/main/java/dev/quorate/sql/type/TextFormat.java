@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -87,7 +88,7 @@ enum TextFormat implements TypeFormat {
     int maxLength = typmod - TYPMOD_OFFSET;
     int length = Texts.countCharacters(text);
     if (length <= maxLength) {
-      HeapGuard.checkNewValue(this == BPCHAR ? maxLength : 0);
+      StatementMemory.countNewValue(this == BPCHAR ? maxLength : 0);
       return this == BPCHAR && length < maxLength ? text + " ".repeat(maxLength - length) : text;
     }
     int end = Texts.findOffset(text, maxLength);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ public final class Texts {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "requested length " + length + " exceeds the maximum " + MAX_LENGTH);
     }
-    LargeValueBudget.PROCESS.reserve(length);
+    StatementMemory.reserveValue(length);
     return (int) length;
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.sql.type;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.memory.StatementMemory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class Values {
   /** The greatest estimated heap size of one value: 256 MiB, or an eighth of a small heap. */
   static final int MAX_BYTES = (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 8);
 
+  private static final int SAMPLE_COUNT = 3;
+  private static final int ELEMENT_OVERHEAD_BYTES = 24;
+
   private Values() {}
 
   /** Throws 54000 if {@code estimatedBytes} is too large for one value, or 53200. */
@@ -23,7 +27,49 @@ public final class Values {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "value size exceeds the maximum of " + MAX_BYTES + " bytes");
     }
-    LargeValueBudget.PROCESS.reserve(estimatedBytes);
+    StatementMemory.reserveValue(estimatedBytes);
+  }
+
+  /**
+   * Reserves memory for a row or an argument list that is being computed, or throws 53200.
+   *
+   * @param rowBytes what this returned for the previous value, or 0 for the first
+   */
+  public static long reserveRow(long rowBytes, @Nullable Object addedValue) {
+    long newRowBytes = rowBytes + estimateBytesBySampling(addedValue);
+    StatementMemory.reserveValue(newRowBytes);
+    return newRowBytes;
+  }
+
+  /** Is {@link #estimateBytes} in a time that does not grow with the number of elements. */
+  public static long estimateBytesBySampling(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Long _ -> 0;
+      case byte[] bytes -> bytes.length;
+      case ArrayValue array -> estimateBytesBySampling(Arrays.asList(array.elements()));
+      case RecordValue record -> estimateBytesBySampling(Arrays.asList(record.values()));
+      case Jsonb.StringNode string -> string.value().length();
+      case Jsonb json -> estimateBytesBySampling(json.getChildren());
+      case null, default -> 0;
+    };
+  }
+
+  /** A median is used, so that one huge element among many small ones is not multiplied. */
+  private static long estimateBytesBySampling(List<?> elements) {
+    int count = elements.size();
+    if (count <= SAMPLE_COUNT) {
+      long bytes = 0;
+      for (Object element : elements) {
+        bytes += ELEMENT_OVERHEAD_BYTES + estimateBytesBySampling(element);
+      }
+      return bytes;
+    }
+    long[] samples = new long[SAMPLE_COUNT];
+    Arrays.setAll(
+        samples, index -> estimateBytesBySampling(elements.get(index * (count / SAMPLE_COUNT))));
+    Arrays.sort(samples);
+    return count * (ELEMENT_OVERHEAD_BYTES + samples[SAMPLE_COUNT / 2]);
   }
 
   /** Returns the approximate heap size of {@code value}, for memory limits. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryUse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,9 +16,13 @@ class WorkspaceTest {
 
   @TempDir Path directory;
 
+  private static MemoryBudget createBudget(long capacityBytes) {
+    return new MemoryBudget(capacityBytes, () -> false);
+  }
+
   @Test
   void operatorIsLimitedByWorkMemory() {
-    try (Workspace workspace = new Workspace(2 * MIB, new MemoryPool(100 * MIB), directory)) {
+    try (Workspace workspace = new Workspace(2 * MIB, createBudget(400 * MIB), directory)) {
       Workspace.Reservation reservation = workspace.createReservation();
       assertThat(reservation.tryCover(2 * MIB - 1)).isTrue();
       assertThat(reservation.tryCover(2 * MIB + 1)).isFalse();
@@ -25,7 +31,7 @@ class WorkspaceTest {
 
   @Test
   void statementsShareThePoolAndReturnWhatTheyHold() {
-    MemoryPool pool = new MemoryPool(4 * MIB);
+    MemoryBudget pool = createBudget(16 * MIB);
     Workspace first = new Workspace(100 * MIB, pool, directory);
     try (Workspace second = new Workspace(100 * MIB, pool, directory)) {
       assertThat(first.createReservation().tryCover(3 * MIB)).isTrue();
@@ -35,18 +41,16 @@ class WorkspaceTest {
       assertThat(refused.tryCover(3 * MIB)).as("an operator that spilled keeps spilling").isFalse();
       assertThat(second.createReservation().tryCover(3 * MIB)).isTrue();
     }
-    assertThat(pool.tryAcquire(4 * MIB, false)).isTrue();
-    assertThat(pool.tryAcquire(1, false)).isFalse();
+    assertThat(MemoryUse.values()).allMatch(use -> pool.getUsedBytes(use) == 0);
   }
 
   @Test
-  void unspillableStateOverdrawsThePoolAndThenFails() {
-    try (Workspace workspace = new Workspace(100 * MIB, new MemoryPool(4 * MIB), directory)) {
+  void unspillableStateTakesWhatSortsLeaveAndThenFails() {
+    try (Workspace workspace = new Workspace(100 * MIB, createBudget(16 * MIB), directory)) {
       assertThat(workspace.createReservation().tryCover(5 * MIB)).isFalse();
-      Workspace.Reservation state = workspace.createUnspillableReservation();
-      state.require(3 * MIB, "a test");
-      assertThatThrownBy(() -> state.require(5 * MIB, "a test"))
-          .hasMessageStartingWith("out of memory: a test");
+      Workspace.Reservation state = workspace.createReservation();
+      state.require(11 * MIB);
+      assertThatThrownBy(() -> state.require(13 * MIB)).hasMessageStartingWith("out of memory");
     }
   }
 

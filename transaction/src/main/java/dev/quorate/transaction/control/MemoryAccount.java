@@ -2,21 +2,35 @@ package dev.quorate.transaction.control;
 
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.quorate.transaction.memory.MemoryConsumer;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
+import org.jspecify.annotations.Nullable;
 
-/** The estimated heap size of one transaction's locks and writes. */
+/** The estimated heap size of one transaction's locks, reads and writes. */
 public final class MemoryAccount {
-  /** The shared total moves in steps this large, so short transactions never touch it. */
-  private static final long RESERVATION_STEP_BYTES = 64 << 10;
+  /** The reservation moves in steps this large, so short transactions never touch the budget. */
+  private static final long RESERVATION_STEP_BYTES = 32 << 10;
 
   private final MemoryLimits limits;
-  private final AtomicLong totalBytes;
+  private @Nullable MemoryConsumer consumer;
+  private @Nullable MemoryReservation reservation;
   private long usedBytes;
+  private long readBytes;
   private long reservedBytes;
 
-  public MemoryAccount(MemoryLimits limits, AtomicLong totalBytes) {
+  public MemoryAccount(MemoryLimits limits) {
     this.limits = limits;
-    this.totalBytes = totalBytes;
+  }
+
+  /** Lets the budget shed the transaction. It must precede the first statement. */
+  public void setConsumer(MemoryConsumer consumer) {
+    this.consumer = consumer;
+  }
+
+  /** Sets the size of the recorded reads, which {@link #getUsedBytes} does not include. */
+  public void setReadBytes(long readBytes) {
+    this.readBytes = readBytes;
   }
 
   public long getUsedBytes() {
@@ -33,7 +47,7 @@ public final class MemoryAccount {
 
   /** Refuses further growth if a limit has been passed. */
   public void check() {
-    if (Math.abs(usedBytes - reservedBytes) < RESERVATION_STEP_BYTES) {
+    if (Math.abs(usedBytes + readBytes - reservedBytes) < RESERVATION_STEP_BYTES) {
       return;
     }
     if (usedBytes > limits.transactionBytes()) {
@@ -42,20 +56,16 @@ public final class MemoryAccount {
           "the locks and writes of this transaction exceed the limit of %d MiB; commit in smaller batches, or raise --memory"
               .formatted(limits.transactionBytes() >> 20));
     }
-    long deltaBytes = usedBytes - reservedBytes;
-    if (totalBytes.addAndGet(deltaBytes) > limits.totalBytes() && deltaBytes > 0) {
-      totalBytes.addAndGet(-deltaBytes);
-      throw new TransactionException(
-          Reason.OUT_OF_MEMORY,
-          "the locks and writes of all open transactions exceed the limit of %d MiB"
-              .formatted(limits.totalBytes() >> 20));
+    if (reservation == null) {
+      reservation = limits.budget().createReservation(MemoryUse.TRANSACTIONS, consumer);
     }
-    reservedBytes = usedBytes;
+    reservation.resize(usedBytes + readBytes);
+    reservedBytes = usedBytes + readBytes;
   }
 
   public void release() {
-    if (reservedBytes != 0) {
-      totalBytes.addAndGet(-reservedBytes);
+    if (reservation != null) {
+      reservation.close();
       reservedBytes = 0;
     }
   }

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.control;
 
+import dev.quorate.transaction.memory.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -7,14 +8,14 @@ import java.time.Duration;
  *
  * @param transactionBytes the locks and writes of one transaction, with what applying them will
  *     take
- * @param totalBytes the locks and writes of all open transactions
+ * @param budget what all open transactions share with other consumers
  * @param historyBytes the applied commits that are kept so that old snapshots can be validated
  * @param historyAge how long an applied commit is kept for a snapshot, whatever its size
  */
 public record MemoryLimits(
-    long transactionBytes, long totalBytes, long historyBytes, Duration historyAge) {
+    long transactionBytes, MemoryBudget budget, long historyBytes, Duration historyAge) {
   public static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
-        heapBytes * 9 / 20, heapBytes / 2, heapBytes / 16, Duration.ofSeconds(1));
+        heapBytes * 9 / 20, MemoryBudget.PROCESS, heapBytes / 16, Duration.ofSeconds(1));
   }
 }

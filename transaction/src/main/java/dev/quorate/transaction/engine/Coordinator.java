@@ -60,7 +60,7 @@ public final class Coordinator implements AutoCloseable {
   private final long term;
   private final RowStore store;
   private final MemoryLimits limits;
-  private final AtomicLong reservedMemoryBytes = new AtomicLong();
+
   private final AtomicLong nextIdCounter = new AtomicLong(1);
   private final ConcurrentHashMap<Long, ReadWriteTransaction> transactions =
       new ConcurrentHashMap<>(1_024);
@@ -263,7 +263,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   MemoryAccount createMemoryAccount() {
-    return new MemoryAccount(limits, reservedMemoryBytes);
+    return new MemoryAccount(limits);
   }
 
   /** Registers a transaction at its first statement, after waiting out a drain. */

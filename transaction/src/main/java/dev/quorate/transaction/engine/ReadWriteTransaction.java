@@ -28,6 +28,7 @@ import dev.quorate.transaction.locks.HeldLocks;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.locks.LockModes;
 import dev.quorate.transaction.locks.LockOwner;
+import dev.quorate.transaction.memory.MemoryConsumer;
 import dev.quorate.transaction.sequences.Sequences;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.Overlay;
@@ -415,6 +416,11 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   public void reserveMemory(long sizeBytes) {
     memory.add(sizeBytes);
     memory.check();
+  }
+
+  @Override
+  public void setMemoryConsumer(MemoryConsumer consumer) {
+    memory.setConsumer(consumer);
   }
 
   @Override

@@ -97,6 +97,7 @@ final class StatementRunner {
         cursors.endAttempt();
         getSnapshot().finishSkippingScans();
         checkNotStale();
+        reserveReads();
         logStatement();
         endStatement();
         return result;
@@ -242,9 +243,15 @@ final class StatementRunner {
     Snapshot current = getSnapshot();
     if (++operationCount % CATCH_UP_INTERVAL_OPERATIONS == 0) {
       awaitCleanup(current);
+      reserveReads();
       current.catchUpIfLagging();
     }
     return current;
+  }
+
+  private void reserveReads() {
+    memory.setReadBytes(getSnapshot().estimateReadBytes());
+    memory.check();
   }
 
   void forbidRerun() {

@@ -21,6 +21,10 @@ public final class RangeRead {
     this.predicate = predicate;
   }
 
+  long estimateBytes() {
+    return (long) from.length + to.length + (predicate == null ? 0 : predicate.estimateBytes());
+  }
+
   /** Narrows the range to what a scan that stopped at {@code lastKey} has consumed. */
   public void shrinkTo(byte @Nullable [] lastKey, boolean reverse) {
     if (lastKey == null) {

@@ -21,6 +21,9 @@ final class ReadSet {
 
   private static final int READ_OVERHEAD_BYTES = 100;
 
+  /** Merging drops the keys and the predicates, with the values that those retain. */
+  private static final long MAX_MERGEABLE_BYTES = 8 << 20;
+
   private record KeyRead(Key key, long columnMask) {}
 
   private final List<KeyRead> keyReads = new ArrayList<>();
@@ -34,18 +37,27 @@ final class ReadSet {
   private boolean hasUnlistedLockedReads;
   private int maxRangeReads = MAX_RANGE_READS;
 
+  /**
+   * The size of what has entered {@link #keyReads} and {@link #rangeReads} since the last merge.
+   */
+  private long mergeableBytes;
+
+  private long otherBytes;
+
   boolean isEmpty() {
     return keyReads.isEmpty() && rangeReads.isEmpty() && tableIds.isEmpty();
   }
 
   void addKey(Key key, long columnMask) {
     keyReads.add(new KeyRead(key, columnMask));
+    mergeableBytes += READ_OVERHEAD_BYTES + key.bytes.length;
     mergeIfTooLarge();
   }
 
   void addRange(RangeRead read) {
     mergeIfTooLarge();
     rangeReads.add(read);
+    mergeableBytes += READ_OVERHEAD_BYTES + read.estimateBytes();
   }
 
   void addLockedKey(Key key, long columnMask) {
@@ -60,6 +72,7 @@ final class ReadSet {
   void addSkippingScan(SkippingRead scan) {
     if (skippingScans.size() < MAX_RANGE_READS) {
       skippingScans.add(scan);
+      otherBytes += READ_OVERHEAD_BYTES + scan.range().estimateBytes();
     } else {
       addRange(scan.range());
     }
@@ -70,8 +83,7 @@ final class ReadSet {
   }
 
   long estimateBytes() {
-    return (long) READ_OVERHEAD_BYTES
-        * (keyReads.size() + rangeReads.size() + skippingScans.size());
+    return mergeableBytes + otherBytes;
   }
 
   /** Returns false if {@code tableId} was already recorded. */
@@ -82,6 +94,7 @@ final class ReadSet {
   void addAll(ReadSet other) {
     keyReads.addAll(other.keyReads);
     rangeReads.addAll(other.rangeReads);
+    mergeableBytes += other.mergeableBytes;
     other.tableIds.forEach(this::addTable);
     for (int index = 0; index < other.skippingScans.size(); index++) {
       addSkippingScan(other.skippingScans.get(index));
@@ -103,6 +116,8 @@ final class ReadSet {
     tableIds.clear();
     skippingScans.clear();
     lockedReads.clear();
+    mergeableBytes = 0;
+    otherBytes = 0;
     hasUnlistedLockedReads = false;
   }
 
@@ -184,7 +199,9 @@ final class ReadSet {
   }
 
   private void mergeIfTooLarge() {
-    if (keyReads.size() <= MAX_KEY_READS && rangeReads.size() <= maxRangeReads) {
+    if (keyReads.size() <= MAX_KEY_READS
+        && rangeReads.size() <= maxRangeReads
+        && mergeableBytes <= MAX_MERGEABLE_BYTES) {
       return;
     }
     Map<Key, RangeRead> merged = new HashMap<>();
@@ -198,6 +215,7 @@ final class ReadSet {
     keyReads.clear();
     rangeReads.clear();
     rangeReads.addAll(merged.values());
+    mergeableBytes = 0;
     maxRangeReads = rangeReads.size() + MAX_RANGE_READS;
   }
 

@@ -129,6 +129,10 @@ public final class Snapshot {
     closeLookup();
   }
 
+  public long estimateReadBytes() {
+    return earlierReads.estimateBytes() + attemptReads.estimateBytes();
+  }
+
   public void forgetReadsIfReadCommitted() {
     if (isolation == Isolation.READ_COMMITTED) {
       attemptReads.clear();

@@ -13,6 +13,7 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.control.MemoryLimits;
+import dev.quorate.transaction.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ class ConcurrencyTest extends TransactionFixture {
 
   @Override
   MemoryLimits getMemoryLimits() {
-    return new MemoryLimits(1 << 20, 3 << 19, 20_000, Duration.ZERO);
+    return new MemoryLimits(1 << 20, new MemoryBudget(3 << 19, () -> false), 20_000, Duration.ZERO);
   }
 
   @Test

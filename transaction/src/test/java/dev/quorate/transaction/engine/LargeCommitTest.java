@@ -6,6 +6,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.control.MemoryLimits;
+import dev.quorate.transaction.memory.MemoryBudget;
 import dev.quorate.transaction.versions.Commit;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -19,7 +20,8 @@ class LargeCommitTest extends TransactionFixture {
 
   @Override
   MemoryLimits getMemoryLimits() {
-    return new MemoryLimits(1 << 28, 1 << 28, 1 << 20, Duration.ofMillis(200));
+    return new MemoryLimits(
+        1 << 28, new MemoryBudget(1 << 28, () -> false), 1 << 20, Duration.ofMillis(200));
   }
 
   @Test

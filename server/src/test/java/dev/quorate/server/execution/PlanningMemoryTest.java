@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.memory.MemoryBudget;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StatementMemoryTest {
-  private final StatementMemory memory = new StatementMemory(1 << 20);
+class PlanningMemoryTest {
+  private final PlanningMemory memory = new PlanningMemory(new MemoryBudget(2 << 20, () -> false));
 
   @Test
   void longLiteralFitsWhereAsManyTokensDoNot() {
@@ -23,12 +26,13 @@ class StatementMemoryTest {
 
   @Test
   void concurrentStatementsShareTheLimitAndAFailureReleasesItsShare() {
-    String sql = "1,".repeat(6_000);
+    String sql = "1,".repeat(8_000);
+    Supplier<String> pair = () -> memory.runWithin(sql, () -> memory.runWithin(sql, () -> "ran"));
 
-    assertThatThrownBy(() -> memory.runWithin(sql, () -> memory.runWithin(sql, () -> "ran")))
-        .extracting("state")
-        .isEqualTo(SqlState.OUT_OF_MEMORY);
-    assertThat(memory.runWithin(sql, () -> "ran")).isEqualTo("ran");
+    assertThatThrownBy(() -> memory.runWithin(sql, pair))
+        .extracting("reason")
+        .isEqualTo(TransactionException.Reason.OUT_OF_MEMORY);
+    assertThat(pair.get()).isEqualTo("ran");
   }
 
   @ParameterizedTest

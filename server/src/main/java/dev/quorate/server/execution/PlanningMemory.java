@@ -1,0 +1,48 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.memory.StatementMemory;
+import java.util.function.Supplier;
+
+/**
+ * Reserves the heap that the syntax tree and the plan of a long statement take while it is parsed
+ * or run, which is up to 70 times the length of its text. It is thread-safe.
+ */
+public final class PlanningMemory {
+  private static final int BYTES_PER_CHARACTER = 4;
+  private static final int BYTES_PER_DELIMITER = 100;
+
+  private final MemoryBudget budget;
+
+  public PlanningMemory(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Runs {@code work} with the memory that {@code sql} may need, or throws if there is none. */
+  public <T> T runWithin(String sql, Supplier<T> work) {
+    long sizeBytes = estimateBytes(sql);
+    long limitBytes = budget.getCapacityBytes() / 2;
+    if (sizeBytes > limitBytes) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the statement needs about %d MB to plan, and this node's limit is %d MB"
+                  .formatted(sizeBytes >> 20, limitBytes >> 20))
+          .with(SqlException.Field.HINT, "Split it, or load the rows with COPY.");
+    }
+    try (MemoryReservation memory =
+        budget.createReservation(MemoryUse.STATEMENTS, StatementMemory.getConsumer())) {
+      memory.resize(sizeBytes);
+      return work.get();
+    }
+  }
+
+  public static long estimateBytes(String sql) {
+    return (long) sql.length() * BYTES_PER_CHARACTER
+        + Parser.countDelimiters(sql) * BYTES_PER_DELIMITER;
+  }
+}

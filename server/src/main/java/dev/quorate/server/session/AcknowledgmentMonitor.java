@@ -1,0 +1,55 @@
+package dev.quorate.server.session;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a connection whose client has vanished with data unacknowledged. TCP sends no keep-alive
+ * probes then, and retransmits for 15 minutes. TCP_USER_TIMEOUT would also close the connection of
+ * a live client that keeps its receive window closed.
+ */
+// Neither a timer nor closing a channel needs handling.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class AcknowledgmentMonitor {
+  /** The same as for an idle connection, which keep-alive probes cover. */
+  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int CHECKS_PER_TIMEOUT = 10;
+
+  private final EpollSocketChannel channel;
+  private final long timeoutMillis;
+  private boolean isCheckScheduled;
+
+  AcknowledgmentMonitor(EpollSocketChannel channel, Duration timeout) {
+    this.channel = channel;
+    timeoutMillis = timeout.toMillis();
+  }
+
+  /** Watches the connection until all that has been written is acknowledged. */
+  void handleWrite() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      channel
+          .eventLoop()
+          .schedule(
+              this::checkConnection, timeoutMillis / CHECKS_PER_TIMEOUT, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkConnection() {
+    isCheckScheduled = false;
+    if (!channel.isOpen()) {
+      return;
+    }
+    EpollTcpInfo info = channel.tcpInfo();
+    // A live client answers each probe of its closed window, which resets their count.
+    boolean isUnanswered = info.retransmits() > 0 || info.probes() > 1;
+    if (isUnanswered && info.lastAckRecv() >= timeoutMillis) {
+      channel.close();
+    } else if (info.unacked() > 0 || info.backoff() > 0) {
+      handleWrite();
+    }
+  }
+}

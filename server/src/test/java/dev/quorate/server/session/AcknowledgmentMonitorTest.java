@@ -1,0 +1,95 @@
+package dev.quorate.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AcknowledgmentMonitorTest {
+  private static final Duration TIMEOUT = Duration.ofMillis(300);
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_ATTACH_FILTER = 26;
+  private static final byte BPF_RET = 6;
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+
+  /** Its kernel completes the handshake, and nothing ever reads. */
+  private ServerSocket peer;
+
+  private EpollSocketChannel channel;
+
+  @BeforeEach
+  void connect() throws Exception {
+    peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    channel =
+        (EpollSocketChannel)
+            new Bootstrap()
+                .group(loops)
+                .channel(EpollSocketChannel.class)
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(peer.getLocalSocketAddress())
+                .sync()
+                .channel();
+  }
+
+  @AfterEach
+  void disconnect() throws Exception {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    peer.close();
+  }
+
+  private void write(int sizeBytes) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[sizeBytes]));
+          new AcknowledgmentMonitor(channel, TIMEOUT).handleWrite();
+        });
+  }
+
+  @Test
+  void peerThatAcknowledgesNothingIsDisconnected() throws Exception {
+    try (Arena arena = Arena.ofConfined()) {
+      // A filter of one instruction, "return 0", drops every packet that this socket receives.
+      long address =
+          arena
+              .allocate(Long.BYTES)
+              .copyFrom(MemorySegment.ofArray(new byte[] {BPF_RET}))
+              .address();
+      ByteBuffer program = ByteBuffer.allocateDirect(16).order(ByteOrder.nativeOrder());
+      program.putShort(0, (short) 1).putLong(8, address);
+      channel
+          .config()
+          .setOption(
+              new RawUnixChannelOption("SO_ATTACH_FILTER", SOL_SOCKET, SO_ATTACH_FILTER, 16),
+              program);
+    }
+    write(1);
+    assertThat(channel.closeFuture().await(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void livePeerWithAClosedWindowStaysConnected() throws Exception {
+    write(32 << 20);
+    assertThat(channel.closeFuture().await(6 * TIMEOUT.toMillis())).isFalse();
+    assertThat(channel.tcpInfo().backoff()).isPositive();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.memory.MemoryReservation;
+import dev.quorate.transaction.memory.MemoryUse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class MemoryPressureTest {
+  private static final MemoryBudget BUDGET = MemoryBudget.PROCESS;
+  private static final String LARGE_VALUE_QUERY = "SELECT length(repeat('x', 200000))";
+  private static final String LARGE_VALUE_REPLY = "T D(200000) C(SELECT 1) Z(I)";
+
+  private final MemoryReservation others = BUDGET.createReservation(MemoryUse.STATEMENTS, null);
+  private TestCluster cluster;
+  private WireClient client;
+  private WireClient other;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory);
+    client = new WireClient(cluster.getPort(FOLLOWER));
+    other = new WireClient(cluster.getPort(FOLLOWER));
+    client.query("CREATE TABLE t (id int PRIMARY KEY, note text)");
+  }
+
+  @AfterEach
+  void stopClusterAndCheckForLeaks() throws Exception {
+    others.close();
+    client.close();
+    other.close();
+    waitUntil(() -> sumUsedBytes() == 0);
+    cluster.close();
+  }
+
+  private static long sumUsedBytes() {
+    return Arrays.stream(MemoryUse.values()).mapToLong(BUDGET::getUsedBytes).sum();
+  }
+
+  private void fillBudget() {
+    others.forceResize(BUDGET.getCapacityBytes() - sumUsedBytes());
+  }
+
+  @Test
+  void largestTransactionIsRolledBackAndStaysFailed() throws Exception {
+    client.query("BEGIN; INSERT INTO t SELECT generate_series(1, 20000); SAVEPOINT s");
+    fillBudget();
+
+    assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);
+    assertThat(other.query("INSERT INTO t VALUES (1)")).isEqualTo("C(INSERT 0 1) Z(I)");
+    assertThat(client.query("INSERT INTO t VALUES (0)")).isEqualTo("E(53200) Z(E)");
+    assertThat(client.query("ROLLBACK TO s")).isEqualTo("E(53200) Z(E)");
+    assertThat(client.query("COMMIT")).isEqualTo("C(ROLLBACK) Z(I)");
+    assertThat(client.query("UPDATE t SET note = ''")).isEqualTo("C(UPDATE 1) Z(I)");
+  }
+
+  @Test
+  void commitOfAShedTransactionFails() throws Exception {
+    client.query("BEGIN; INSERT INTO t SELECT generate_series(1, 20000)");
+    fillBudget();
+    other.query(LARGE_VALUE_QUERY);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS) == 0);
+
+    assertThat(client.query("COMMIT")).isEqualTo("E(53200) Z(I)");
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("T D(0) C(SELECT 1) Z(I)");
+  }
+
+  @Test
+  void shedCursorFreesItsMemoryBeforeTheNextFetch() throws Exception {
+    client.query(
+        "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT generate_series(1, 10000000); FETCH c");
+    fillBudget();
+
+    assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == others.getSizeBytes());
+    others.close();
+    assertThat(client.query("MOVE ALL c")).isEqualTo("E(53200) Z(E)");
+  }
+
+  @Test
+  void shortTransactionsRunInAFullBudgetAndLongerOnesAreForwarded() throws IOException {
+    fillBudget();
+    client.query("SET quorate.local_execution = always");
+    client.query("BEGIN");
+    for (int id = 0; id < 40; id++) {
+      assertThat(client.query("INSERT INTO t VALUES (%d, repeat('x', 2000))".formatted(id)))
+          .isEqualTo("C(INSERT 0 1) Z(T)");
+    }
+    assertThat(BUDGET.getUsedBytes(MemoryUse.SPILLABLE)).isZero();
+    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isPositive();
+    assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+  }
+
+  @Test
+  void rowOfManyModerateValuesIsReserved() throws IOException {
+    fillBudget();
+    String value = "repeat('x', 50000 + g)";
+    String query = "SELECT 1 FROM generate_series(1, 1) g WHERE ARRAY[%s] IS NULL";
+    assertThat(client.query(query.formatted(value))).isEqualTo("T C(SELECT 0) Z(I)");
+    assertThat(client.query(query.formatted((value + ",").repeat(9) + value)))
+        .isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void constantsOfAPlanAreReservedTogether() throws IOException {
+    fillBudget();
+
+    assertThat(client.query("SELECT repeat('x', 50000) FROM t")).isEqualTo("T C(SELECT 0) Z(I)");
+    assertThat(client.query("SELECT " + "repeat('x', 50000), ".repeat(20) + "1 FROM t"))
+        .isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void valuesThatScansRetainAreCountedAndBounded() throws IOException {
+    client.query("INSERT INTO t SELECT generate_series(1, 50000)");
+    client.query("BEGIN; INSERT INTO t VALUES (0)");
+    String query =
+        "SELECT sum((SELECT count(*) FROM t WHERE id BETWEEN g AND g + 2 AND note >= o.v)) FROM (SELECT g, repeat('x', 100000) || g AS v FROM generate_series(1, %d) g OFFSET 0) o";
+    assertThat(client.query(query.formatted(50))).isEqualTo("T D(0) C(SELECT 1) Z(T)");
+    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isGreaterThan(50 * 100_000);
+    assertThat(client.query(query.formatted(300))).isEqualTo("T D(0) C(SELECT 1) Z(T)");
+    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isLessThan(20 << 20);
+  }
+
+  @Test
+  void sessionLocksAreCounted() throws IOException {
+    client.query("SELECT count(pg_advisory_lock(g)) FROM generate_series(1, 1000) g");
+    assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void stalledReaderOutsideATransactionTimesOut() throws Exception {
+    client.query("SET idle_in_transaction_session_timeout = 500");
+    client.add('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 1000000)").flush();
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 0);
+    waitUntil(() -> other.query("SELECT count(*) FROM pg_stat_activity").contains("D(1)"));
+  }
+
+  @Test
+  void unfinishedLargeMessageTimesOut() throws Exception {
+    client.query("SET idle_in_transaction_session_timeout = 100");
+    client.addBytes(new byte[] {'Q', 0, 16, 0, 0}).flush();
+    assertThat(client.readUntil('E')).isEqualTo("E(25P03)");
+  }
+
+  @Test
+  void connectionWithPipelinedInputIsCountedAndShedWhenItStalls() throws Exception {
+    other.query("SELECT pg_advisory_lock(1)");
+    client.add('Q', "SELECT pg_advisory_lock(1)");
+    for (int count = 0; count < 100; count++) {
+      client.add('Q', "SELECT '" + "x".repeat(1_000) + "'");
+    }
+    client.flush();
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 100_000);
+
+    try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
+      connections.forceResize(BUDGET.getCapacityBytes() / 4);
+      waitUntil(() -> {
+        BUDGET.relievePressure();
+        return BUDGET.getUsedBytes(MemoryUse.NETWORK) == connections.getSizeBytes();
+      });
+    }
+    assertThat(client.readUntil('E')).isEqualTo("E(53200)");
+  }
+}

@@ -1,0 +1,65 @@
+package dev.quorate.sql;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.transaction.memory.HeapMonitor;
+import java.nio.IntBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps syntax trees by their text, and bounds the plans of all statements, including those that
+ * only sessions hold. The size of either is what making it allocated, since a short text over a
+ * view can have a large plan. It is thread-safe.
+ */
+final class StatementCache {
+  private record Key(String sql, IntBuffer typeOids) {}
+
+  private record Parsed(List<SqlStatement> statements, long sizeBytes) {}
+
+  private final Cache<Key, Parsed> parsedByText;
+
+  /** The plans are in their statements, so that running one does not touch this cache. */
+  private final Cache<SqlStatement, Long> planBytesByStatement;
+
+  StatementCache(long capacityBytes) {
+    parsedByText =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes / 4)
+            .<Key, Parsed>weigher((_, parsed) -> toWeight(parsed.sizeBytes()))
+            .build();
+    planBytesByStatement =
+        Caffeine.newBuilder()
+            .weakKeys()
+            .maximumWeight(capacityBytes / 4 * 3)
+            .<SqlStatement, Long>weigher((_, sizeBytes) -> toWeight(sizeBytes))
+            .executor(Runnable::run)
+            .evictionListener((statement, _, _) -> {
+              if (statement != null) {
+                statement.evictPlans();
+              }
+            })
+            .build();
+  }
+
+  List<SqlStatement> getStatements(
+      String sql, int[] typeOids, Supplier<List<SqlStatement>> parser) {
+    Key key = new Key(sql, IntBuffer.wrap(typeOids));
+    Parsed parsed = parsedByText.getIfPresent(key);
+    if (parsed == null) {
+      long startBytes = HeapMonitor.getAllocatedBytes();
+      List<SqlStatement> statements = parser.get();
+      parsed = new Parsed(statements, sql.length() + HeapMonitor.getAllocatedBytes() - startBytes);
+      parsedByText.put(key, parsed);
+    }
+    return parsed.statements();
+  }
+
+  void addPlan(SqlStatement statement, CompiledStatement plan) {
+    planBytesByStatement.asMap().compute(statement, (_, _) -> statement.addPlan(plan));
+  }
+
+  private static int toWeight(long sizeBytes) {
+    return Math.clamp(sizeBytes, 1, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StatementCacheTest {
+  @Test
+  void plansOfShortStatementsOverALargeViewAreEvictedBySize(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      String branches =
+          IntStream.range(0, 1_000)
+              .mapToObj(index -> "WHEN code = %d THEN %<d".formatted(index))
+              .collect(Collectors.joining(" "));
+      session.execute(
+          "CREATE TABLE parcel (code int); CREATE VIEW zone AS SELECT CASE "
+              + branches
+              + " END FROM parcel");
+      SqlStatement planned = database.getEngine().parse("TABLE zone").getFirst();
+      session.execute(planned);
+      Transaction transaction = database.getStorage().begin(Isolation.SERIALIZABLE);
+      Catalog catalog =
+          transaction.runStatement(() -> database.getEngine().getCatalog(transaction));
+      transaction.rollback().join();
+      Settings.Environment environment = session.getState().getSettings().getEnvironment();
+      CompiledStatement plan = planned.findPlan(catalog, environment);
+      assertThat(plan.sizeBytes()).isGreaterThan(100_000);
+
+      StatementCache cache = new StatementCache(14 * plan.sizeBytes());
+      List<SqlStatement> prepared =
+          IntStream.range(0, 50)
+              .mapToObj(index -> database.getEngine().parse("TABLE zone -- " + index).getFirst())
+              .toList();
+      prepared.forEach(statement -> cache.addPlan(statement, plan));
+
+      assertThat(prepared).filteredOn(SqlStatement::retainsPlans).hasSize(10);
+    }
+  }
+}

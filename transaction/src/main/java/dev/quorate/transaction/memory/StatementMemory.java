@@ -1,0 +1,155 @@
+package dev.quorate.transaction.memory;
+
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.TransactionException.Reason;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of the statement that a thread is running. Nothing tracks when a value is dropped, so
+ * a statement reserves a multiple of its largest value or row, for the copies that encoding makes,
+ * until its thread ends it. Operators that keep rows have reservations of their own.
+ */
+public final class StatementMemory implements AutoCloseable {
+  /** A smaller value or row needs no reservation. */
+  public static final int MIN_LARGE_BYTES = 128 << 10;
+
+  private static final int COPY_COUNT = 4;
+  private static final int MIN_COUNTED_BYTES = 8 << 10;
+  private static final int HEAP_CHECK_INTERVAL_BYTES = 1 << 20;
+  private static final long NOT_LONG = -1;
+  private static final long HEAP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Most of what a statement allocates is garbage at once. */
+  private static final int ALLOCATED_BYTES_PER_RETAINED_BYTE = 4;
+
+  private static final MemoryBudget BUDGET = MemoryBudget.PROCESS;
+  private static final ThreadLocal<StatementMemory> CURRENT =
+      ThreadLocal.withInitial(StatementMemory::new);
+
+  /** Null between statements. */
+  private @Nullable MemoryConsumer consumer;
+
+  private @Nullable MemoryReservation values;
+  private long uncheckedBytes;
+  private long constantBytes;
+
+  /** What the thread had allocated when its long statement began. */
+  private long startAllocatedBytes = NOT_LONG;
+
+  private StatementMemory() {}
+
+  /** Charges this thread's values to {@code consumer} until the result is closed. */
+  public static StatementMemory open(MemoryConsumer consumer) {
+    StatementMemory memory = CURRENT.get();
+    memory.consumer = consumer;
+    return memory;
+  }
+
+  /** Is {@link #open} on a thread that may wait for the collector. */
+  public static StatementMemory openForLongStatement(MemoryConsumer consumer) {
+    StatementMemory memory = open(consumer);
+    memory.startAllocatedBytes = HeapMonitor.getAllocatedBytes();
+    return memory;
+  }
+
+  /** Returns the consumer of this thread's statement, for the statement's other reservations. */
+  public static @Nullable MemoryConsumer getConsumer() {
+    return CURRENT.get().consumer;
+  }
+
+  /** Reserves memory for a value or row of {@code sizeBytes}, or throws 53200. */
+  public static void reserveValue(long sizeBytes) {
+    MemoryReservation reservation = findTooSmallReservation(sizeBytes);
+    if (reservation != null) {
+      // A growing value takes the budget's lock once for each step.
+      reservation.resize(computeReservedBytes(sizeBytes + MIN_LARGE_BYTES));
+    }
+  }
+
+  /** Reserves memory for a value that the plan keeps, as well as for all earlier ones. */
+  public static void reserveConstant(long sizeBytes) {
+    StatementMemory memory = CURRENT.get();
+    if (memory.consumer != null) {
+      memory.constantBytes += sizeBytes;
+      reserveValue(memory.constantBytes / COPY_COUNT);
+    }
+  }
+
+  /** Reserves memory for an optional buffer, unless statements already hold much. */
+  public static boolean tryReserveBuffer(long sizeBytes) {
+    MemoryReservation reservation = findTooSmallReservation(sizeBytes);
+    return reservation == null
+        || (BUDGET.getUsedBytes(MemoryUse.STATEMENTS) < BUDGET.getCapacityBytes() / 4
+            && reservation.tryResize(computeReservedBytes(sizeBytes)));
+  }
+
+  /** Counts a value that has just been created, and checks the heap at intervals. */
+  public static void countNewValue(long sizeBytes) {
+    if (sizeBytes < MIN_COUNTED_BYTES) {
+      return;
+    }
+    StatementMemory memory = CURRENT.get();
+    memory.uncheckedBytes += sizeBytes;
+    if (memory.uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
+      memory.uncheckedBytes = 0;
+      checkHeap();
+    }
+  }
+
+  /**
+   * Unless this thread's statement is too small to be the cause, waits while the heap's pressure is
+   * high, and throws 53200 if it is critical.
+   */
+  public static void checkHeap() {
+    long startBytes = CURRENT.get().startAllocatedBytes;
+    boolean mayWait = startBytes != NOT_LONG;
+    if (mayWait
+        && HeapMonitor.getAllocatedBytes() - startBytes
+            < ALLOCATED_BYTES_PER_RETAINED_BYTE * BUDGET.getSmallBytes()) {
+      return;
+    }
+    HeapMonitor.Pressure pressure;
+    while ((pressure = HeapMonitor.getPressure()) == HeapMonitor.Pressure.HIGH && mayWait) {
+      LockSupport.parkNanos(HEAP_POLL_NANOS);
+    }
+    if (pressure == HeapMonitor.Pressure.CRITICAL) {
+      throw new TransactionException(
+          Reason.OUT_OF_MEMORY, "out of memory: the heap of this node is nearly full");
+    }
+  }
+
+  @Override
+  public void close() {
+    startAllocatedBytes = NOT_LONG;
+    consumer = null;
+    uncheckedBytes = 0;
+    constantBytes = 0;
+    if (values != null) {
+      values.close();
+      values = null;
+    }
+  }
+
+  /** Returns null if this thread runs no statement, or if it has enough for {@code sizeBytes}. */
+  private static @Nullable MemoryReservation findTooSmallReservation(long sizeBytes) {
+    if (sizeBytes < MIN_LARGE_BYTES) {
+      return null;
+    }
+    StatementMemory memory = CURRENT.get();
+    if (memory.consumer == null) {
+      return null;
+    }
+    if (memory.values == null) {
+      memory.values = BUDGET.createReservation(MemoryUse.STATEMENTS, memory.consumer);
+    }
+    return memory.values.getSizeBytes() < computeReservedBytes(sizeBytes) ? memory.values : null;
+  }
+
+  /** A value of the maximum size, a quarter of the capacity, leaves room for its transaction. */
+  private static long computeReservedBytes(long sizeBytes) {
+    long limitBytes = Math.max(BUDGET.getCapacityBytes() / 4 * 3, (COPY_COUNT - 1) * sizeBytes);
+    return Math.min(COPY_COUNT * sizeBytes, limitBytes);
+  }
+}

@@ -96,6 +96,10 @@ public final class AdmissionGate {
     heldPermits = ConcurrentHashMap.newKeySet(limit);
   }
 
+  public int getHeldPermitCount() {
+    return heldPermits.size();
+  }
+
   public int getQueueLength() {
     return queueLength;
   }

@@ -4,6 +4,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -20,19 +21,28 @@ public final class WorkerPool implements Executor, AutoCloseable {
 
   private final WorkerThrottle throttle =
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          0,
-          MAX_THREAD_COUNT,
-          IDLE_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("sql-worker-", 0).daemon().factory(),
-          (_, _) -> {
-            throw new SqlException(
-                SqlState.INSUFFICIENT_RESOURCES,
-                "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
-          });
+  private final ExecutorService threads;
+
+  public WorkerPool() {
+    this(
+        new ThreadPoolExecutor(
+            0,
+            MAX_THREAD_COUNT,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("sql-worker-", 0).daemon().factory(),
+            (_, _) -> {
+              throw new SqlException(
+                  SqlState.INSUFFICIENT_RESOURCES,
+                  "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
+            }));
+  }
+
+  /** {@code threads} starts each task on a thread that may block, or throws. */
+  public WorkerPool(ExecutorService threads) {
+    this.threads = threads;
+  }
 
   WorkerThrottle getThrottle() {
     return throttle;

@@ -45,12 +45,13 @@ public final class Router implements Routes {
   private boolean isConnecting;
   private long waitRound;
   private boolean isAvailable;
-  private long unavailableSinceNanos = System.nanoTime();
+  private long unavailableSinceNanos;
 
   public Router(NodeContext node, ExecutionServices services, EventLoop eventLoop) {
     this.node = node;
     this.services = services;
     this.eventLoop = eventLoop;
+    unavailableSinceNanos = readNanos();
   }
 
   @Override
@@ -101,12 +102,12 @@ public final class Router implements Routes {
 
   @Override
   public long readNanos() {
-    return System.nanoTime();
+    return eventLoop.ticker().nanoTime();
   }
 
   /** Returns for how long this event loop has had no working coordinator, or 0 if it has one. */
   public long getOutageNanos() {
-    return isAvailable ? 0 : System.nanoTime() - unavailableSinceNanos;
+    return isAvailable ? 0 : readNanos() - unavailableSinceNanos;
   }
 
   /** See {@link NodeContext#isDiskStalled}. */
@@ -239,7 +240,7 @@ public final class Router implements Routes {
 
   private void updateAvailability() {
     if (isAvailable) {
-      unavailableSinceNanos = System.nanoTime();
+      unavailableSinceNanos = readNanos();
     }
     isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
   }

@@ -32,8 +32,6 @@ final class SessionTimer {
   /** A shorter time would make every transaction take its locks early under overload. */
   private static final long LOCK_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long ORIGIN_NANOS = System.nanoTime();
-
   private final EventLoop eventLoop;
   private final KeepAlivePacer keepAlives;
   private final Listener listener;
@@ -148,7 +146,8 @@ final class SessionTimer {
     scheduleTask();
   }
 
-  private static long readClock() {
-    return System.nanoTime() - ORIGIN_NANOS;
+  /** The ticker starts at 0, so deadlines can be compared directly. */
+  private long readClock() {
+    return eventLoop.ticker().nanoTime();
   }
 }

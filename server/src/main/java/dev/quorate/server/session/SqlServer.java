@@ -69,7 +69,7 @@ public final class SqlServer implements AutoCloseable {
   private volatile boolean isClosed;
 
   private SqlServer(NodeContext node, List<Extension> extensions) throws IOException {
-    services = createServices(node, extensions);
+    services = createServices(node, extensions, new WorkerPool());
     node.getEventLoopGroup()
         .forEach(executor ->
             routers.put(
@@ -133,8 +133,8 @@ public final class SqlServer implements AutoCloseable {
     }
   }
 
-  private static SessionServices createServices(NodeContext node, List<Extension> extensions)
-      throws IOException {
+  static SessionServices createServices(
+      NodeContext node, List<Extension> extensions, WorkerPool workers) throws IOException {
     Path temporaryDirectory =
         Files.createDirectories(node.getConfig().dataDirectory().resolve("tmp"));
     SessionRegistry registry = new SessionRegistry(node.getConfig().nodeId());
@@ -147,7 +147,7 @@ public final class SqlServer implements AutoCloseable {
         new ExecutionServices(
             engine,
             node.getDatabase(),
-            new WorkerPool(),
+            workers,
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
             new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(node.getMeterRegistry()));

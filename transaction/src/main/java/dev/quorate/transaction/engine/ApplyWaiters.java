@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The reads that wait, for a limited time, until this replica has applied an LSN. Thread-safe. */
 final class ApplyWaiters {
   private final Duration timeout;
+  private final Database.Timer timer;
 
   @GuardedBy("this")
   private final TreeMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
@@ -20,7 +20,8 @@ final class ApplyWaiters {
   private volatile long appliedLsn;
   private volatile long overdueLsn;
 
-  ApplyWaiters(Duration timeout) {
+  ApplyWaiters(Duration timeout, Database.Timer timer) {
+    this.timer = timer;
     this.timeout = timeout;
   }
 
@@ -32,7 +33,8 @@ final class ApplyWaiters {
       }
       CompletableFuture<Void> waiter = waiters.get(lsn);
       if (waiter == null || waiter.isDone()) {
-        waiter = new CompletableFuture<Void>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        waiter = new CompletableFuture<>();
+        timer.failAfter(waiter, timeout);
         waiter.exceptionally(_ -> {
           overdueLsn = lsn;
           return null;

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One node's replica of the data: it applies the committed log, and starts transactions. */
@@ -32,6 +33,18 @@ public final class Database implements AutoCloseable {
   public interface ChecksumListener {
     /** The listener owns a reference to {@code rows}, and must close it. */
     void onChecksumRequested(long lsn, RowSnapshot rows);
+  }
+
+  /** The clock of the waits for this replica, which a simulator replaces. */
+  @FunctionalInterface
+  public interface Timer {
+    Timer SYSTEM =
+        (wait, timeout) -> {
+          var _ = wait.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        };
+
+    /** Fails {@code wait} unless it completes within {@code timeout}. */
+    void failAfter(CompletableFuture<?> wait, Duration timeout);
   }
 
   /** How long a read waits for this node to apply the log up to its read index. */
@@ -44,8 +57,8 @@ public final class Database implements AutoCloseable {
   private final ReadIndex readIndex;
   private final long maxUnstagedCost;
 
-  private final ApplyWaiters readWaiters = new ApplyWaiters(APPLY_TIMEOUT);
-  private final ApplyWaiters localWaiters = new ApplyWaiters(MAX_LOCAL_LAG);
+  private final ApplyWaiters readWaiters;
+  private final ApplyWaiters localWaiters;
 
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
@@ -59,11 +72,17 @@ public final class Database implements AutoCloseable {
   private @Nullable Coordinator coordinator;
 
   private Database(
-      RowStoreDirectory directory, RowStore store, ReadIndex readIndex, long maxUnstagedCost) {
+      RowStoreDirectory directory,
+      RowStore store,
+      ReadIndex readIndex,
+      long maxUnstagedCost,
+      Timer timer) {
     this.directory = directory;
     this.store = store;
     this.readIndex = readIndex;
     this.maxUnstagedCost = maxUnstagedCost;
+    readWaiters = new ApplyWaiters(APPLY_TIMEOUT, timer);
+    localWaiters = new ApplyWaiters(MAX_LOCAL_LAG, timer);
     applier = new Applier(store, maxUnstagedCost);
     snapshot = applier.getSnapshot();
     notifyWaiters();
@@ -76,8 +95,14 @@ public final class Database implements AutoCloseable {
 
   static Database open(Path path, long memoryBytes, ReadIndex readIndex, long maxUnstagedCost)
       throws IOException {
+    return open(path, memoryBytes, readIndex, maxUnstagedCost, Timer.SYSTEM);
+  }
+
+  public static Database open(
+      Path path, long memoryBytes, ReadIndex readIndex, long maxUnstagedCost, Timer timer)
+      throws IOException {
     RowStoreDirectory directory = new RowStoreDirectory(path, memoryBytes);
-    return new Database(directory, directory.open(), readIndex, maxUnstagedCost);
+    return new Database(directory, directory.open(), readIndex, maxUnstagedCost, timer);
   }
 
   /** Begins a transaction that reads this replica, at a read index taken by its first statement. */

@@ -18,6 +18,9 @@ public interface SchemaOperations {
   /** Serializes schema changes and refreshes the snapshot; call it before DDL reads the catalog. */
   void lockSchema();
 
+  /** Opens the newest commit for a long check that does not keep writers out. */
+  SnapshotReader openSnapshotReader();
+
   /** Gives the schema a new version and exposes the writes so far; call it after catalog writes. */
   void markSchemaChanged();
 

@@ -22,12 +22,17 @@ import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** ALTER COLUMN TYPE. Widening an integer or a varchar changes only the catalog. */
+/**
+ * ALTER COLUMN TYPE. Widening a type changes only the catalog. If only its limit changes, open
+ * transactions continue: whatever they have read or written is a value of the new type.
+ */
 final class ColumnTypeChange {
   private ColumnTypeChange() {}
 
@@ -69,11 +74,19 @@ final class ColumnTypeChange {
       TableAlteration.alterIdentitySequence(
           context, table, position, List.of(new SequenceOption.AsType(action.type())));
     }
-    boolean rewrites =
-        action.using() != null
-            || !isWidening(oldColumn.type(), column.type())
-            || table.indexes().stream()
+    boolean keepsValues = isPlainCast(context, action.using(), column);
+    boolean relaxesLimit = keepsValues && relaxesLimit(oldColumn.type(), column.type());
+    // An expression can resolve to other functions for another type, but not for another limit.
+    boolean changesIndexExpression =
+        !(relaxesLimit && oldColumn.type().is(column.type()))
+            && table.indexes().stream()
                 .anyMatch(index -> Dependencies.usesColumnInExpression(table, index, position));
+    boolean rewrites =
+        changesIndexExpression
+            || !(relaxesLimit || (keepsValues && widensInteger(oldColumn.type(), column.type())));
+    if (rewrites || !relaxesLimit) {
+      context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    }
     Table changed =
         retypeIndexes(
             context, table.withColumn(position, rewrites ? column.withMissingValue(null) : column));
@@ -106,22 +119,44 @@ final class ColumnTypeChange {
     recheckConstraints(context, context.getTable(table.oid()), position, rewrites);
   }
 
-  /** Returns whether every stored value and key of {@code source} is one of {@code target}. */
-  private static boolean isWidening(DataType source, DataType target) {
-    if (source.isInteger() && target.isInteger()) {
-      return source.getLength() <= target.getLength();
-    }
-    boolean isText =
-        (source.is(Types.VARCHAR) || source.is(Types.TEXT))
-            && (target.is(Types.VARCHAR) || target.is(Types.TEXT));
+  /**
+   * Returns whether {@code using} is absent, or is {@code column} with at most a cast to its type.
+   */
+  private static boolean isPlainCast(DdlContext context, @Nullable Expr using, Column column) {
+    return switch (using) {
+      case null -> true;
+      case Expr.ColumnRef reference -> reference.names().equals(List.of(column.name()));
+      case Expr.Cast cast ->
+          isPlainCast(context, cast.operand(), column)
+              && context.createResolver().resolveType(cast.type()).equals(column.type());
+      default -> false;
+    };
+  }
+
+  private static boolean widensInteger(DataType source, DataType target) {
+    return source.isInteger() && target.isInteger() && source.getLength() < target.getLength();
+  }
+
+  /** Returns whether {@code target} differs only in admitting more values than {@code source}. */
+  private static boolean relaxesLimit(DataType source, DataType target) {
     if (source.getCollation() != target.getCollation()) {
-      // The keys of expression indexes may change.
       return false;
     }
+    if (source.isArray() && source.is(target)) {
+      return relaxesLimit(source.getElementType(), target.getElementType());
+    }
+    if (isVariableLengthText(source) && isVariableLengthText(target)) {
+      return target.getTypmod() < 0
+          || (source.getTypmod() >= 0 && source.getTypmod() <= target.getTypmod());
+    }
     return source.equals(target)
-        || (isText
-            && (target.getTypmod() < 0
-                || (source.getTypmod() >= 0 && source.getTypmod() <= target.getTypmod())));
+        || (source.is(Types.NUMERIC)
+            && target.is(Types.NUMERIC)
+            && Numerics.admitsAllValues(target.getTypmod(), source.getTypmod()));
+  }
+
+  private static boolean isVariableLengthText(DataType type) {
+    return type.is(Types.VARCHAR) || type.is(Types.TEXT);
   }
 
   private static Table retypeIndexes(DdlContext context, Table table) {
@@ -161,7 +196,7 @@ final class ColumnTypeChange {
         } else if (constraint instanceof Constraint.Check check) {
           context.createExpressions(table).compileCheck(check.expression());
           if (hasNewValues && check.validated()) {
-            StorageBuilder.validateCheck(context, table, check);
+            ConstraintValidation.checkLockedRows(context, table, check);
           }
         }
       }
@@ -181,7 +216,7 @@ final class ColumnTypeChange {
       context.transaction.lockTable(child.oid(), TableLockMode.SHARE);
       context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
       if (foreignKey.validated()) {
-        StorageBuilder.validateForeignKey(context, child, foreignKey);
+        ConstraintValidation.checkLockedRows(context, child, foreignKey);
       }
     }
   }

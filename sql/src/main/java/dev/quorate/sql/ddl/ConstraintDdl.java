@@ -58,32 +58,6 @@ final class ConstraintDdl {
     }
   }
 
-  /** Checks the rows of {@code table} against a CHECK or foreign key, and marks it validated. */
-  static void validate(DdlContext context, Table table, Constraint constraint) {
-    switch (constraint) {
-      case Constraint.Check check -> {
-        StorageBuilder.validateCheck(context, table, check);
-        context.editor.put(
-            table.withConstraint(
-                new Constraint.Check(
-                    check.oid(), check.name(), check.columns(), check.expression(), true)));
-      }
-      case Constraint.ForeignKey foreignKey -> {
-        context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
-        StorageBuilder.validateForeignKey(context, table, foreignKey);
-        context.editor.put(table.withConstraint(foreignKey.asValidated()));
-      }
-      case Constraint.Unique _ ->
-          throw new SqlException(
-              SqlState.WRONG_OBJECT_TYPE,
-              "constraint \""
-                  + constraint.name()
-                  + "\" of relation \""
-                  + table.name()
-                  + "\" is not a foreign key or check constraint");
-    }
-  }
-
   private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
     String text =
         SqlPrinter.print(
@@ -103,7 +77,9 @@ final class ConstraintDdl {
       DdlContext context, Table table, Constraint constraint, boolean isNotValid) {
     context.editor.put(table.withConstraint(constraint));
     if (!isNotValid || context.isKnownEmpty(table)) {
-      validate(context, context.getTable(table.oid()), constraint);
+      Table changed = context.getTable(table.oid());
+      ConstraintValidation.checkLockedRows(context, changed, constraint);
+      ConstraintValidation.markValidated(context, changed, constraint);
     }
   }
 

@@ -1,28 +1,19 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Column;
-import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ddl.TableSweep.EncodedPart;
-import dev.quorate.sql.dml.ForeignKeyMapping;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.transaction.ColumnMasks;
-import dev.quorate.transaction.Key;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
 final class StorageBuilder {
-  private static final int MAX_REMEMBERED_KEY_COUNT = 200_000;
 
   private StorageBuilder() {}
 
@@ -117,56 +108,6 @@ final class StorageBuilder {
         columns,
         EncodedPart.NONE,
         (_, row) -> checkNotNull(execution, table, position, row));
-  }
-
-  static void validateCheck(DdlContext context, Table table, Constraint.Check check) {
-    ExecutionContext execution = context.createExecutionContext();
-    Scalar condition = context.createExpressions(table).compileCheck(check.expression());
-    TableSweep.visitRows(
-        context,
-        table,
-        Scalars.getSlots(condition),
-        EncodedPart.NONE,
-        (_, row) -> {
-          if (condition.evaluate(row, execution) instanceof Boolean holds && !holds) {
-            String message =
-                "check constraint \""
-                    + check.name()
-                    + "\" of relation \""
-                    + table.name()
-                    + "\" is violated by some row";
-            throw Violations.create(execution, SqlState.CHECK_VIOLATION, table, message, null)
-                .with(SqlException.Field.CONSTRAINT, check.name());
-          }
-        });
-  }
-
-  /** Checks {@code foreignKey} of {@code table}. Both tables must be locked against writers. */
-  static void validateForeignKey(
-      DdlContext context, Table table, Constraint.ForeignKey foreignKey) {
-    ExecutionContext execution = context.createExecutionContext();
-    ForeignKeyMapping mapping = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
-    BitSet columns = new BitSet();
-    foreignKey.columns().forEach(columns::set);
-    Set<Key> foundKeys = new HashSet<>();
-    TableSweep.visitRows(
-        context,
-        table,
-        columns,
-        EncodedPart.NONE,
-        (_, row) -> {
-          ForeignKeyMapping.Reference reference = mapping.fromChildRow(execution, row);
-          if (reference == null) {
-            mapping.checkNulls(execution, row);
-          } else if (foundKeys.add(new Key(reference.key()))) {
-            if (context.transaction.get(reference.key(), ColumnMasks.NONE) == null) {
-              throw mapping.createMissingParentError(execution, reference);
-            }
-            if (foundKeys.size() > MAX_REMEMBERED_KEY_COUNT) {
-              foundKeys.clear();
-            }
-          }
-        });
   }
 
   private static void checkNotNull(

@@ -51,7 +51,7 @@ final class TableAlteration {
   }
 
   static void apply(DdlContext context, Table table, AlterAction action) {
-    context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    context.transaction.lockTable(table.oid(), chooseLockMode(action));
     switch (action) {
       case AlterAction.AddColumn add -> addColumn(context, table, add);
       case AlterAction.DropColumn drop -> dropColumn(context, table, drop);
@@ -68,9 +68,21 @@ final class TableAlteration {
       case AlterAction.DropConstraint drop -> dropConstraint(context, table, drop);
       case AlterAction.RenameConstraint rename -> renameConstraint(context, table, rename);
       case AlterAction.ValidateConstraint validate ->
-          ConstraintDdl.validate(context, table, resolveConstraint(table, validate.name()));
+          ConstraintValidation.validate(context, table, resolveConstraint(table, validate.name()));
       default -> throw ObjectAlteration.createWrongKindError(table);
     }
+  }
+
+  /** Only {@link TableLockMode#EXCLUSIVE} fails the open transactions that have read the table. */
+  private static TableLockMode chooseLockMode(AlterAction action) {
+    return switch (action) {
+      // A type change takes a stronger lock once it knows that it needs one.
+      case AlterAction.ValidateConstraint _, AlterAction.SetColumnType _ ->
+          TableLockMode.SHARE_UPDATE_EXCLUSIVE;
+      case AlterAction.AddConstraint add when !(add.constraint() instanceof TableConstraint.Key) ->
+          TableLockMode.SHARE_ROW_EXCLUSIVE;
+      default -> TableLockMode.EXCLUSIVE;
+    };
   }
 
   static Constraint resolveConstraint(Table table, String name) {

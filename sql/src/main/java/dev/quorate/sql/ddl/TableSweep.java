@@ -15,10 +15,13 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.SnapshotReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Reads every row of a table whose lock keeps writers out, so the read is not validated. A large
@@ -71,11 +74,34 @@ final class TableSweep {
     frame[partSlot] = NO_BYTES;
     try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
-        if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
-          context.transaction.refreshSnapshot();
-        }
+        refreshPeriodically(context, rowCount);
         visitor.visit((byte[]) frame[partSlot], Arrays.copyOf(frame, keySlot));
       }
+    }
+  }
+
+  /** Reads {@code columns} of the rows that {@code reader} has, on one thread. It needs no lock. */
+  static void visitSnapshotRows(
+      DdlContext context,
+      SnapshotReader reader,
+      Table table,
+      BitSet columns,
+      Consumer<Object[]> visitor) {
+    TableLayout layout = new TableLayout(table);
+    int[] positions = columns.stream().toArray();
+    try (KeyCursor rows = reader.scan(layout.getStartKey(), layout.getEndKey())) {
+      for (long rowCount = 1; rows.next(); rowCount++) {
+        refreshPeriodically(context, rowCount);
+        Object[] row = new Object[table.columns().size()];
+        layout.getRowCodec().decodeColumns(rows.getValue(), positions, row, 0);
+        visitor.accept(row);
+      }
+    }
+  }
+
+  private static void refreshPeriodically(DdlContext context, long rowCount) {
+    if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
+      context.transaction.refreshSnapshot();
     }
   }
 

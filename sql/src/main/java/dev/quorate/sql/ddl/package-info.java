@@ -7,7 +7,7 @@
  * <ul>
  *   <li>A statement holds the schema lock until its transaction ends, so schema changes are serial.
  *       One that changes only temporary objects takes none.
- *   <li>A change that affects a table's writers takes that table's lock first.
+ *   <li>A change that restricts a table's writers takes that table's lock first.
  *   <li>A rewrite or an index build fills a new storage ID, which nothing reads until the catalog
  *       that names it commits.
  * </ul>

@@ -145,11 +145,11 @@ final class NumericFormat implements TypeFormat {
             "A field with precision " + getPrecision(typmod) + ", scale " + scale + " " + problem);
   }
 
-  private static int getPrecision(int typmod) {
+  static int getPrecision(int typmod) {
     return (typmod - TYPMOD_OFFSET) >> 16;
   }
 
-  private static int getScale(int typmod) {
+  static int getScale(int typmod) {
     return (typmod - TYPMOD_OFFSET) << 21 >> 21;
   }
 

@@ -160,4 +160,14 @@ public final class Numerics {
     }
     return index;
   }
+
+  /**
+   * Returns whether {@code typmod} leaves each value of {@code otherTypmod} and its scale as is.
+   */
+  public static boolean admitsAllValues(int typmod, int otherTypmod) {
+    return typmod < 0
+        || (otherTypmod >= 0
+            && NumericFormat.getScale(typmod) == NumericFormat.getScale(otherTypmod)
+            && NumericFormat.getPrecision(typmod) >= NumericFormat.getPrecision(otherTypmod));
+  }
 }

@@ -9,6 +9,7 @@ import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.SnapshotReader;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -302,6 +303,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
 
   @Override
   public void discardRange(byte[] from, byte[] to) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public SnapshotReader openSnapshotReader() {
     throw refuseWrite();
   }
 

@@ -12,6 +12,7 @@ import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
+import dev.quorate.transaction.SnapshotReader;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -328,6 +329,11 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   @Override
   public void discardRange(byte[] from, byte[] to) {
     writes.add(Change.deleteRange(from, to));
+  }
+
+  @Override
+  public SnapshotReader openSnapshotReader() {
+    return new FixedSnapshotReader(this);
   }
 
   @Override

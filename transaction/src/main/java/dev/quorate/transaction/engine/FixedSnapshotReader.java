@@ -1,0 +1,40 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.SnapshotReader;
+import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.Version;
+import org.jspecify.annotations.Nullable;
+
+/** A second snapshot of a read-write transaction. It stays readable after its view is frozen. */
+final class FixedSnapshotReader implements SnapshotReader {
+  private final ReadWriteTransaction transaction;
+  private final Snapshot snapshot;
+
+  FixedSnapshotReader(ReadWriteTransaction transaction) {
+    this.transaction = transaction;
+    snapshot = transaction.statements.getSnapshot().openNewest();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    transaction.countWork(1);
+    RowEntry entry = transaction.coordinator.rows.find(new Key(key));
+    Version own = entry == null ? null : transaction.writes.findExposed(entry);
+    return own == null ? snapshot.get(key, entry, ColumnMasks.ALL) : own.value();
+  }
+
+  @Override
+  public KeyCursor scan(byte[] from, byte[] to) {
+    return transaction.openCursor(snapshot, from, to, false, null, transaction.cursors);
+  }
+
+  @Override
+  public void close() {
+    transaction.statements.getSnapshot().dependOn(snapshot.getPosition());
+    snapshot.close();
+  }
+}

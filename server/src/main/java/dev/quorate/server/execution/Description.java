@@ -9,5 +9,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns null if the statement returns no rows
  */
-public record Description(int[] parameterTypeOids, @Nullable List<Column> columns)
-    implements Reply.Detail {}
+public record Description(int[] parameterTypeOids, @Nullable List<Column> columns) {}

@@ -296,8 +296,7 @@ public final class LocalBackend implements Backend {
           Description description =
               ResultEncoder.toDescription(engine.describe(statement, session, open));
           String resolvedSql = engine.resolveLiterals(statement, session, open);
-          return new Reply(
-              Reply.Status.COMPLETE, Reply.NO_OUTPUT, resolvedSql, 0, description, null);
+          return Reply.createComplete(new Reply.Analysis(description, resolvedSql));
         });
   }
 

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to a {@link Request}.
  *
  * @param output whole backend messages, encoded for the client: descriptions, rows and notices
- * @param tag the command tag of a completed statement; for {@link Request.Describe}, the result of
- *     {@link dev.quorate.sql.SqlEngine#resolveLiterals}
+ * @param tag the command tag of a completed statement
  * @param value for a statement, the transaction's ID once it has effects and 0 before; for {@link
  *     Request.Step#CREATE_SAVEPOINT}, the savepoint
  */
@@ -43,8 +42,14 @@ public record Reply(
   public static final String SUSPENDED_TAG = "SUSPENDED";
 
   /** What only some kinds of request return. */
-  public sealed interface Detail
-      permits Description, Recording, Confirmation, Mismatch, DrawnValues {}
+  public sealed interface Detail permits Analysis, Recording, Confirmation, Mismatch, DrawnValues {}
+
+  /**
+   * The result of {@link Request.Describe}.
+   *
+   * @param resolvedSql the result of {@link dev.quorate.sql.SqlEngine#resolveLiterals}
+   */
+  public record Analysis(Description description, String resolvedSql) implements Detail {}
 
   /** The statement can be replayed with {@code volatileValues}. */
   public record Recording(long[] volatileValues) implements Detail {}
@@ -136,7 +141,7 @@ public record Reply(
     return this;
   }
 
-  public Description getDescription() {
-    return (Description) requireNonNull(requireSuccess().detail, "description");
+  public Analysis getAnalysis() {
+    return (Analysis) requireNonNull(requireSuccess().detail, "analysis");
   }
 }

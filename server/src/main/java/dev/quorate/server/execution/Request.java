@@ -47,7 +47,7 @@ public sealed interface Request {
   record DrawSequenceValues(LocalTransaction.SequenceDemand demand, long term, long schemaVersion)
       implements Request {}
 
-  /** Analyzes a statement without running it; the reply has its {@link Description}. */
+  /** Analyzes a statement without running it; the reply has its {@link Reply.Analysis}. */
   record Describe(StatementSource source) implements Request {}
 
   /**

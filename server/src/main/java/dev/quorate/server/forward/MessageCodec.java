@@ -85,11 +85,15 @@ final class MessageCodec {
   static void writeReply(ByteBuf output, Reply reply) {
     output.writeByte(reply.status().ordinal());
     writeBytes(output, reply.output());
-    writeString(output, reply.tag());
+    // A description has no tag, and earlier releases can read no other field.
+    writeString(
+        output,
+        reply.detail() instanceof Reply.Analysis analysis ? analysis.resolvedSql() : reply.tag());
     output.writeLong(reply.value());
     switch (reply.detail()) {
       case null -> output.writeByte(NO_DETAIL);
-      case Description description -> writeDescription(output.writeByte(DESCRIPTION), description);
+      case Reply.Analysis analysis ->
+          writeDescription(output.writeByte(DESCRIPTION), analysis.description());
       case Reply.Recording(long[] values) -> writeLongs(output.writeByte(RECORDING), values);
       case Reply.Confirmation(boolean hasOtherWrites) ->
           output.writeByte(CONFIRMATION).writeBoolean(hasOtherWrites);
@@ -103,20 +107,25 @@ final class MessageCodec {
   }
 
   static Reply readReply(ByteBuf input) {
+    Reply.Status status = STATUSES[input.readByte()];
+    byte[] output = readBytes(input);
+    String tagOrSql = readString(input);
+    long value = input.readLong();
+    Reply.Detail detail = readDetail(input, tagOrSql);
     return new Reply(
-        STATUSES[input.readByte()],
-        readBytes(input),
-        readString(input),
-        input.readLong(),
-        readDetail(input),
+        status,
+        output,
+        detail instanceof Reply.Analysis ? "" : tagOrSql,
+        value,
+        detail,
         input.readBoolean() ? readError(input) : null);
   }
 
-  private static Reply.@Nullable Detail readDetail(ByteBuf input) {
+  private static Reply.@Nullable Detail readDetail(ByteBuf input, String resolvedSql) {
     int type = input.readByte();
     return switch (type) {
       case NO_DETAIL -> null;
-      case DESCRIPTION -> readDescription(input);
+      case DESCRIPTION -> new Reply.Analysis(readDescription(input), resolvedSql);
       case RECORDING -> new Reply.Recording(readLongs(input));
       case CONFIRMATION -> new Reply.Confirmation(input.readBoolean());
       case MISMATCH -> new Reply.Mismatch(input.readInt());

@@ -7,6 +7,7 @@ import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Reply.Analysis;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.StatementSource;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares, describes and executes a statement in the way that its kind requires. */
 final class StatementDispatcher {
-  /** {@code resolvedSql} is the result of {@link SqlEngine#resolveLiterals}. */
-  private record Analysis(Description description, String resolvedSql) {}
-
   private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
   private final Session session;
@@ -257,9 +255,7 @@ final class StatementDispatcher {
   private CompletableFuture<Analysis> analyzeStatement(SqlStatement statement) {
     int[] declaredTypeOids = statement.getDeclaredTypeOids();
     return switch (statement.getKind()) {
-      case READ, WRITE ->
-          describeInTransaction(statement)
-              .thenApply(reply -> new Analysis(reply.getDescription(), reply.tag()));
+      case READ, WRITE -> describeInTransaction(statement).thenApply(Reply::getAnalysis);
       case TRANSACTION_CONTROL ->
           completedFuture(new Analysis(new Description(declaredTypeOids, null), ""));
       case SETTING ->

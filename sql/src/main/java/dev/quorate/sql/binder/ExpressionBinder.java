@@ -173,6 +173,7 @@ final class ExpressionBinder {
       if (isKey || scope.clause == Clause.SELECT) {
         selected.putIfAbsent(expr, bound);
       }
+      scope.level.subquerySyntax.put(bound, expr);
     } else if (scope.statement.resolvedNames != null) {
       var _ = binding.get();
     } else {

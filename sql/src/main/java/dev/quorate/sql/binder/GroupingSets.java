@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * The sets of keys of a GROUP BY clause; a plain one has one set. Several sets are aggregated in
@@ -97,17 +99,21 @@ final class GroupingSets {
 
   /**
    * Returns the plan of the groups of {@code plain}, whose keys are {@code keySlots}. It also fills
-   * the slots of {@code groupingCalls}, each of which is a call of GROUPING by its arguments.
+   * the slots of {@code groupingCalls}, each of which is a call of GROUPING by its arguments, which
+   * {@code toKey} maps to keys.
    */
   LogicalNode createPlan(
       LogicalNode.Aggregate plain,
       Map<Scalar, Slot> keySlots,
       Map<List<Scalar>, Slot> groupingCalls,
+      UnaryOperator<Scalar> toKey,
       SlotAllocator allocator) {
     Slot setIndex = allocator.allocate(Types.INT4, "grouping set");
     Scalar currentSet = sets.size() == 1 ? new Constant(Types.INT4, 0L) : setIndex;
     List<Scalar> masks =
-        groupingCalls.keySet().stream().map(keys -> createMask(keys, currentSet)).toList();
+        groupingCalls.keySet().stream()
+            .map(keys -> createMask(Scalars.mapAll(keys, toKey), currentSet))
+            .toList();
     LogicalNode groups =
         sets.size() == 1 ? plain : aggregateSets(plain, keySlots, setIndex, allocator);
     return LogicalNode.createProject(groups, List.copyOf(groupingCalls.values()), masks);

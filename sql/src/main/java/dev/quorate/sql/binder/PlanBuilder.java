@@ -81,10 +81,10 @@ final class PlanBuilder {
   UnaryOperator<Scalar> addAggregate(
       GroupingSets sets, Map<Slot, Scalar> keyCopies, List<Scalar> consumers) {
     List<Scalar> keys = sets.getKeys();
-    Map<SetCall, Slot> keyCalls =
-        findPendingCalls(
-            Scalars.mapAll(keys, key -> keyCopies.getOrDefault(key, key)),
-            UnaryOperator.identity());
+    List<Scalar> originalKeys = Scalars.mapAll(keys, key -> keyCopies.getOrDefault(key, key));
+    Map<Scalar, Scalar> repetitions = level.findRepeatedSubqueries(originalKeys);
+    UnaryOperator<Scalar> toKeySubqueries = value -> Scalars.substitute(value, repetitions);
+    Map<SetCall, Slot> keyCalls = findPendingCalls(originalKeys, UnaryOperator.identity());
     addSetCalls(new LinkedHashMap<>(keyCalls), UnaryOperator.identity());
     node =
         LogicalNode.createProject(
@@ -100,7 +100,8 @@ final class PlanBuilder {
         replacements.put(slot, repeatedCalls.get(call));
       }
     });
-    UnaryOperator<Scalar> toGrouped = value -> Scalars.substitute(value, replacements);
+    UnaryOperator<Scalar> toGrouped =
+        value -> Scalars.substitute(toKeySubqueries.apply(value), replacements);
     List<Scalar> laterInputs = new ArrayList<>(consumers);
     for (QueryLevel.WindowUse use : level.windows.keySet()) {
       laterInputs.addAll(use.getInputs());
@@ -122,7 +123,9 @@ final class PlanBuilder {
             dependentSlots,
             List.copyOf(level.aggregates.values()),
             List.copyOf(level.aggregates.keySet()));
-    node = sets.createPlan(plain, keySlots, level.groupingCalls, scope.statement.slots);
+    node =
+        sets.createPlan(
+            plain, keySlots, level.groupingCalls, toKeySubqueries, scope.statement.slots);
     return toGrouped;
   }
 

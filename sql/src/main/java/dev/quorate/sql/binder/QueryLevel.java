@@ -44,6 +44,9 @@ final class QueryLevel {
   /** The subqueries of the select list and of keys, which later clauses may repeat. */
   final Map<Expr, Scalar> selectedSubqueries = new HashMap<>();
 
+  /** Every subquery, with its syntax tree. */
+  final Map<Scalar, Expr> subquerySyntax = new LinkedHashMap<>();
+
   final Map<WindowUse, Slot> windows = new LinkedHashMap<>();
 
   /** A call follows those whose results it reads. */
@@ -67,5 +70,26 @@ final class QueryLevel {
 
   boolean readsAggregate(List<Scalar> scalars) {
     return readsAny(scalars, aggregates.keySet()) || readsAny(scalars, groupingCalls.values());
+  }
+
+  /** Maps the subqueries that repeat one of {@code keys}, or a part of one, to that subquery. */
+  Map<Scalar, Scalar> findRepeatedSubqueries(List<Scalar> keys) {
+    Map<Expr, Scalar> keySubqueries = new HashMap<>();
+    Map<Scalar, Expr> otherSubqueries = new HashMap<>();
+    subquerySyntax.forEach((subquery, expr) -> {
+      if (keys.stream().anyMatch(key -> Scalars.anyMatch(key, subquery::equals))) {
+        keySubqueries.putIfAbsent(expr, subquery);
+      } else {
+        otherSubqueries.put(subquery, expr);
+      }
+    });
+    Map<Scalar, Scalar> repetitions = new HashMap<>();
+    otherSubqueries.forEach((subquery, expr) -> {
+      Scalar original = keySubqueries.get(expr);
+      if (original != null) {
+        repetitions.put(subquery, original);
+      }
+    });
+    return repetitions;
   }
 }

@@ -13,6 +13,14 @@ public interface SequenceOperations {
   /** Returns the next value of a sequence. A rerun gets the values of the discarded attempt. */
   long nextSequenceValue(long sequenceId, SequenceRange range);
 
+  /**
+   * Is {@link #nextSequenceValue} from a block of {@code cacheSize} values that only this session
+   * uses. The block is lost with the term, at {@link #setSequenceState}, and with {@code
+   * discardsCache}.
+   */
+  long nextCachedSequenceValue(
+      long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache);
+
   void setSequenceState(long sequenceId, SequenceState state);
 
   /**

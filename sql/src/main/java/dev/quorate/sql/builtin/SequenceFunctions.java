@@ -61,7 +61,10 @@ public final class SequenceFunctions implements Extension {
   public static long advance(ExecutionContext context, Sequence sequence) {
     long value;
     try {
-      value = context.nextSequenceValue(sequence.storageId(), sequence.toStorageRange());
+      value =
+          sequence.cacheSize() == 1
+              ? context.nextSequenceValue(sequence.storageId(), sequence.toStorageRange())
+              : drawCachedValue(context, sequence);
     } catch (TransactionException e) {
       if (e.getReason() != TransactionException.Reason.SEQUENCE_EXHAUSTED) {
         throw e;
@@ -78,6 +81,25 @@ public final class SequenceFunctions implements Extension {
     }
     recordValue(context.getSession(), sequence, value, true);
     return value;
+  }
+
+  private static long drawCachedValue(ExecutionContext context, Sequence sequence) {
+    // The cache is on the coordinator, and DISCARD SEQUENCES shows there only as a missing currval.
+    boolean discardsCache =
+        context.getSession().getSequenceValues().findCurrentValue(sequence.oid()).isEmpty();
+    return context
+        .getSession()
+        .getVolatileValues()
+        .getNext(
+            sequence.storageId(),
+            () ->
+                context
+                    .getTransaction()
+                    .nextCachedSequenceValue(
+                        sequence.storageId(),
+                        sequence.toStorageRange(),
+                        sequence.cacheSize(),
+                        discardsCache));
   }
 
   private static long getNextValue(ExecutionContext context, long oid) {

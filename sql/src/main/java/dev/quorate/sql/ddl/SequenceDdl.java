@@ -70,7 +70,8 @@ final class SequenceDdl {
   }
 
   /**
-   * Applies {@code options}. A new position or range takes new storage, so a rollback undoes it.
+   * Applies {@code options}. A new position, range or cache size takes new storage, so a rollback
+   * undoes it.
    */
   static void alter(DdlContext context, Sequence old, List<SequenceOption> options) {
     lock(context, old);
@@ -92,7 +93,7 @@ final class SequenceDdl {
     if (findOption(options, SequenceOption.Restart.class)
         instanceof SequenceOption.Restart restart) {
       restart(context, sequence, Objects.requireNonNullElse(restart.value(), range.start()));
-    } else if (range.equals(old.range())) {
+    } else if (range.equals(old.range()) && cacheSize == old.cacheSize()) {
       context.editor.put(sequence);
     } else {
       SequenceState state = context.transaction.getSequenceState(old.storageId());

@@ -68,7 +68,8 @@ public final class VolatileValues {
     return extended;
   }
 
-  long getNext(long source, LongSupplier generator) {
+  /** Returns the next supplied value of {@code source}, or else that of {@code generator}. */
+  public long getNext(long source, LongSupplier generator) {
     int pair = usedPairs.nextClearBit(0);
     while (2 * pair < supplied.length && supplied[2 * pair] != source) {
       pair = usedPairs.nextClearBit(pair + 1);

@@ -342,6 +342,12 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public long nextCachedSequenceValue(
+      long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void setSequenceState(long sequenceId, SequenceState state) {
     throw refuseWrite();
   }

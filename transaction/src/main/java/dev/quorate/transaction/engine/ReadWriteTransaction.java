@@ -385,7 +385,21 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
 
   @Override
   public long nextSequenceValue(long sequenceId, SequenceRange range) {
-    Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, range);
+    return drawValue(sequenceId, () -> coordinator.sequences.draw(sequenceId, range));
+  }
+
+  @Override
+  public long nextCachedSequenceValue(
+      long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache) {
+    return drawValue(
+        sequenceId,
+        () ->
+            coordinator.sequences.drawCached(
+                sequenceId, range, cacheSize, locks.getGroup(), discardsCache));
+  }
+
+  private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
+    Sequences.Draw draw = statements.draws.draw(sequenceId, generator);
     statements.getSnapshot().dependOn(draw.reservation());
     return draw.value();
   }
@@ -393,7 +407,9 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   @Override
   public void setSequenceState(long sequenceId, SequenceState state) {
     statements.draws.clear();
-    statements.getSnapshot().dependOn(coordinator.sequences.setState(sequenceId, state));
+    statements
+        .getSnapshot()
+        .dependOn(coordinator.sequences.setState(sequenceId, state, locks.getGroup()));
   }
 
   @Override

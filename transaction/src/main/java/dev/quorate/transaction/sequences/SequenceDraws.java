@@ -1,11 +1,11 @@
 package dev.quorate.transaction.sequences;
 
-import dev.quorate.transaction.SequenceRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a rerun the sequence values of the discarded attempt, so that reruns leave no gaps. */
@@ -16,13 +16,11 @@ public final class SequenceDraws {
   private final List<Sequences.Draw> attemptDraws = new ArrayList<>(1);
   private @Nullable Map<Long, ArrayDeque<Sequences.Draw>> reusableDraws;
 
-  public Sequences.Draw draw(Sequences sequences, long sequenceId, SequenceRange range) {
+  public Sequences.Draw draw(long sequenceId, Supplier<Sequences.Draw> generator) {
     ArrayDeque<Sequences.Draw> reusable =
         reusableDraws == null ? null : reusableDraws.get(sequenceId);
     Sequences.Draw draw =
-        reusable == null || reusable.isEmpty()
-            ? sequences.draw(sequenceId, range)
-            : reusable.removeFirst();
+        reusable == null || reusable.isEmpty() ? generator.get() : reusable.removeFirst();
     if (attemptDraws.size() < MAX_REMEMBERED_DRAWS) {
       attemptDraws.add(draw);
     }

@@ -8,11 +8,14 @@ import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.History;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,14 @@ public final class Sequences {
   /** A value, and the commit that reserved it. */
   public record Draw(long sequenceId, long value, Commit reservation) {}
 
+  /** The value that a session took last, and how many after it are reserved for that session. */
+  private record Cache(long value, long remainingCount) {}
+
   private static final class Sequence {
+    /** The keys are weak, so that a cache ends with its session. */
+    @GuardedBy("this")
+    final Map<LockGroup, Cache> caches = new WeakHashMap<>(0);
+
     @GuardedBy("this")
     @Nullable SequenceState state;
 
@@ -76,27 +86,58 @@ public final class Sequences {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
       long value = getNextValue(sequence.state, range);
-      if (sequence.remainingCount == 0 || !range.equals(sequence.blockRange)) {
-        long stepCount = countSteps(value, range, sequence.blockSize - 1);
+      advance(sequenceId, sequence, range, value, 0);
+      return new Draw(sequenceId, value, sequence.reservation);
+    }
+  }
+
+  /** Implements {@code SequenceOperations.nextCachedSequenceValue} for {@code session}. */
+  public Draw drawCached(
+      long sequenceId,
+      SequenceRange range,
+      long cacheSize,
+      LockGroup session,
+      boolean discardsCache) {
+    Sequence sequence = load(sequenceId);
+    synchronized (sequence) {
+      Cache cache = sequence.caches.get(session);
+      if (cache == null || cache.remainingCount() == 0 || discardsCache) {
+        long value = getNextValue(sequence.state, range);
+        cache = new Cache(value, countSteps(value, range, cacheSize - 1));
+        advance(sequenceId, sequence, range, value, cache.remainingCount());
+      } else {
+        cache = new Cache(cache.value() + range.increment(), cache.remainingCount() - 1);
+      }
+      sequence.caches.put(session, cache);
+      return new Draw(sequenceId, cache.value(), sequence.reservation);
+    }
+  }
+
+  /** Takes {@code value} and the {@code extraCount} values after it, which are within the range. */
+  private void advance(
+      long sequenceId, Sequence sequence, SequenceRange range, long value, long extraCount) {
+    synchronized (sequence) {
+      if (sequence.remainingCount <= extraCount || !range.equals(sequence.blockRange)) {
+        long stepCount = countSteps(value, range, Math.max(sequence.blockSize - 1, extraCount));
         sequence.reservation =
             store(sequenceId, new SequenceState(value + stepCount * range.increment(), true));
         sequence.blockRange = range;
         sequence.remainingCount = stepCount + 1;
         sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
       }
-      sequence.remainingCount--;
-      sequence.state = new SequenceState(value, true);
-      return new Draw(sequenceId, value, sequence.reservation);
+      sequence.remainingCount -= extraCount + 1;
+      sequence.state = new SequenceState(value + extraCount * range.increment(), true);
     }
   }
 
-  /** Returns the commit that makes the new state durable. */
-  public Commit setState(long sequenceId, SequenceState state) {
+  /** Returns the commit that makes the new state durable. Other sessions keep their caches. */
+  public Commit setState(long sequenceId, SequenceState state, LockGroup session) {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
       sequence.reservation = store(sequenceId, state);
       sequence.state = state;
       sequence.remainingCount = 0;
+      sequence.caches.remove(session);
       return sequence.reservation;
     }
   }

@@ -26,3 +26,16 @@ after, so no DDL statement can forget to. A system catalog or a catalog function
 Grants, indexes and new enum labels do not fail the users of a table: they change no result that was read. With the
 default search path, a statement records one more ID for each table, for the missing `$user` schema. That cost is part
 of the figures in [undurable-commits.md](undurable-commits.md#cost).
+
+## Reads by name
+
+One ID for all system catalogs broke Flyway. Its first connection checks `pg_class` for the history table and inserts the
+history row; its second commits the migration; then the first commits, and got 40001. The migration stayed, unrecorded.
+The first guess, that the failing transaction had only taken an advisory lock, was wrong: the driver's log showed the insert.
+
+| Option | Result |
+|---|---|
+| Do not validate system catalogs, as PostgreSQL | Allows write skew, and a result that changes within a transaction |
+| Order the reader before the schema change | A read-only observer would close a cycle; see [skip-locked.md](skip-locked.md) |
+| Evaluate the query's filter on both catalogs | Exact, but a filter cannot travel in an access log, and each commit would build catalog rows |
+| **An ID for the rows of `pg_class` and `pg_namespace` with one name** | Chosen. The planner passes an equality on the name to the scan |

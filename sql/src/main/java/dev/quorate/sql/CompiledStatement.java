@@ -12,7 +12,8 @@ import java.util.List;
  * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param readIds the tables and other parts of the catalog that it uses; see {@code CatalogReads}
  * @param hasScans whether it can read many rows, so that a custom plan may be better
- * @param hasWritingView whether a view that it reads locks rows or calls a function that writes
+ * @param needsCoordinator whether it reads a sequence, whose exact position no replica has, or a
+ *     view that locks rows or calls a function that writes
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
  * @param sizeBytes what planning allocated, which bounds what the plan retains
@@ -24,7 +25,7 @@ record CompiledStatement(
     long expiryTimestamp,
     long[] readIds,
     boolean hasScans,
-    boolean hasWritingView,
+    boolean needsCoordinator,
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
     LengthPredictor lengthPredictor,

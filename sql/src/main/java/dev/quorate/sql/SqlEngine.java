@@ -215,7 +215,7 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    if (compiled.hasWritingView() && !session.isReadOnly()) {
+    if (compiled.needsCoordinator() && !session.isReadOnly()) {
       // The session moves the statement to the coordinator, which it can only before any output.
       context.requireWritable("SELECT");
     }

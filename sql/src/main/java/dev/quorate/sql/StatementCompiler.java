@@ -80,7 +80,7 @@ final class StatementCompiler {
             : Long.MAX_VALUE,
         resolver.getReadIds(),
         binder.hasScans() && !(plan instanceof ExplainPlan),
-        binder.getViewQueries().stream().anyMatch(engine::isWriting),
+        binder.readsSequence() || binder.getViewQueries().stream().anyMatch(engine::isWriting),
         !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),
         binder.findContextualLiterals(statement.getSyntaxTree()).stream()
             .filter(literal -> literal.dependsOnSession(context))

@@ -284,6 +284,11 @@ public final class Binder {
     return statement.viewQueries;
   }
 
+  /** Returns whether the statement selects from a sequence, in a view too. */
+  public boolean readsSequence() {
+    return statement.readsSequence;
+  }
+
   /** Returns the positions of the columns that the statement names, by relation OID. */
   public Map<Integer, BitSet> getUsedColumns() {
     return statement.usedColumns;

@@ -105,8 +105,10 @@ final class FromBinder {
               bindComputed(view, referenceName, _ -> List.of());
           case View view -> bindView(view, referenceName);
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
-          case Sequence sequence ->
-              bindComputed(sequence, referenceName, context -> readSequence(sequence, context));
+          case Sequence sequence -> {
+            statement.readsSequence = true;
+            yield bindComputed(sequence, referenceName, context -> readSequence(sequence, context));
+          }
           default -> throw new IllegalStateException("relation " + name + " has no rows");
         };
     Source source =
@@ -137,11 +139,17 @@ final class FromBinder {
     ComputedScan scan =
         new ComputedScan(
             relation.name(),
-            context -> {
+            (context, key) -> {
               context.forbidReplay();
-              return rowSource.getRows(ExecutionContext.from(context));
+              return key != null && rowSource instanceof VirtualTable.NamedRowSource named
+                  ? named.getRowsNamed(ExecutionContext.from(context), (String) key)
+                  : rowSource.getRows(ExecutionContext.from(context));
             },
-            new RowLayout(slots));
+            new RowLayout(slots),
+            rowSource instanceof VirtualTable.NamedRowSource named
+                ? slots.get(named.getNameColumnIndex())
+                : null,
+            null);
     return new Result(
         new LogicalNode.Planned(scan, slots, false),
         Source.ofRelation(name, relation, slots, Lockable.NONE));

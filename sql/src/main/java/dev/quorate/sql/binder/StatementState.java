@@ -55,6 +55,9 @@ final class StatementState {
   boolean locksRows;
   final List<Query> viewQueries = new ArrayList<>();
 
+  /** Whether a FROM item is a sequence. */
+  boolean readsSequence;
+
   /** Whether parameters are bound as constants with the values of the running execution. */
   boolean inlinesParameters;
 

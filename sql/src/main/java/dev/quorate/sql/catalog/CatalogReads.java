@@ -4,6 +4,8 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ public final class CatalogReads {
   /** Every schema change marks it. */
   private static final long WHOLE_CATALOG_ID = -1;
 
+  /** The renaming of a role marks it, because privileges are shown with the names of roles. */
+  private static final long ROLE_NAMES_ID = -2;
+
+  /** No schema has this name, so it can stand for all of them. */
+  private static final String ANY_SCHEMA = "";
+
   private CatalogReads() {}
 
   /** Records a read of {@code ids}. The partitions of a parallel plan may call it. */
@@ -33,6 +41,11 @@ public final class CatalogReads {
   /** Records a read that any schema change may alter, such as that of a system catalog. */
   public static void recordWholeCatalog(Transaction transaction) {
     record(transaction, WHOLE_CATALOG_ID);
+  }
+
+  /** Records a read of the rows of {@code pg_class} or {@code pg_namespace} with {@code name}. */
+  public static void recordRowsNamed(Transaction transaction, String name) {
+    record(transaction, getNameId(ANY_SCHEMA, name), ROLE_NAMES_ID);
   }
 
   static long getNameId(String schemaName, String name) {
@@ -51,7 +64,13 @@ public final class CatalogReads {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
       markIfRenamed(transaction, before, after, oid);
-      if (oldObject instanceof View oldView
+      markRows(transaction, before, oldObject);
+      markRows(transaction, after, newObject);
+      if (oldObject instanceof Role
+          && newObject != null
+          && !oldObject.name().equals(newObject.name())) {
+        transaction.markAltered(ROLE_NAMES_ID);
+      } else if (oldObject instanceof View oldView
           && newObject instanceof View newView
           && !oldView.withAcl(newView.acl()).equals(newView)) {
         transaction.markAltered(oid);
@@ -65,6 +84,26 @@ public final class CatalogReads {
             .forEach(member -> markIfRenamed(transaction, before, after, member.oid()));
       }
     }
+  }
+
+  /** Marks the rows of {@link #recordRowsNamed} that show a property of {@code object}. */
+  private static void markRows(
+      Transaction transaction, Catalog catalog, @Nullable CatalogObject object) {
+    List<CatalogObject> shownObjects = new ArrayList<>();
+    if (object instanceof Relation || object instanceof Schema) {
+      shownObjects.add(object);
+    }
+    if (object instanceof Table table) {
+      shownObjects.addAll(table.indexes());
+      // A foreign key sets relhastriggers of the table that it references.
+      for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
+        Table referenced = catalog.find(Table.class, key.referencedTableOid());
+        if (referenced != null) {
+          shownObjects.add(referenced);
+        }
+      }
+    }
+    shownObjects.forEach(shown -> transaction.markAltered(getNameId(ANY_SCHEMA, shown.name())));
   }
 
   /** Creation and removal count as renaming. */

@@ -1,15 +1,37 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import java.util.Iterator;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Scans rows that are computed on demand: a system catalog, or the state of a sequence. */
+/**
+ * Scans rows that are computed on demand: a system catalog, or the state of a sequence.
+ *
+ * @param keySlot the column by which {@code rowSource} can look rows up, if any
+ * @param key the value that a filter above this scan requires of {@code keySlot}, if any
+ */
 public record ComputedScan(
-    String name, Function<QueryContext, Iterable<Object[]>> rowSource, RowLayout layout)
+    String name,
+    RowSource rowSource,
+    RowLayout layout,
+    @Nullable Slot keySlot,
+    @Nullable Scalar key)
     implements Operator {
+  /** Returns at least the rows that have {@code key}, or all rows if it is null. */
+  @FunctionalInterface
+  public interface RowSource {
+    Iterable<Object[]> getRows(QueryContext context, @Nullable Object key);
+  }
+
+  public ComputedScan withKey(Scalar newKey) {
+    return new ComputedScan(name, rowSource, layout, keySlot, newKey);
+  }
+
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
-    Iterator<Object[]> rows = rowSource.apply(context).iterator();
+    Iterator<Object[]> rows =
+        rowSource.getRows(context, key == null ? null : key.evaluate(frame, context)).iterator();
     return () -> {
       if (!rows.hasNext()) {
         return false;

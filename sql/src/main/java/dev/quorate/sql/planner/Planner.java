@@ -1,6 +1,7 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
@@ -20,12 +21,14 @@ import dev.quorate.sql.executor.Unique;
 import dev.quorate.sql.executor.ValuesScan;
 import dev.quorate.sql.executor.WindowAggregate;
 import dev.quorate.sql.executor.WorkTableScan;
+import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -163,6 +166,8 @@ public final class Planner {
                   new LogicalNode.Project(
                       table.getBody(), columns, List.copyOf(table.getColumns())),
                   request);
+          case LogicalNode.Planned planned when planned.operator() instanceof ComputedScan scan ->
+              planBelowFilter(request, _ -> false, _ -> planComputedScan(scan, request));
           default ->
               planBelowFilter(
                   request, conjunct -> commutesWith(node, conjunct), rest -> planOther(node, rest));
@@ -229,6 +234,25 @@ public final class Planner {
           !Scalars.getSlots(conjunct).intersects(Scalars.getSlots(node.getOwnSlots()));
       default -> false;
     };
+  }
+
+  /** Gives {@code scan} a key, if {@code request} has one that is the same for all rows. */
+  private Plan planComputedScan(ComputedScan scan, Request request) {
+    Slot keySlot = scan.keySlot();
+    ComputedScan result = scan;
+    if (keySlot != null) {
+      for (Scalar conjunct : request.conjuncts()) {
+        Compare compare = IndexMatch.orientComparison(conjunct, keySlot, Scalars.getSlots(keySlot));
+        if (compare != null
+            && compare.comparison() == Comparison.EQUAL
+            && Scalars.getSlots(compare.right()).isEmpty()
+            && Scalars.isImmutable(compare.right())
+            && !Subquery.isPartOf(compare.right())) {
+          result = scan.withKey(compiler.compileSimplified(compare.right()));
+        }
+      }
+    }
+    return createLeaf(result, PLANNED_ROW_COUNT, Costs.SCANNED_ROW);
   }
 
   private Plan planOther(LogicalNode node, Request request) {

@@ -15,4 +15,12 @@ public record VirtualTable(
   public interface RowSource {
     Iterable<Object[]> getRows(ExecutionContext context);
   }
+
+  /** A source whose rows a transaction can read by name, and so depend on fewer schema changes. */
+  public interface NamedRowSource extends RowSource {
+    int getNameColumnIndex();
+
+    /** Returns the rows that have {@code name}, and possibly others, which the caller ignores. */
+    Iterable<Object[]> getRowsNamed(ExecutionContext context, String name);
+  }
 }

@@ -9,6 +9,8 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** The relations and functions of {@code pg_catalog} and {@code information_schema}. */
@@ -37,6 +39,10 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_type", TypeRows::writeTypes),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
+  /** The tables that {@link CatalogReads#recordRowsNamed} covers, and their columns of names. */
+  private static final Map<String, String> NAME_COLUMNS =
+      Map.of("pg_class", "relname", "pg_namespace", "nspname");
+
   /** The tables whose rows depend on the session or on the node. */
   private static final Map<String, BiConsumer<ExecutionContext, RowWriter>> CONTEXT_TABLES =
       Map.of(
@@ -58,6 +64,12 @@ public final class SystemCatalogs implements Extension {
     SystemObjectNames.defineFunctions(functions);
   }
 
+  /** A replica has only the end of a sequence's reserved values. */
+  @Override
+  public Set<String> getWritingFunctionNames() {
+    return Set.of("pg_sequence_last_value");
+  }
+
   @Override
   public List<Relation> getRelations() {
     return RELATIONS;
@@ -66,11 +78,16 @@ public final class SystemCatalogs implements Extension {
   private static VirtualTable.RowSource createRowSource(String tableName, RowWriter.Layout layout) {
     BiConsumer<Catalog, RowWriter> catalogTable = CATALOG_TABLES.get(tableName);
     if (catalogTable != null) {
-      return cacheRows(layout, (context, rows) -> catalogTable.accept(context.getCatalog(), rows));
+      VirtualTable.RowSource cached =
+          cacheRows(layout, (context, rows) -> catalogTable.accept(context.getCatalog(), rows));
+      String nameColumn = NAME_COLUMNS.get(tableName);
+      return nameColumn == null
+          ? recordWholeCatalog(cached)
+          : new NamedRows(cached, Objects.requireNonNull(layout.positions().get(nameColumn)));
     }
     // It binds views, which needs a context but gives the same result in every session.
     if (tableName.equals("pg_depend")) {
-      return cacheRows(layout, DependencyRows::writeDependencies);
+      return recordWholeCatalog(cacheRows(layout, DependencyRows::writeDependencies));
     }
     BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);
     return context ->
@@ -80,10 +97,33 @@ public final class SystemCatalogs implements Extension {
   private static VirtualTable.RowSource cacheRows(
       RowWriter.Layout layout, BiConsumer<ExecutionContext, RowWriter> table) {
     CatalogCache<List<Object[]>> rowsByCatalog = new CatalogCache<>();
+    return context ->
+        rowsByCatalog.get(context.getCatalog(), _ -> RowWriter.collectRows(layout, context, table));
+  }
+
+  private static VirtualTable.RowSource recordWholeCatalog(VirtualTable.RowSource source) {
     return context -> {
       CatalogReads.recordWholeCatalog(context.getTransaction());
-      return rowsByCatalog.get(
-          context.getCatalog(), _ -> RowWriter.collectRows(layout, context, table));
+      return source.getRows(context);
     };
+  }
+
+  private record NamedRows(VirtualTable.RowSource source, int nameColumnIndex)
+      implements VirtualTable.NamedRowSource {
+    @Override
+    public int getNameColumnIndex() {
+      return nameColumnIndex;
+    }
+
+    @Override
+    public Iterable<Object[]> getRows(ExecutionContext context) {
+      return recordWholeCatalog(source).getRows(context);
+    }
+
+    @Override
+    public Iterable<Object[]> getRowsNamed(ExecutionContext context, String name) {
+      CatalogReads.recordRowsNamed(context.getTransaction(), name);
+      return source.getRows(context);
+    }
   }
 }

@@ -25,6 +25,7 @@ class CatalogReadTest extends DatabaseTest {
         CREATE SCHEMA blue; CREATE TABLE blue.stock (amount int);
         CREATE SCHEMA green; CREATE TABLE green.price (amount int);
         CREATE ROLE clerk;
+        CREATE TABLE room (id int PRIMARY KEY); GRANT SELECT ON room TO clerk;
         SET search_path = missing, blue, public\
         """);
   }
@@ -49,6 +50,18 @@ class CatalogReadTest extends DatabaseTest {
           SELECT 'counter'::regclass::oid | ALTER SEQUENCE counter RENAME TO renamed
           SELECT to_regclass('absent') | CREATE TABLE absent (amount int)
           SELECT count(*) FROM pg_tables | CREATE TABLE absent (amount int)
+          SELECT oid FROM pg_class WHERE relname = 'absent' | CREATE TABLE green.absent (amount int)
+          SELECT oid FROM pg_class WHERE relname = 'absent' | CREATE INDEX absent ON price (amount)
+          SELECT oid FROM pg_class WHERE relname = 'absent' | ALTER VIEW constant RENAME TO absent
+          SELECT oid FROM pg_class WHERE relname = 'constant' | DROP VIEW constant
+          SELECT oid FROM pg_class WHERE relname = 'stock' | DROP SCHEMA blue CASCADE
+          SELECT oid FROM pg_class WHERE relname = 'room' OR relkind = 'v' | DROP VIEW constant
+          SELECT oid FROM pg_class WHERE relname > 'room' | CREATE TABLE zone (amount int)
+          SELECT relowner FROM pg_class WHERE relname = 'room_pkey' | ALTER TABLE room OWNER TO clerk
+          SELECT relacl FROM pg_class WHERE relname = 'room' | ALTER ROLE clerk RENAME TO auditor
+          SELECT relhastriggers FROM pg_class WHERE relname = 'room' | CREATE TABLE seat (id int REFERENCES room)
+          SELECT oid FROM pg_namespace WHERE nspname = 'red' | CREATE SCHEMA red
+          SELECT oid FROM pg_namespace WHERE nspname = 'green' | ALTER SCHEMA green RENAME TO red
           SELECT count(*) FROM pg_roles | CREATE ROLE auditor
           SELECT has_table_privilege('clerk', 'price', 'SELECT') | GRANT SELECT ON price TO clerk
           """)
@@ -69,6 +82,8 @@ class CatalogReadTest extends DatabaseTest {
           SELECT * FROM price | CREATE TABLE green.invoice (amount int)
           SELECT * FROM price | ALTER SCHEMA green RENAME TO old_green
           SELECT * FROM person | ALTER TYPE mood ADD VALUE 'calm' BEFORE 'happy'
+          SELECT oid FROM pg_class WHERE relname = 'price' | CREATE TABLE absent (amount int)
+          SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'blue'::varchar AND relname = 'stock'::varchar | CREATE SCHEMA red; CREATE TABLE blue.absent (amount int)
           SELECT nextval('counter') | CREATE TABLE absent (amount int)
           """)
   void unrelatedChangeDoesNotFailTheCommit(String read, String change) {

@@ -100,6 +100,8 @@ class JdbcWrapperIT {
         DriverManager.getConnection(getUrl(cluster.getSqlAddresses().get(victimId % 5)))) {
       connection.setAutoCommit(false);
       connection.createStatement().execute(INSERT);
+      // An advisory lock ends with its coordinator, so the transaction cannot be replayed.
+      connection.createStatement().execute("SELECT pg_advisory_xact_lock(1)");
       cluster.restart(victimId);
       cluster.waitUntilCaughtUp();
 

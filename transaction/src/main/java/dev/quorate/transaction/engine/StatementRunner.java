@@ -175,6 +175,7 @@ final class StatementRunner {
 
   void expectCommit() {
     expectsCommit = true;
+    locks.expectCommit();
   }
 
   boolean expectsCommit() {

@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  * The holders and the queue of one key's lock. A short queue is in arrival order, and a long one is
  * ordered by {@link LockOwner#getWaitNumber}, so that a transaction which blocks others does not
  * wait through it. A holder that asks for a stronger mode goes to the front.
+ *
+ * <p>A commit that needs the lock for microseconds is woken without a grant, and competes for the
+ * lock again. Otherwise every hand-off would wait for another thread's wake-up. See
+ * journal/hot-row-locks.md.
  */
 // A queue can hold thousands of requests, and changes in its middle through an iterator.
 @SuppressWarnings("JdkObsolete")
 public abstract class Lock {
   /** A queued request. Completing {@code wakeUp} only prompts the owner to look again. */
-  record Request(LockOwner owner, Lock entry, int mode, CompletableFuture<Void> wakeUp) {}
+  record Request(
+      LockOwner owner, Lock entry, int mode, boolean competes, CompletableFuture<Void> wakeUp) {}
 
   /** A queue up to this length is served in arrival order, as in PostgreSQL. */
   private static final int MAX_FIFO_LENGTH = 4;
@@ -103,6 +108,13 @@ public abstract class Lock {
     }
     grant(owner, mode);
     return true;
+  }
+
+  /** Returns a holder that is running its commit, and so is about to release the lock, or null. */
+  @GuardedBy("this")
+  final @Nullable LockOwner findCommittingHolder(LockOwner other) {
+    LockOwner holder = firstHolder;
+    return holder != null && !holder.equals(other) && holder.isRunningCommit() ? holder : null;
   }
 
   /** Weakens the lock of {@code owner} to at most {@code keptModes}. */
@@ -192,7 +204,8 @@ public abstract class Lock {
   }
 
   /**
-   * Grants and returns the requests that no holder blocks. An upgrade never waits for another
+   * Dequeues and returns the requests that no holder blocks, and grants those that do not compete.
+   * An upgrade never waits for another
    * request, which may itself be waiting for the upgrading holder.
    */
   @GuardedBy("this")
@@ -211,7 +224,11 @@ public abstract class Lock {
         hasBlockedRequest = true;
       } else {
         requests.remove();
-        grant(request.owner(), request.mode());
+        if (request.competes()) {
+          request.owner().getGroup().request = null;
+        } else {
+          grant(request.owner(), request.mode());
+        }
         granted.add(request);
       }
     }
@@ -229,7 +246,7 @@ public abstract class Lock {
   @GuardedBy("this")
   @SuppressWarnings("GuardedBy") // The lambda runs before the call returns.
   final void collectBlockers(Request request, List<LockOwner> blockers) {
-    if (queue == null || isGranted(request)) {
+    if (queue == null || isGranted(request) || !request.equals(request.owner().getGroup().request)) {
       return;
     }
     forEachHolder((holder, modes) -> {

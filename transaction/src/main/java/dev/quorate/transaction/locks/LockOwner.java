@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * others into the lock table, where they are waited for, and checked for deadlocks, like any other.
  */
 public final class LockOwner {
+  /** A few times as long as a commit holds a lock, and far less than a thread's wake-up under load. */
+  private static final long MAX_SPIN_NANOS = 50_000;
+
+  /** After this many waits, a commit takes its turn in the queue, so that it cannot starve. */
+  private static final int MAX_COMPETING_WAIT_COUNT = 32;
+
   public final HeldLocks held;
 
   final long transactionId;
@@ -41,6 +47,8 @@ public final class LockOwner {
 
   private final LockGroup group;
   private volatile boolean isReleased;
+  private volatile boolean isCommitting;
+  private int waitCount;
 
   /**
    * The priority in lock queues: the number of the earliest wait of this transaction, or of one
@@ -72,6 +80,15 @@ public final class LockOwner {
 
   public void setTimeout(long timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Declares that the transaction will commit without waiting for its client. */
+  public void expectCommit() {
+    isCommitting = true;
+  }
+
+  boolean isRunningCommit() {
+    return isCommitting && group.request == null;
   }
 
   /** Returns the request that keeps this owner from releasing its locks, if there is one. */
@@ -127,31 +144,59 @@ public final class LockOwner {
   /** Returns the entry if the lock is granted at once, and otherwise null. */
   private @Nullable Lock request(Key key, int mode, boolean mayWait) {
     memory.check();
+    boolean maySpin = mayWait && isCommitting;
+    long spinDeadline = 0;
     while (true) {
       Lock entry = table.findOrCreate(key);
+      LockOwner holder;
       synchronized (entry) {
         if (entry.removed) {
           continue;
         }
         int heldModes = entry.getHeldModes(this);
         boolean granted = entry.tryGrant(this, mode);
-        boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
-        if (waits) {
-          hasWaitedForTable |= mode == LockModes.INTENT_WRITE;
-          if (waitNumber == Long.MAX_VALUE) {
-            inheritWaitNumber(table.allocateWaitNumber());
+        holder = granted || !maySpin ? null : entry.findCommittingHolder(this);
+        if (holder == null) {
+          boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
+          if (waits) {
+            entry.enqueue(createRequest(entry, heldModes, mode));
           }
-          Lock.Request queued = new Lock.Request(this, entry, mode, new CompletableFuture<>());
-          entry.enqueue(queued);
-          request = queued;
-          group.request = queued;
+          if (granted || waits) {
+            held.addRequest(entry, heldModes, mode);
+          }
+          return granted ? entry : null;
         }
-        if (granted || waits) {
-          held.addRequest(entry, heldModes, mode);
-        }
-        return granted ? entry : null;
       }
+      spinDeadline = spinDeadline == 0 ? System.nanoTime() + MAX_SPIN_NANOS : spinDeadline;
+      maySpin = holder.spinUntilReleased(spinDeadline);
     }
+  }
+
+  private Lock.Request createRequest(Lock entry, int heldModes, int mode) {
+    hasWaitedForTable |= mode == LockModes.INTENT_WRITE;
+    if (waitNumber == Long.MAX_VALUE) {
+      inheritWaitNumber(table.allocateWaitNumber());
+    }
+    boolean competes =
+        isCommitting
+            && heldModes == 0
+            && mode == LockModes.UPDATE
+            && waitCount++ < MAX_COMPETING_WAIT_COUNT;
+    Lock.Request queued = new Lock.Request(this, entry, mode, competes, new CompletableFuture<>());
+    request = queued;
+    group.request = queued;
+    return queued;
+  }
+
+  /** Waits, on another transaction's thread, while this commit runs. Returns false at the deadline. */
+  private boolean spinUntilReleased(long deadlineNanos) {
+    do {
+      Thread.onSpinWait();
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+    } while (!isReleased && isRunningCommit());
+    return true;
   }
 
   private void waitForGrant() {

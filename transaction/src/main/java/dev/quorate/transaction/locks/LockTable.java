@@ -90,7 +90,7 @@ public abstract class LockTable<E extends Lock> {
     wake(granted);
   }
 
-  /** Withdraws {@code request}; returns false if it has been granted. */
+  /** Withdraws {@code request}; returns false if it has left the queue. */
   boolean cancel(Lock.Request request) {
     Lock entry = request.entry();
     List<Lock.Request> granted;

@@ -11,7 +11,7 @@ import dev.quorate.sql.ast.Trees;
  */
 public final class LockDeferral {
   /** A statement that is rarer than this gains nothing, so it keeps PostgreSQL's exact locking. */
-  private static final int MIN_EXECUTION_COUNT = 50;
+  private static final int MIN_EXECUTION_COUNT = 20;
 
   /** So under one execution in this many fails its transaction by a wrong row count. */
   private static final int EXECUTIONS_PER_MISPREDICTION = 200;

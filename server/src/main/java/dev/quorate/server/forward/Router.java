@@ -90,7 +90,7 @@ public final class Router implements Routes {
 
   @Override
   public boolean isReplicaLagging() {
-    return services.database().isLagging();
+    return services.database().isLagging() || isDiskStalled();
   }
 
   @Override

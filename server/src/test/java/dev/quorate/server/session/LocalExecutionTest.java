@@ -336,7 +336,7 @@ class LocalExecutionTest {
     String update = "UPDATE account SET note = 'a' WHERE id = 1 AND balance = 0";
     execute(session, "RESET quorate.local_execution");
     session.setAutoCommit(false);
-    for (int count = 0; count < 50; count++) {
+    for (int count = 0; count < 20; count++) {
       execute(session, update);
       assertThat(getOpenTransactionCount()).isOne();
       session.commit();

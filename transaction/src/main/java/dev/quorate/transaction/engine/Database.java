@@ -50,8 +50,11 @@ public final class Database implements AutoCloseable {
   /** How long a read waits for this node to apply the log up to its read index. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How long a local transaction waits for that, before it goes to the coordinator instead. */
-  private static final Duration MAX_LOCAL_LAG = Duration.ofMillis(250);
+  /**
+   * How long a local transaction waits for that, before it goes to the coordinator instead. There it
+   * holds hot rows across round trips, so a brief lag is better waited out.
+   */
+  private static final Duration MAX_LOCAL_LAG = Duration.ofMillis(750);
 
   private final RowStoreDirectory directory;
   private final ReadIndex readIndex;

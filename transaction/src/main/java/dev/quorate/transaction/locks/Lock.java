@@ -163,7 +163,7 @@ public abstract class Lock {
    */
   @GuardedBy("this")
   final void promote(Request request) {
-    if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request)) {
+    if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request) || request.competes()) {
       return;
     }
     ListIterator<Request> requests = queue.listIterator(queue.size());

@@ -234,8 +234,10 @@ public final class LockOwner {
       return false;
     }
     request = null;
+    // A competing request that has been woken is in no queue.
+    boolean mayBeQueued = group.request != null;
     group.request = null;
-    return table.cancel(queued);
+    return mayBeQueued && table.cancel(queued);
   }
 
   /** Takes the intent lock of a table; returns false if it was already held. */

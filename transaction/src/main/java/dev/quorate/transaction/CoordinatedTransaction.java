@@ -15,7 +15,8 @@ public interface CoordinatedTransaction extends Transaction {
 
   /**
    * Declares that no successful reply leaves the server before the commit, which is about to
-   * follow. Small writes then wait for the commit record, and the reply barrier covers only errors.
+   * follow. Small writes then wait for the commit record, and locks go to whichever commit is ready
+   * to use them.
    */
   void expectCommit();
 

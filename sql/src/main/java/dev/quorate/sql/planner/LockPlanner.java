@@ -71,7 +71,15 @@ final class LockPlanner {
         && lookup.filter() == null
         && lookup.lock() == null
         && rowLock.waitPolicy() == Query.WaitPolicy.WAIT) {
-      return input.extend(lookup.withLock(lock, reader), 1);
+      // The conditions only name the key, whose columns no update changes.
+      LockRows.Lock keyLock =
+          new LockRows.Lock(
+              lock.tableOid(),
+              lock.tableName(),
+              lock.mode(),
+              lock.waitPolicy(),
+              table.getColumnMask(revealedSlots));
+      return input.extend(lookup.withLock(keyLock, reader), 1);
     }
     return input.extend(
         new LockRows(

@@ -51,8 +51,8 @@ public final class Database implements AutoCloseable {
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
   /**
-   * How long a local transaction waits for that, before it goes to the coordinator instead. There it
-   * holds hot rows across round trips, so a brief lag is better waited out.
+   * How long a local transaction waits for that, before it goes to the coordinator instead. There
+   * it holds hot rows across round trips, so a brief lag is better waited out.
    */
   private static final Duration MAX_LOCAL_LAG = Duration.ofMillis(750);
 

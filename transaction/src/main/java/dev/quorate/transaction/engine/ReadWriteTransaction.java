@@ -120,6 +120,7 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
 
   private byte @Nullable [] readKey(byte[] key, long columnMask, boolean isValidated) {
     Snapshot current = statements.startOperation();
+    statements.noteRevealedColumns(columnMask);
     Key hashedKey = new Key(key);
     RowEntry entry = coordinator.rows.find(hashedKey);
     Version own = entry == null ? null : writes.findExposed(entry);
@@ -158,6 +159,7 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
       boolean reverse,
       @Nullable RangeRead read,
       OpenCursors owner) {
+    statements.noteRevealedColumns(ColumnMasks.ALL);
     Overlay recentCommits =
         current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
     Overlay ownWrites = writes.createOverlay(from, to, reverse);
@@ -241,6 +243,7 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
 
   private byte @Nullable [] readLocked(
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    statements.noteRevealedColumns(revealedMask);
     Version newest = entry.newest;
     if (newest != null && writes.isOwn(newest)) {
       // The write may be derived from undurable commits that no reply has revealed yet.
@@ -262,13 +265,14 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
   @Override
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
-    if (!statements.expectsCommit()) {
-      statements
-          .getSnapshot()
-          .replies
-          .dependOnPendingChanges(
-              coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
+    if (givesSameReply == null) {
+      statements.noteRevealedColumns(columnMask);
     }
+    statements
+        .getSnapshot()
+        .replies
+        .dependOnPendingChanges(
+            coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
   }
 
   @Override

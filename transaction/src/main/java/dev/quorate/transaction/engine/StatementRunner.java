@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.TransactionException;
@@ -58,6 +59,9 @@ final class StatementRunner {
   /** The quorum round that shows that no later term had begun when the snapshot was taken. */
   private @Nullable CompletableFuture<?> confirmation;
 
+  /** The round of an earlier READ COMMITTED statement. */
+  private @Nullable CompletableFuture<?> earlierConfirmation;
+
   private int substatementStart;
   private int operationCount;
   private boolean rerunForbidden;
@@ -67,6 +71,7 @@ final class StatementRunner {
   private boolean isSuspended;
 
   private boolean expectsCommit;
+  private boolean revealsColumns;
 
   StatementRunner(
       Coordinator coordinator,
@@ -99,6 +104,10 @@ final class StatementRunner {
         checkNotStale();
         reserveReads();
         logStatement();
+        if (confirmation == null && !revealsColumns && writes.size() > statementStart) {
+          // A write by key reports no stored value, and only its commit can make it true.
+          confirmation = earlierConfirmation;
+        }
         endStatement();
         return result;
       } catch (RuntimeException | StackOverflowError e) {
@@ -143,7 +152,13 @@ final class StatementRunner {
     }
     awaitCleanup(snapshot);
     if (isolation == Isolation.READ_COMMITTED) {
+      earlierConfirmation = confirmation == null ? earlierConfirmation : confirmation;
       confirmation = null;
+      revealsColumns = false;
+    }
+    if (expectsCommit) {
+      // No reply needs less, and a hot row's pending versions are then not searched under its lock.
+      snapshot.dependOn(coordinator.history.getLast());
     }
     writes.expose();
   }
@@ -178,8 +193,9 @@ final class StatementRunner {
     locks.expectCommit();
   }
 
-  boolean expectsCommit() {
-    return expectsCommit;
+  /** Notes that the running attempt's reply can depend on the values of {@code columnMask}. */
+  void noteRevealedColumns(long columnMask) {
+    revealsColumns |= columnMask != ColumnMasks.NONE;
   }
 
   private void logStatement() {

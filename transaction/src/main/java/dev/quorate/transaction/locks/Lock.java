@@ -163,7 +163,10 @@ public abstract class Lock {
    */
   @GuardedBy("this")
   final void promote(Request request) {
-    if (queue == null || queue.size() <= MAX_FIFO_LENGTH || isUpgrade(request) || request.competes()) {
+    if (queue == null
+        || queue.size() <= MAX_FIFO_LENGTH
+        || isUpgrade(request)
+        || request.competes()) {
       return;
     }
     ListIterator<Request> requests = queue.listIterator(queue.size());
@@ -205,8 +208,8 @@ public abstract class Lock {
 
   /**
    * Dequeues and returns the requests that no holder blocks, and grants those that do not compete.
-   * An upgrade never waits for another
-   * request, which may itself be waiting for the upgrading holder.
+   * An upgrade never waits for another request, which may itself be waiting for the upgrading
+   * holder.
    */
   @GuardedBy("this")
   final List<Request> grantWaiters() {
@@ -246,7 +249,9 @@ public abstract class Lock {
   @GuardedBy("this")
   @SuppressWarnings("GuardedBy") // The lambda runs before the call returns.
   final void collectBlockers(Request request, List<LockOwner> blockers) {
-    if (queue == null || isGranted(request) || !request.equals(request.owner().getGroup().request)) {
+    if (queue == null
+        || isGranted(request)
+        || !request.equals(request.owner().getGroup().request)) {
       return;
     }
     forEachHolder((holder, modes) -> {

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * others into the lock table, where they are waited for, and checked for deadlocks, like any other.
  */
 public final class LockOwner {
-  /** A few times as long as a commit holds a lock, and far less than a thread's wake-up under load. */
+  /**
+   * A few times as long as a commit holds a lock, and far less than a thread's wake-up under load.
+   */
   private static final long MAX_SPIN_NANOS = 50_000;
 
   /** After this many waits, a commit takes its turn in the queue, so that it cannot starve. */
@@ -188,7 +190,9 @@ public final class LockOwner {
     return queued;
   }
 
-  /** Waits, on another transaction's thread, while this commit runs. Returns false at the deadline. */
+  /**
+   * Waits, on another transaction's thread, while this commit runs. Returns false at the deadline.
+   */
   private boolean spinUntilReleased(long deadlineNanos) {
     do {
       Thread.onSpinWait();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A database for tests, whose log is a queue in memory that one thread commits and applies. */
@@ -23,6 +24,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
       long transactionId, EventStatus status, byte[] payload, CompletableFuture<Void> result) {}
 
   private final ExecutorService logThread = Executors.newSingleThreadExecutor();
+  private final AtomicInteger confirmationCount = new AtomicInteger();
   private final Database database;
   private final MemoryLimits limits;
   private volatile Consumer<LogEvent> eventListener = event -> {};
@@ -60,6 +62,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
   public Transaction begin(Isolation isolation) {
     return coordinator.begin(isolation);
+  }
+
+  /** Returns how many quorum rounds the coordinators have asked for. */
+  public int getConfirmationCount() {
+    return confirmationCount.get();
   }
 
   public Transaction beginReadOnly(Isolation isolation) {
@@ -159,6 +166,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
     @Override
     public CompletableFuture<?> confirmTerm() {
+      confirmationCount.incrementAndGet();
       return ended
           ? CompletableFuture.failedFuture(new IllegalStateException("term ended"))
           : CompletableFuture.completedFuture(null);

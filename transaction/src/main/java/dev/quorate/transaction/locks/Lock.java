@@ -32,6 +32,9 @@ public abstract class Lock {
   /** A queue up to this length is served in arrival order, as in PostgreSQL. */
   private static final int MAX_FIFO_LENGTH = 4;
 
+  /** More than one, so that the wake-ups of a backlog overlap; few, so that few are in vain. */
+  private static final int MAX_WOKEN_COUNT = 2;
+
   public final Key key;
 
   /** Set when the lock leaves its table, after which it must be looked up again. */
@@ -218,9 +221,12 @@ public abstract class Lock {
     }
     List<Request> granted = new ArrayList<>(1);
     boolean hasBlockedRequest = false;
+    int wokenCount = 0;
     for (Iterator<Request> requests = queue.iterator(); requests.hasNext(); ) {
       Request request = requests.next();
-      if (hasBlockedRequest && !isUpgrade(request)) {
+      // The release by a woken request serves those behind it.
+      boolean followsWoken = wokenCount >= (request.competes() ? MAX_WOKEN_COUNT : 1);
+      if ((hasBlockedRequest || followsWoken) && !isUpgrade(request)) {
         break;
       }
       if (conflictsWithHolder(request.owner(), request.mode())) {
@@ -229,6 +235,7 @@ public abstract class Lock {
         requests.remove();
         if (request.competes()) {
           request.owner().getGroup().request = null;
+          wokenCount++;
         } else {
           grant(request.owner(), request.mode());
         }

@@ -52,6 +52,9 @@ public final class LockOwner {
   private volatile boolean isCommitting;
   private int waitCount;
 
+  /** The lock for which this owner was woken to compete. Its queue waits for this owner. */
+  private @Nullable Lock contestedEntry;
+
   /**
    * The priority in lock queues: the number of the earliest wait of this transaction, or of one
    * that it has blocked. A lost update affects only the order of grants.
@@ -208,6 +211,11 @@ public final class LockOwner {
     if (queued == null) {
       return;
     }
+    if (contestedEntry != null && !contestedEntry.equals(queued.entry())) {
+      // The rerun may not have asked for it, and no deadlock check would see a wait for a free
+      // lock.
+      table.wakeWaiters(contestedEntry);
+    }
     if (table.cancelIfDeadlocked(queued)) {
       throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
     }
@@ -241,6 +249,7 @@ public final class LockOwner {
     // A competing request that has been woken is in no queue.
     boolean mayBeQueued = group.request != null;
     group.request = null;
+    contestedEntry = queued.competes() ? queued.entry() : null;
     return mayBeQueued && table.cancel(queued);
   }
 

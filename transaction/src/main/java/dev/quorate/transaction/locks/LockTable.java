@@ -90,6 +90,16 @@ public abstract class LockTable<E extends Lock> {
     wake(granted);
   }
 
+  /** Serves the requests for {@code entry} that no holder blocks. */
+  void wakeWaiters(Lock entry) {
+    List<Lock.Request> granted;
+    synchronized (entry) {
+      granted = entry.grantWaiters();
+      removeIfUnused(entry);
+    }
+    wake(granted);
+  }
+
   /** Withdraws {@code request}; returns false if it has left the queue. */
   boolean cancel(Lock.Request request) {
     Lock entry = request.entry();

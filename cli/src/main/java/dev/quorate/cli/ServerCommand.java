@@ -40,7 +40,7 @@ final class ServerCommand implements Callable<Integer> {
   private static final int HEAP_AND_BUFFERS_PERCENT = 60;
 
   /** Compiled code, classes, thread stacks and the collector's fixed tables. */
-  private static final long JVM_BYTES = 220L << 20;
+  private static final long JVM_BYTES = 320L << 20;
 
   /** The row store's part of the rest. Its compactions and malloc's waste take the remainder. */
   private static final int ROW_STORE_PERCENT = 80;

@@ -19,7 +19,7 @@ class ServerCommandTest {
 
     assertThat(config.getPeerPort()).isEqualTo(7001);
     assertThat(config.cluster().get(1).getHostString()).isEqualTo("::1");
-    assertThat(config.offHeapBytes()).isEqualTo(464L << 20);
+    assertThat(config.offHeapBytes()).isEqualTo(384L << 20);
   }
 
   @Test

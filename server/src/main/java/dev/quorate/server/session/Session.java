@@ -9,6 +9,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DateTimes;
+import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -294,6 +295,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         if (terminationReason != null) {
           terminate(terminationReason);
         }
+        reserveSettings();
         return;
       }
       if (!step.isDone()) {
@@ -303,6 +305,15 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         step.whenComplete((_, failure) -> finishStep(failure));
         return;
       }
+    }
+  }
+
+  /** A setting has taken effect by now, so a refusal can only end the session. */
+  private void reserveSettings() {
+    try {
+      block.reserveMemory();
+    } catch (TransactionException refusal) {
+      terminate(Errors.toSqlException(refusal));
     }
   }
 
@@ -382,6 +393,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       services.registry().remove(this);
       timer.close();
       transaction.close();
+      block.releaseMemory();
       portals.closeAll();
       statements.close();
       input.close();

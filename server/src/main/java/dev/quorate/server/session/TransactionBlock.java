@@ -33,14 +33,21 @@ final class TransactionBlock {
     FAILED
   }
 
+  /** {@code totalBytes} is the size of this savepoint and all earlier ones. */
   private record Savepoint(
-      String name, int position, SessionSettings settings, boolean isReadOnly, long portalMark) {}
+      String name,
+      int position,
+      SessionSettings settings,
+      boolean isReadOnly,
+      long portalMark,
+      long totalBytes) {}
 
   private final SessionState session;
   private final RoutedTransaction transaction;
   private final Portals portals;
   private final ClientOutput output;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final SettingsMemory memory = new SettingsMemory();
   private State state = State.NONE;
   private SessionSettings settingsAtStart;
   private String isolationName = "";
@@ -218,6 +225,19 @@ final class TransactionBlock {
     return Steps.runAfter(portals.stopRunning(), transaction::rollback).thenRun(() -> close(false));
   }
 
+  /** Reserves what the last steps have left of settings and savepoints, or throws 53200. */
+  void reserveMemory() {
+    memory.resize(session.getSessionSettings(), getSavepointBytes());
+  }
+
+  void releaseMemory() {
+    memory.close();
+  }
+
+  private long getSavepointBytes() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().totalBytes();
+  }
+
   private CompletableFuture<?> createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
@@ -225,6 +245,12 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction cannot have more than " + MAX_SAVEPOINT_COUNT + " unreleased savepoints");
     }
+    long totalBytes =
+        getSavepointBytes()
+            + SettingsMemory.estimateSavepointBytes(
+                session.getSessionSettings(),
+                savepoints.isEmpty() ? settingsAtStart : savepoints.getLast().settings());
+    memory.resize(session.getSessionSettings(), totalBytes);
     return portals
         .drainRunning()
         .thenCompose(
@@ -237,7 +263,8 @@ final class TransactionBlock {
                   position,
                   session.getSessionSettings(),
                   session.isReadOnly(),
-                  portals.getMark()));
+                  portals.getMark(),
+                  totalBytes));
           return output.complete("SAVEPOINT");
         });
   }

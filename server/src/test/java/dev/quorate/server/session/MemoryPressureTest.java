@@ -9,7 +9,9 @@ import dev.quorate.transaction.memory.MemoryReservation;
 import dev.quorate.transaction.memory.MemoryUse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,22 @@ class MemoryPressureTest {
   void sessionLocksAreCounted() throws IOException {
     client.query("SELECT count(pg_advisory_lock(g)) FROM generate_series(1, 1000) g");
     assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void settingsThatSavepointsKeepAreRefusedPastTheShare() throws IOException {
+    String setValue = "SET app.note = '%d" + "x".repeat(10_000) + "'; SAVEPOINT s";
+    try (MemoryReservation sessions = BUDGET.createReservation(MemoryUse.SESSIONS, null)) {
+      sessions.forceResize(BUDGET.getCapacityBytes() / 4 - 100_000);
+      client.query("BEGIN");
+      List<String> replies = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        replies.add(client.query(setValue.formatted(index)));
+      }
+      assertThat(replies).startsWith("C(SET) C(SAVEPOINT) Z(T)").contains("C(SET) E(53200) Z(E)");
+      assertThat(client.query("ROLLBACK")).isEqualTo("C(ROLLBACK) Z(I)");
+      assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isEqualTo(sessions.getSizeBytes());
+    }
   }
 
   @Test

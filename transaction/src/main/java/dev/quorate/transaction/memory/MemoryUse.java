@@ -6,8 +6,11 @@ public enum MemoryUse {
   STATEMENTS("the values, plan or state of a statement", 100),
   /** Its owner can do without it, by writing to disk or by forwarding its transaction. */
   SPILLABLE("rows that can spill to disk", 25),
-  /** It cannot be shed, so its share keeps it from starving the rest. */
-  SESSIONS("prepared statements, portals and session locks", 25),
+  /**
+   * Prepared statements, portals, settings, savepoints and locks. They cannot be shed, so their
+   * share keeps them from starving the rest.
+   */
+  SESSIONS("the state of a session", 25),
   /** It is direct memory, and the launcher leaves room for its share outside the heap. */
   NETWORK("the buffered messages of a connection", 25);
 

@@ -125,14 +125,15 @@ class MemoryPressureTest {
 
   @Test
   void valuesThatScansRetainAreCountedAndBounded() throws IOException {
-    client.query("INSERT INTO t SELECT generate_series(1, 50000)");
     client.query("BEGIN; INSERT INTO t VALUES (0)");
     String query =
-        "SELECT sum((SELECT count(*) FROM t WHERE id BETWEEN g AND g + 2 AND note >= o.v)) FROM (SELECT g, repeat('x', 100000) || g AS v FROM generate_series(1, %d) g OFFSET 0) o";
-    assertThat(client.query(query.formatted(50))).isEqualTo("T D(0) C(SELECT 1) Z(T)");
-    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isGreaterThan(50 * 100_000);
-    assertThat(client.query(query.formatted(300))).isEqualTo("T D(0) C(SELECT 1) Z(T)");
-    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isLessThan(20 << 20);
+        "SELECT (SELECT count(*) FROM t WHERE id BETWEEN g AND g + 2 AND note >= o.v) FROM (SELECT g, repeat('x', 100000) || g AS v FROM generate_series(1, 1) g OFFSET 0) o";
+    long maxBytes = 0;
+    for (int count = 0; count < 200; count++) {
+      assertThat(client.query(query)).isEqualTo("T D(0) C(SELECT 1) Z(T)");
+      maxBytes = Math.max(maxBytes, BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS));
+    }
+    assertThat(maxBytes).isBetween(7L << 20, 9L << 20);
   }
 
   @Test

@@ -50,9 +50,6 @@ public final class SqlEngine {
 
   private static final int[] NO_TYPES = {};
 
-  /** A smaller cached plan is not charged to the transactions whose reads refer to it. */
-  private static final long MIN_CHARGED_PLAN_BYTES = 1 << 20;
-
   private final EngineEnvironment environment;
   private final CatalogStore catalogStore;
   private final StatementClassifier classifier;
@@ -228,8 +225,6 @@ public final class SqlEngine {
     SessionSettings settingsBefore = session.getSessionSettings();
     CommandResult result = null;
     try {
-      context.setPlanBytes(
-          compiled.sizeBytes() < MIN_CHARGED_PLAN_BYTES ? 0 : compiled.sizeBytes());
       result = choosePlan(statement, compiled, context).execute(context, sink);
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {

@@ -1,6 +1,7 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public interface QueryContext extends EvaluationContext {
 
   Workspace getWorkspace();
 
-  /** Returns the bytes that keeping them past the statement adds: their size, and then 0. */
-  long retainPlanAndParameters();
+  /**
+   * Returns the bytes that keeping {@code condition} and the parameters past the statement adds to
+   * what earlier calls have kept.
+   */
+  long retainCondition(Scalar condition);
 }

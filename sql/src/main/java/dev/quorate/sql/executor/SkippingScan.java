@@ -51,7 +51,7 @@ public final class SkippingScan implements RowPredicate {
   /** Returns a scan that the transaction of {@code context} will validate. */
   static SkippingScan start(Plan plan, LockMode mode, QueryContext context) {
     SkippingScan scan =
-        new SkippingScan(plan, context.getParameters(), context.retainPlanAndParameters());
+        new SkippingScan(plan, context.getParameters(), context.retainCondition(plan.filter()));
     TableReader reader = plan.reader();
     context
         .getTransaction()

@@ -89,7 +89,7 @@ public record TableScan(
       boolean isScanned = slot >= reader.firstSlot() && slot <= reader.getValueSlot();
       outerValues[slot] = isScanned ? null : frame[slot];
     }
-    long retainedBytes = context.retainPlanAndParameters() + Values.estimateRowBytes(outerValues);
+    long retainedBytes = context.retainCondition(condition) + Values.estimateRowBytes(outerValues);
     return new ScanPredicate(
         reader, condition, outerValues, context.getParameters(), retainedBytes);
   }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Traversal and rewriting of expressions. */
 public final class Scalars {
+  private static final int NODE_BYTES = 48;
+
   private Scalars() {}
 
   public static BitSet getSlots(Scalar scalar) {
@@ -97,6 +99,18 @@ public final class Scalars {
     return scalar instanceof Slot || scalar instanceof Constant || scalar instanceof Parameter
         ? rowBytes
         : Values.reserveRow(rowBytes, value);
+  }
+
+  /** Returns the approximate heap size of {@code scalar} and its constants. */
+  public static long estimateBytes(Scalar scalar) {
+    long bytes = NODE_BYTES;
+    if (scalar instanceof Constant constant) {
+      bytes += Values.estimateBytesBySampling(constant.value());
+    }
+    for (Scalar child : scalar.getChildren()) {
+      bytes += estimateBytes(child);
+    }
+    return bytes;
   }
 
   public static List<DataType> getTypes(List<? extends Scalar> scalars) {

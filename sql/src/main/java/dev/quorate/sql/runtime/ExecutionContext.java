@@ -7,6 +7,8 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.Workspace;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.sql.settings.RoleReference;
@@ -57,10 +59,8 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable List<Notice> notices;
 
-  /** The size of the plan, if that is large. */
-  private long planBytes;
-
-  private boolean isRetained;
+  /** Null until a scan has retained the parameters. */
+  private @Nullable List<Scalar> retainedConditions;
 
   public ExecutionContext(
       EngineEnvironment environment,
@@ -176,18 +176,24 @@ public final class ExecutionContext implements QueryContext {
     return parameters;
   }
 
-  public void setPlanBytes(long planBytes) {
-    this.planBytes = planBytes;
-  }
-
   @Override
-  public long retainPlanAndParameters() {
+  @SuppressWarnings("ReferenceEquality") // Only the same instance takes no more memory.
+  public long retainCondition(Scalar condition) {
     if (parent != null) {
-      return parent.retainPlanAndParameters();
+      return parent.retainCondition(condition);
     }
-    long addedBytes = isRetained ? 0 : planBytes + Values.estimateRowBytes(parameters);
-    isRetained = true;
-    return addedBytes;
+    long addedBytes = 0;
+    if (retainedConditions == null) {
+      retainedConditions = new ArrayList<>(1);
+      addedBytes = Values.estimateRowBytes(parameters);
+    }
+    for (Scalar retained : retainedConditions) {
+      if (retained == condition) {
+        return addedBytes;
+      }
+    }
+    retainedConditions.add(condition);
+    return addedBytes + Scalars.estimateBytes(condition);
   }
 
   @Override

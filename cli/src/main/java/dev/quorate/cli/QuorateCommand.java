@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import dev.quorate.cli.admin.ArchiveCommand;
 import dev.quorate.cli.admin.BackupCommand;
 import dev.quorate.cli.admin.MemberCommand;
 import dev.quorate.cli.admin.RecoverCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       MemberCommand.class,
       VerifyCommand.class,
       BackupCommand.class,
+      ArchiveCommand.class,
       RestoreCommand.class,
       RecoverCommand.class,
     })

@@ -2,6 +2,8 @@ package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.admin.BackupStatus;
+import dev.quorate.server.archive.TableNames;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -11,7 +13,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A superuser's session, which calls the cluster's administration functions. */
@@ -62,6 +66,34 @@ final class AdminConnection implements AutoCloseable {
   /** Returns the status of the node that this session is on. */
   NodeStatus fetchStatus() throws SQLException, IOException {
     return Json.parse((String) callFunction("quorate_status"), NodeStatus.class);
+  }
+
+  /** Returns whether the cluster of that node has the functions for archives and backup ages. */
+  static boolean tracksBackups(NodeStatus status) {
+    return status.clusterVersion() != null && status.clusterVersion() >= 2;
+  }
+
+  BackupStatus fetchBackupStatus() throws SQLException, IOException {
+    return Json.parse((String) callFunction("quorate_backup_status"), BackupStatus.class);
+  }
+
+  TableNames fetchTableNames() throws SQLException {
+    TableNames names = new TableNames(Map.of(), Set.of());
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT relfilenode::int8, relkind = 'i', oid::regclass::text FROM pg_catalog.pg_class"
+                    + " WHERE relkind IN ('r', 'i') AND oid >= 16384")) {
+      while (rows.next()) {
+        int storageId = (int) rows.getLong(1);
+        if (rows.getBoolean(2)) {
+          names.indexStorageIds().add(storageId);
+        } else {
+          names.namesByStorageId().put(storageId, rows.getString(3));
+        }
+      }
+    }
+    return names;
   }
 
   @Override

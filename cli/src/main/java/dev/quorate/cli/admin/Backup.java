@@ -2,24 +2,32 @@ package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
-import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.archive.LogArchive;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
+import dev.quorate.storage.snapshot.SnapshotDelta;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.engine.Database;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A backup directory: a checkpoint of the rows in {@code rows/}, and {@code manifest.json}. */
 record Backup(Path directory, Manifest manifest) {
@@ -29,37 +37,90 @@ record Backup(Path directory, Manifest manifest) {
   private static final String MANIFEST_FILE = "manifest.json";
   private static final String ROWS_DIRECTORY = "rows";
 
-  /** Describes a backup; {@code fileChecksums} holds the CRC32C of each file by name. */
+  /**
+   * Describes a backup.
+   *
+   * @param nodeId the source, whose files a later backup can share; earlier releases wrote none
+   * @param fileChecksums the CRC32C of each file by name
+   */
   record Manifest(
       int formatVersion,
       String clusterId,
+      @Nullable Integer nodeId,
       String startedAt,
       long lsn,
       long term,
       Map<String, Integer> fileChecksums) {}
 
-  /** Extracts {@code archive}, reads every file back, and only then writes the manifest. */
-  static Backup create(Path directory, NodeStatus source, Instant startedAt, InputStream archive)
+  /**
+   * Extracts {@code archive}, reads every file back, and only then writes the manifest. With a
+   * {@code base}, the archive starts with the listing of the files that it shares with that.
+   */
+  static Backup create(
+      Path directory,
+      NodeStatus source,
+      Instant startedAt,
+      InputStream archive,
+      @Nullable Backup base)
       throws IOException {
     Path rows = directory.resolve(ROWS_DIRECTORY);
-    Map<String, Integer> checksums =
+    Map<String, Integer> checksums = new TreeMap<>();
+    if (base != null) {
+      checksums.putAll(
+          base.linkFiles(SnapshotDelta.readListing(new DataInputStream(archive)).keySet(), rows));
+    }
+    long reusedBytes = DurableFiles.sumFileSizes(rows);
+    checksums.putAll(
         SnapshotArchive.extractArchive(
-            archive, rows, new ProgressPrinter().createListener("copied"));
+            archive, rows, new ProgressPrinter().createListener("copied")));
+    if (base != null) {
+      System.out.printf(
+          "Reused %,d bytes of %s, and copied %,d%n",
+          reusedBytes, base.directory, DurableFiles.sumFileSizes(rows) - reusedBytes);
+    }
     AppliedState state = Database.readCheckpointState(rows);
     Manifest manifest =
         new Manifest(
             Objects.requireNonNullElse(source.clusterVersion(), 1),
             String.valueOf(source.clusterId()),
+            source.nodeId(),
             startedAt.toString(),
             state.appliedLsn(),
             state.appliedTerm(),
-            new TreeMap<>(checksums));
+            checksums);
     Backup backup = new Backup(directory, manifest);
     backup.verifyContents();
-    Path temporaryFile = directory.resolve(MANIFEST_FILE + ".tmp");
-    DurableFiles.syncPath(Files.writeString(temporaryFile, Json.format(manifest) + "\n"));
-    DurableFiles.renameDurably(temporaryFile, directory.resolve(MANIFEST_FILE));
+    DurableFiles.replaceText(directory.resolve(MANIFEST_FILE), Json.format(manifest) + "\n");
     return backup;
+  }
+
+  /** Returns the listing of this backup's table files that {@link SnapshotDelta} defines. */
+  byte[] encodeListing() throws IOException {
+    ByteArrayOutputStream listing = new ByteArrayOutputStream();
+    SnapshotDelta.writeListing(directory.resolve(ROWS_DIRECTORY), new DataOutputStream(listing));
+    return listing.toByteArray();
+  }
+
+  /** Hard links keep each backup complete, so that any of them can be deleted or copied alone. */
+  private Map<String, Integer> linkFiles(Set<String> names, Path target) throws IOException {
+    DurableFiles.createDirectory(target);
+    Map<String, Integer> checksums = new TreeMap<>(manifest.fileChecksums());
+    checksums.keySet().retainAll(names);
+    for (String name : names) {
+      if (!checksums.containsKey(name)) {
+        throw new CorruptDataException(
+            "the backup is damaged: the manifest of " + directory + " lacks " + name);
+      }
+      Path fileName = Path.of(name).getFileName();
+      try {
+        Files.createLink(
+            target.resolve(fileName), directory.resolve(ROWS_DIRECTORY).resolve(fileName));
+      } catch (FileSystemException e) {
+        throw new IOException(
+            "--base needs both backups on one file system with hard links: " + e.getMessage(), e);
+      }
+    }
+    return checksums;
   }
 
   static Backup open(Path directory) throws IOException {
@@ -91,10 +152,25 @@ record Backup(Path directory, Manifest manifest) {
   /** Checks every file against the manifest. */
   void verifyContents() throws IOException {
     readFiles("verified", (_, contents, _) -> contents.transferTo(OutputStream.nullOutputStream()));
-    AppliedState state = Database.readCheckpointState(directory.resolve(ROWS_DIRECTORY));
+    AppliedState state = readState();
     if (state.appliedLsn() != manifest.lsn() || state.appliedTerm() != manifest.term()) {
       throw new CorruptDataException("the rows in " + directory + " do not match the manifest");
     }
+  }
+
+  AppliedState readState() throws IOException {
+    try {
+      return Database.readCheckpointState(directory.resolve(ROWS_DIRECTORY));
+    } catch (RowStoreException e) {
+      throw new IOException("the backup " + directory + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  /** Opens the log archive in {@code archiveDirectory}, which must continue this backup. */
+  LogArchive openArchive(Path archiveDirectory) throws IOException {
+    LogArchive archive = LogArchive.open(archiveDirectory, new ProgressPrinter()::printProgress);
+    archive.checkContinues(manifest.clusterId(), readState().replayLsn(), manifest.lsn());
+    return archive;
   }
 
   /** Copies the checkpoint into the new directory {@code target}, checking every file. */
@@ -135,13 +211,5 @@ record Backup(Path directory, Manifest manifest) {
   String describeContents() {
     return "cluster %s at LSN %d, taken %s"
         .formatted(manifest.clusterId(), manifest.lsn(), manifest.startedAt());
-  }
-
-  /** Refuses a target that holds anything, so that no command overwrites data. */
-  static void checkEmpty(Path directory) throws IOException {
-    if (Files.exists(directory) && !DataDirectory.listEntryNames(directory).isEmpty()) {
-      throw new IOException(
-          directory + " is not empty; use a new directory. An interrupted run cannot be resumed");
-    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.server.NodeStatus;
-import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.server.archive.CommitTimes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,8 +12,10 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Copies a follower's rows to the machine that the command runs on. */
@@ -24,24 +26,77 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "A new or empty directory on this machine.")
   Path directory = Path.of("");
 
+  @Option(
+      names = "--base",
+      paramLabel = "BACKUP",
+      description =
+          "An earlier backup on the same file system. Unchanged files are hard-linked, not copied.")
+  @Nullable Path baseDirectory;
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   @Override
   public Integer call() throws SQLException, IOException {
-    Backup.checkEmpty(directory);
-    try (AdminConnection connection = cluster.connect(status -> status.role().equals("follower"))) {
-      NodeStatus status = connection.fetchStatus();
+    OutputDirectory.checkEmpty(directory);
+    Backup base = baseDirectory == null ? null : Backup.open(baseDirectory);
+    byte[] listing = base == null ? null : base.encodeListing();
+    NodeStatus status;
+    Backup backup;
+    Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    try (AdminConnection connection = connectToSource(base);
+        OutputDirectory output = new OutputDirectory(directory)) {
+      status = connection.fetchStatus();
+      if (base != null && !base.manifest().clusterId().equals(status.clusterId())) {
+        throw new IOException(
+            "--base is a backup of cluster %s, not of cluster %s"
+                .formatted(base.manifest().clusterId(), status.clusterId()));
+      }
+      if (base != null && status.clusterVersion() == null) {
+        throw new IOException(
+            "--base needs an upgraded node, and node " + status.nodeId() + " is not");
+      }
       System.out.printf(
           "Backing up node %d (%s) to %s%n", status.nodeId(), status.role(), directory);
-      DurableFiles.createDirectory(directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-      Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-      InputStream archive =
-          new ArchiveInput(connection, connection.callFunction("quorate_start_backup"));
-      Backup backup = Backup.create(directory, status, startedAt, archive);
-      System.out.println("The backup is complete and verified: " + backup.describeContents());
+      Object backupId =
+          listing == null
+              ? connection.callFunction("quorate_start_backup")
+              : connection.callFunction("quorate_start_backup", (Object) listing);
+      backup =
+          Backup.create(directory, status, startedAt, new ArchiveInput(connection, backupId), base);
+      output.markComplete();
+    }
+    System.out.println("The backup is complete and verified: " + backup.describeContents());
+    if (AdminConnection.tracksBackups(status)) {
+      recordBackup(backup, startedAt);
     }
     return 0;
+  }
+
+  /** Replicas compact independently, so only the source of {@code base} shares files with it. */
+  private AdminConnection connectToSource(@Nullable Backup base) throws SQLException, IOException {
+    if (base != null && base.manifest().nodeId() instanceof Integer nodeId) {
+      try (AdminConnection probe = cluster.connect(status -> status.nodeId() == nodeId)) {
+        if (probe.fetchStatus().nodeId() == nodeId) {
+          return cluster.connect(status -> status.nodeId() == nodeId);
+        }
+      }
+      System.out.println(
+          "Node " + nodeId + ", the source of --base, is unavailable, so all files are copied");
+    }
+    return cluster.connect(status -> status.role().equals("follower"));
+  }
+
+  /** It takes a new session, since the verification can outlast the source. */
+  private void recordBackup(Backup backup, Instant startedAt) throws IOException {
+    try (AdminConnection connection = cluster.connect()) {
+      connection.callFunction(
+          "quorate_record_backup", backup.readState().replayLsn(), CommitTimes.toMicros(startedAt));
+    } catch (SQLException e) {
+      System.err.println(
+          "The backup is usable, but quorate_backup_age_seconds does not count it: "
+              + e.getMessage());
+    }
   }
 
   /** The archive, as the chunks that successive statements return. */

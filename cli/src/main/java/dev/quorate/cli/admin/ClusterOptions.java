@@ -4,15 +4,14 @@ import dev.quorate.cli.local.ConnectionOptions;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
 /** How a command reaches a running cluster. */
 final class ClusterOptions extends ConnectionOptions {
-  /** The prepare threshold selects binary results, for the chunks of a backup. */
-  private static final Map<String, String> DRIVER_PROPERTIES =
-      Map.of("loginTimeout", "10", "socketTimeout", "120", "prepareThreshold", "-1");
+  private static final Duration DEFAULT_NETWORK_TIMEOUT = Duration.ofMinutes(2);
 
   ClusterOptions() {
     super("quorate-admin");
@@ -44,6 +43,19 @@ final class ClusterOptions extends ConnectionOptions {
   }
 
   private AdminConnection connectToHost(String host) throws SQLException {
-    return new AdminConnection(connect("postgresql", host, DRIVER_PROPERTIES));
+    return connectToHost(host, DEFAULT_NETWORK_TIMEOUT);
+  }
+
+  AdminConnection connectToHost(String host, Duration networkTimeout) throws SQLException {
+    // The prepare threshold selects binary results, for the chunks of a backup or of the log.
+    Map<String, String> driverProperties =
+        Map.of(
+            "loginTimeout",
+            "10",
+            "socketTimeout",
+            Long.toString(networkTimeout.toSeconds()),
+            "prepareThreshold",
+            "-1");
+    return new AdminConnection(connect("postgresql", host, driverProperties));
   }
 }

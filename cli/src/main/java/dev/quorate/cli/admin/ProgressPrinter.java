@@ -5,13 +5,10 @@ import java.time.Duration;
 
 /** Prints a long operation's progress to stderr, one line per interval. It is thread-safe. */
 public final class ProgressPrinter {
-  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private long nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
+  private final IntervalTimer timer = new IntervalTimer(Duration.ofSeconds(1));
 
   public synchronized void printProgress(String line) {
-    if (System.nanoTime() - nextLineNanos >= 0) {
-      nextLineNanos = System.nanoTime() + INTERVAL_NANOS;
+    if (timer.restartIfElapsed()) {
       System.err.println(line);
     }
   }

@@ -3,12 +3,19 @@ package dev.quorate.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.Json;
+import dev.quorate.server.archive.ArchiveReader;
+import dev.quorate.server.archive.CommitTimes;
+import dev.quorate.server.archive.LogArchive;
+import dev.quorate.server.archive.RecoveryTarget;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.OfflineDisk;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -16,14 +23,15 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Makes the data directories of a new cluster from a backup. */
+/** Makes the data directories of a new cluster from a backup, and optionally a log archive. */
 @Command(
     name = "restore",
-    description = "Makes a new cluster from a backup.",
+    description = "Makes a new cluster from a backup, or from a backup and the log archive.",
     footer = {
       "%nWithout --node-id, it creates DIR/node1, DIR/node2, ... for quorate dev --data-dir DIR."
           + " With it, DIR is one node's data directory: run the command on each machine, and pass"
@@ -63,56 +71,165 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The ID that the first run printed.")
   @Nullable String clusterIdText;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description = "Then apply this log archive, up to the target or else to its end.")
+  @Nullable Path archiveDirectory;
+
+  @ArgGroup @Nullable TargetOptions targetOptions;
+
+  /** At most one of these is set. */
+  static final class TargetOptions {
+    @Option(
+        names = "--before-transaction",
+        paramLabel = "ID",
+        description = "Stop just before this transaction's commit.")
+    @Nullable Long transactionId;
+
+    @Option(
+        names = "--to-time",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description = "Keep the commits up to this time, such as 2027-01-08T14:30:00Z.")
+    @Nullable Long micros;
+
+    @Option(names = "--to-lsn", paramLabel = "LSN", description = "Keep the events up to this one.")
+    long lsn;
+
+    RecoveryTarget toTarget() {
+      if (transactionId != null) {
+        return new RecoveryTarget.BeforeTransaction(transactionId);
+      }
+      return micros != null ? new RecoveryTarget.Time(micros) : new RecoveryTarget.Lsn(lsn);
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
+    if (targetOptions != null && archiveDirectory == null) {
+      throw new IllegalArgumentException(
+          "--before-transaction, --to-time and --to-lsn need --archive");
+    }
     Backup backup = Backup.open(backupDirectory);
-    Backup.checkEmpty(dataDirectory);
+    OutputDirectory.checkEmpty(dataDirectory);
     if (nodeId != null && !memberIds.contains(nodeId)) {
       throw new IllegalArgumentException(
           "--node-id " + nodeId + " is not in --members " + memberIds);
     }
-    long clusterId = chooseClusterId(backup);
+    System.out.println("Restoring " + backup.describeContents());
+    backup.verifyContents();
+    LogArchive archive = archiveDirectory == null ? null : backup.openArchive(archiveDirectory);
+    LogPosition end = findEndPosition(backup, archive);
+    long clusterId = chooseClusterId(backup, end);
     Configuration configuration =
         new Configuration(
             clusterId, memberIds.stream().map(id -> new Member(id, "", true)).toList());
-    long term =
-        backup.manifest().term() + TERM_GAP + Math.floorMod(clusterId >> Integer.SIZE, TERM_GAP);
+    long term = end.term() + TERM_GAP + Math.floorMod(clusterId >> Integer.SIZE, TERM_GAP);
     if (term > TransactionIds.MAX_TERM - TERM_GAP) {
       throw new IOException(
-          "the backup's term "
-              + backup.manifest().term()
-              + " leaves no terms for a new cluster; use pg_dump");
+          "the backup's term " + end.term() + " leaves no terms for a new cluster; use pg_dump");
     }
-    System.out.println("Restoring " + backup.describeContents());
-    backup.verifyContents(); // A damaged backup must leave no partial data directory.
-    for (int memberId : nodeId == null ? memberIds : List.of(nodeId)) {
-      Path root = nodeId == null ? dataDirectory.resolve("node" + memberId) : dataDirectory;
-      try (DataDirectory directory = DataDirectory.open(root)) {
-        Path checkpoint = directory.createTemporaryPath("restore");
-        backup.copyRows(checkpoint);
-        OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term);
-        if (backup.manifest().formatVersion() > 1) {
-          OfflineDisk.raiseFormatVersion(directory);
-        }
-      }
-      System.out.println("Restored node " + memberId + " in " + root);
+    try (OutputDirectory output = new OutputDirectory(dataDirectory)) {
+      restoreNodes(backup, archive, end.lsn(), configuration, term);
+      output.markComplete();
     }
     System.out.printf("New cluster ID: %016x%n", clusterId);
     if (nodeId != null && clusterIdText == null && memberIds.size() > 1) {
+      // The archive may grow before the next run, so its end must be named.
+      String target = archive != null && targetOptions == null ? " --to-lsn " + end.lsn() : "";
       System.out.printf(
-          "Restore the other nodes with --cluster-id %016x, then start them all.%n", clusterId);
+          "Restore the other nodes with --cluster-id %016x%s, then start them all.%n",
+          clusterId, target);
     }
     return 0;
   }
 
+  private LogPosition findEndPosition(Backup backup, @Nullable LogArchive archive)
+      throws IOException {
+    if (archive == null) {
+      return new LogPosition(backup.manifest().term(), backup.manifest().lsn());
+    }
+    RecoveryTarget target =
+        targetOptions == null ? new RecoveryTarget.ArchiveEnd() : targetOptions.toTarget();
+    RecoveryTarget.StopPoint stop = target.findStopPoint(archive, backup.readState());
+    System.out.printf(
+        "Applying the archive up to LSN %d; the last commit is at %s%n",
+        stop.position().lsn(), CommitTimes.formatTime(stop.lastCommitMicros()));
+    return stop.position();
+  }
+
+  /** Prepares the rows once, in the first node's directory. The other nodes get copies. */
+  private void restoreNodes(
+      Backup backup,
+      @Nullable LogArchive archive,
+      long endLsn,
+      Configuration configuration,
+      long term)
+      throws IOException {
+    List<Integer> nodeIds = nodeId == null ? memberIds : List.of(nodeId);
+    boolean hasNewFormats = backup.manifest().formatVersion() > 1 || archive != null;
+    try (DataDirectory first = DataDirectory.open(getNodeRoot(nodeIds.getFirst()))) {
+      Path checkpoint = first.createTemporaryPath("restore");
+      backup.copyRows(checkpoint);
+      if (archive != null) {
+        try (ArchiveReader reader =
+            archive.openReader(backup.readState().replayLsn(), endLsn, "applied")) {
+          OfflineDisk.replayLog(first, checkpoint, reader::readBatch);
+        }
+      }
+      for (int memberId : nodeIds.subList(1, nodeIds.size())) {
+        try (DataDirectory directory = DataDirectory.open(getNodeRoot(memberId))) {
+          Path copy = copyCheckpoint(checkpoint, directory.createTemporaryPath("restore"));
+          initializeNode(directory, memberId, copy, configuration, term, hasNewFormats);
+        }
+      }
+      initializeNode(first, nodeIds.getFirst(), checkpoint, configuration, term, hasNewFormats);
+    }
+    for (int memberId : nodeIds) {
+      System.out.println("Restored node " + memberId + " in " + getNodeRoot(memberId));
+    }
+  }
+
+  private Path getNodeRoot(int memberId) {
+    return nodeId == null ? dataDirectory.resolve("node" + memberId) : dataDirectory;
+  }
+
+  private static Path copyCheckpoint(Path checkpoint, Path target) throws IOException {
+    DurableFiles.createDirectory(target);
+    ProgressPrinter progress = new ProgressPrinter();
+    for (Path file : DurableFiles.listDirectory(checkpoint)) {
+      DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+      progress.printProgress("copied " + file.getFileName() + " to " + target);
+    }
+    DurableFiles.syncPath(target);
+    return target;
+  }
+
+  private static void initializeNode(
+      DataDirectory directory,
+      int memberId,
+      Path checkpoint,
+      Configuration configuration,
+      long term,
+      boolean hasNewFormats)
+      throws IOException {
+    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term);
+    if (hasNewFormats) {
+      OfflineDisk.raiseFormatVersion(directory);
+    }
+  }
+
   /**
-   * The low half of the ID is a checksum of the backup and the members. Nodes with different rows
-   * at the same LSN could otherwise be given one ID by mistake, and would form a cluster.
+   * The low half of the ID is a checksum of the backup, the end position and the members. Nodes
+   * with different rows at the same LSN could otherwise be given one ID by mistake, and would form
+   * a cluster.
    */
-  private long chooseClusterId(Backup backup) {
+  private long chooseClusterId(Backup backup, LogPosition end) {
     CRC32C checksum = new CRC32C();
     checksum.update(
-        (Json.format(backup.manifest()) + memberIds.stream().sorted().toList()).getBytes(UTF_8));
+        (Json.format(backup.manifest()) + end.lsn() + memberIds.stream().sorted().toList())
+            .getBytes(UTF_8));
     if (clusterIdText == null) {
       return new SecureRandom().nextLong(1, Integer.MAX_VALUE) << Integer.SIZE
           | checksum.getValue();
@@ -124,7 +241,9 @@ public final class RestoreCommand implements Callable<Integer> {
     long clusterId = HexFormat.fromHexDigitsToLong(clusterIdText);
     if ((int) clusterId != (int) checksum.getValue()) {
       throw new IllegalArgumentException(
-          "--cluster-id " + clusterIdText + " belongs to another backup or other --members");
+          "--cluster-id "
+              + clusterIdText
+              + " belongs to another backup or other --members, or to another target");
     }
     return clusterId;
   }

@@ -3,6 +3,7 @@ package dev.quorate.cli.admin;
 import dev.quorate.server.Json;
 import dev.quorate.server.admin.Verification;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
+import dev.quorate.server.archive.LogArchive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description =
-        "Compares a checksum of every replica's rows at one LSN and every index with its table, or checks a backup.")
+        "Compares a checksum of every replica's rows at one LSN and every index with its table, or checks a backup or an archive.")
 public final class VerifyCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -28,12 +29,17 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--backup", paramLabel = "DIR", description = "Check this backup instead.")
   @Nullable Path backupDirectory;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description =
+          "Check this log archive instead; with --backup, also that it continues the backup.")
+  @Nullable Path archiveDirectory;
+
   @Override
   public Integer call() throws SQLException, IOException, InterruptedException {
-    if (backupDirectory != null) {
-      Backup backup = Backup.open(backupDirectory);
-      backup.verifyContents();
-      System.out.println("The backup is intact: " + backup.describeContents());
+    if (backupDirectory != null || archiveDirectory != null) {
+      verifyFiles();
       return 0;
     }
     Verification verification = compareReplicas();
@@ -50,6 +56,22 @@ public final class VerifyCommand implements Callable<Integer> {
             + ".");
     boolean tablesAgree = verifyTables();
     return verification.hasPassed() && tablesAgree ? 0 : 1;
+  }
+
+  private void verifyFiles() throws IOException {
+    Backup backup = backupDirectory == null ? null : Backup.open(backupDirectory);
+    if (backup != null) {
+      backup.verifyContents();
+      System.out.println("The backup is intact: " + backup.describeContents());
+    }
+    if (archiveDirectory != null) {
+      LogArchive archive =
+          backup == null
+              ? LogArchive.open(archiveDirectory, new ProgressPrinter()::printProgress)
+              : backup.openArchive(archiveDirectory);
+      archive.verifyContents();
+      System.out.println("The archive is intact: " + archive.describeContents());
+    }
   }
 
   /** One node suffices, since the replicas have been compared. */

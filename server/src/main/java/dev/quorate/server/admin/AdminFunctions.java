@@ -40,10 +40,10 @@ final class AdminFunctions implements Extension {
   private final LocalReplica replica;
   private final AdminRouter router;
   private final Verifier verifier;
-  private final BackupStreams backups;
+  private final BackupFunctions backups;
 
   AdminFunctions(
-      LocalReplica replica, AdminRouter router, Verifier verifier, BackupStreams backups) {
+      LocalReplica replica, AdminRouter router, Verifier verifier, BackupFunctions backups) {
     this.replica = replica;
     this.router = router;
     this.verifier = verifier;
@@ -85,11 +85,7 @@ final class AdminFunctions implements Extension {
         "quorate_pending_migrations() int8",
         (context, _) -> (long) Migration.countPendingObjects(context.getCatalog()));
     defineWithContext(builder, "quorate_verify_table(oid) text", AdminFunctions::verifyTable);
-    define(builder, "quorate_start_backup() text", _ -> backups.startBackup());
-    define(
-        builder,
-        "quorate_read_backup(text) bytea",
-        arguments -> backups.readChunk((String) arguments[0]));
+    backups.defineFunctions(builder);
   }
 
   @Override
@@ -158,14 +154,14 @@ final class AdminFunctions implements Extension {
     return rows;
   }
 
-  private static void define(
+  static void define(
       FunctionRegistry.Builder builder,
       String signature,
       Function<Object[], @Nullable Object> body) {
     defineWithContext(builder, signature, (_, arguments) -> body.apply(arguments));
   }
 
-  private static void defineWithContext(
+  static void defineWithContext(
       FunctionRegistry.Builder builder,
       String signature,
       BiFunction<ExecutionContext, Object[], @Nullable Object> body) {

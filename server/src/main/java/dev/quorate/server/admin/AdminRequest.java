@@ -13,6 +13,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(AdminRequest.StartVerification.class),
   @JsonSubTypes.Type(AdminRequest.GetChecksum.class),
   @JsonSubTypes.Type(AdminRequest.RebuildRows.class),
+  @JsonSubTypes.Type(AdminRequest.RecordBackup.class),
+  @JsonSubTypes.Type(AdminRequest.RecordArchive.class),
+  @JsonSubTypes.Type(AdminRequest.ReleaseArchive.class),
   @JsonSubTypes.Type(AdminRequest.ListLocks.class)
 })
 sealed interface AdminRequest {
@@ -31,6 +34,12 @@ sealed interface AdminRequest {
 
   /** Tells a node that a majority has other rows at {@code lsn}. */
   record RebuildRows(long lsn) implements AdminRequest {}
+
+  record RecordBackup(BackupStatus.LastBackup backup) implements AdminRequest {}
+
+  record RecordArchive(BackupStatus.ArchivePosition position) implements AdminRequest {}
+
+  record ReleaseArchive() implements AdminRequest {}
 
   record ListLocks() implements AdminRequest {}
 }

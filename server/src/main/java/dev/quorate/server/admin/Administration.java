@@ -26,6 +26,7 @@ public final class Administration implements AutoCloseable {
   private final RowChecksums checksums;
   private final Verifier verifier;
   private final BackupStreams backups;
+  private final BackupRegistry backupRegistry;
 
   public Administration(
       int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
@@ -36,13 +37,15 @@ public final class Administration implements AutoCloseable {
     checksums = new RowChecksums(nodeId, replica);
     verifier = new Verifier(replica, checksums, router, registry);
     backups = new BackupStreams(directory, replica);
+    backupRegistry = new BackupRegistry(replica, registry);
     replica.getDatabase().setChecksumListener(checksums::startScan);
     router.startAccepting();
   }
 
   /** Returns the SQL functions and views of administration. */
   public Extension createExtension() {
-    return new AdminFunctions(replica, router, verifier, backups);
+    return new AdminFunctions(
+        replica, router, verifier, new BackupFunctions(replica, router, backups, backupRegistry));
   }
 
   /** Hands over before a shutdown, if this node coordinates. */
@@ -67,6 +70,11 @@ public final class Administration implements AutoCloseable {
                 "the checksum of the rows at LSN " + lsn + " differs from the majority's"));
         yield true;
       }
+      case AdminRequest.RecordBackup(var backup) ->
+          backupRegistry.recordBackup(awaitLocalCoordinator(), backup);
+      case AdminRequest.RecordArchive(var position) ->
+          backupRegistry.recordArchive(awaitLocalCoordinator(), position);
+      case AdminRequest.ReleaseArchive() -> backupRegistry.releaseArchive(awaitLocalCoordinator());
       case AdminRequest.ListLocks() -> awaitLocalCoordinator().listLocks().toArray(LockInfo[]::new);
     };
   }
@@ -111,6 +119,7 @@ public final class Administration implements AutoCloseable {
 
   @Override
   public void close() {
+    backupRegistry.close();
     verifier.close();
     checksums.close();
   }

@@ -9,7 +9,11 @@ import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
+import dev.quorate.storage.snapshot.SnapshotDelta;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -45,15 +49,21 @@ final class BackupStreams {
     this.replica = replica;
   }
 
-  /** Takes a checkpoint, and returns the ID under which it is read. */
-  synchronized String startBackup() {
+  /**
+   * Takes a checkpoint, and returns the ID under which it is read. With a {@code clientListing},
+   * the stream lists the files that the client has, and then omits them; see {@link SnapshotDelta}.
+   */
+  synchronized String startBackup(byte @Nullable [] clientListing) {
     if (chunksByBackupId.size() >= MAX_STREAM_COUNT) {
       throw new AdminException(MAX_STREAM_COUNT + " backups are already running on this node");
     }
     String backupId = UUID.randomUUID().toString();
     BlockingQueue<byte[]> chunks = new SynchronousQueue<>();
     chunksByBackupId.put(backupId, chunks);
-    Thread.ofPlatform().name("backup").daemon().start(() -> produceChunks(backupId, chunks));
+    Thread.ofPlatform()
+        .name("backup")
+        .daemon()
+        .start(() -> produceChunks(backupId, clientListing, chunks));
     return backupId;
   }
 
@@ -74,7 +84,8 @@ final class BackupStreams {
     }
   }
 
-  private void produceChunks(String backupId, BlockingQueue<byte[]> chunks) {
+  private void produceChunks(
+      String backupId, byte @Nullable [] clientListing, BlockingQueue<byte[]> chunks) {
     Path checkpoint = directory.createTemporaryPath("backup");
     try {
       try {
@@ -82,6 +93,13 @@ final class BackupStreams {
             "serving a backup at LSN {}",
             replica.getDatabase().createCheckpoint(checkpoint).appliedLsn());
         OutputStream output = new BufferedOutputStream(new ChunkOutput(chunks), CHUNK_BYTES);
+        if (clientListing != null) {
+          SnapshotDelta.removeSharedFiles(
+              checkpoint,
+              SnapshotDelta.readListing(
+                  new DataInputStream(new ByteArrayInputStream(clientListing))),
+              new DataOutputStream(output));
+        }
         SnapshotArchive.writeArchive(checkpoint, output, (_, _) -> {});
       } catch (CorruptDataException e) {
         replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));

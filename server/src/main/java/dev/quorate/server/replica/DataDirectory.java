@@ -123,9 +123,7 @@ public final class DataDirectory implements Closeable {
     Path file = root.resolve(NODE_FILE);
     String owner = Files.exists(file) ? readText(file).strip() : "";
     if (!owner.matches("[0-9]+")) {
-      Path temporaryFile = Files.writeString(root.resolve(NODE_FILE + ".tmp"), nodeId + "\n");
-      DurableFiles.syncPath(temporaryFile);
-      DurableFiles.renameDurably(temporaryFile, file);
+      DurableFiles.replaceText(file, nodeId + "\n");
     } else if (!owner.equals(Integer.toString(nodeId))) {
       throw new IOException(root + " belongs to node " + owner + ", but --node-id is " + nodeId);
     }

@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.IncarnationVector;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Metadata;
@@ -13,11 +14,13 @@ import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Operations on the data directory of a node that is not running. */
 public final class OfflineDisk {
   private static final long ROW_STORE_BYTES = 64 << 20;
+  private static final long REPLAY_ROW_STORE_BYTES = 512 << 20;
 
   private OfflineDisk() {}
 
@@ -58,6 +61,29 @@ public final class OfflineDisk {
     DurableFiles.syncPath(directory.getRoot());
   }
 
+  /** Supplies consecutive committed events in batches; an empty batch is the end. */
+  @FunctionalInterface
+  public interface EventSource {
+    List<LogEvent> readBatch() throws IOException;
+  }
+
+  /**
+   * Applies the events of {@code source}, which start at the replay LSN of {@code checkpoint}, to
+   * that checkpoint. It must be in the temporary directory of {@code directory}.
+   */
+  public static void replayLog(DataDirectory directory, Path checkpoint, EventSource source)
+      throws IOException {
+    Path rows = directory.createTemporaryPath("replay");
+    try (Database database = openDatabase(rows, REPLAY_ROW_STORE_BYTES)) {
+      database.installCheckpoint(checkpoint);
+      for (List<LogEvent> batch; !(batch = source.readBatch()).isEmpty(); ) {
+        database.apply(batch);
+      }
+      database.createCheckpoint(checkpoint);
+    }
+    DurableFiles.deleteRecursively(rows);
+  }
+
   /** Makes the releases that have no cluster version refuse {@code directory}. */
   public static void raiseFormatVersion(DataDirectory directory) throws IOException {
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
@@ -70,9 +96,13 @@ public final class OfflineDisk {
   }
 
   private static Database openDatabase(DataDirectory directory) throws IOException {
+    return openDatabase(directory.getRowsDirectory(), ROW_STORE_BYTES);
+  }
+
+  private static Database openDatabase(Path rows, long memoryBytes) throws IOException {
     return Database.open(
-        directory.getRowsDirectory(),
-        ROW_STORE_BYTES,
+        rows,
+        memoryBytes,
         () -> CompletableFuture.failedFuture(new IllegalStateException("the node is offline")));
   }
 }

@@ -92,6 +92,13 @@ public final class DurableFiles {
     syncPath(getParent(target));
   }
 
+  /** Replaces the contents of {@code file} atomically, through a sibling with the suffix .tmp. */
+  public static void replaceText(Path file, String text) throws IOException {
+    Path temporaryFile = Files.writeString(file.resolveSibling(file.getFileName() + ".tmp"), text);
+    syncPath(temporaryFile);
+    renameDurably(temporaryFile, file);
+  }
+
   /** Returns the entries of {@code directory}, sorted by name. */
   public static List<Path> listDirectory(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {

@@ -16,15 +16,22 @@ import java.util.zip.CRC32C;
  * CHECKSUM  as COMMIT; each replica also takes a checksum of its rows at this LSN
  * change    kind (1), key, value unless the kind is DELETE
  * </pre>
+ *
+ * <p>From cluster version 2, the type of a COMMIT or CHECKSUM may have the TIMED bit. The commit
+ * time (8), in microseconds since the Unix epoch, then follows the checksum.
  */
 public final class Payload {
   static final byte CHANGES = 1;
-  static final byte ROLLBACK = 2;
+  public static final byte ROLLBACK = 2;
   public static final byte COMMIT = 3;
   public static final byte CHECKSUM = 4;
 
   public static final byte[] EMPTY = {};
 
+  /** The commit time of a record that has none. */
+  public static final long NO_TIME = 0;
+
+  private static final int TIMED = 0x40;
   private static final int ACTIVE_HEADER_BYTES = 1 + Integer.BYTES;
   private static final int COMMIT_HEADER_BYTES = ACTIVE_HEADER_BYTES + Long.BYTES;
   private static final Change.Kind[] KINDS = Change.Kind.values();
@@ -40,17 +47,29 @@ public final class Payload {
     return ByteBuffer.allocate(ACTIVE_HEADER_BYTES).put(ROLLBACK).putInt(keptCount).array();
   }
 
-  public static byte[] encodeCommit(byte type, LoggedChanges logged, List<Change> changes) {
-    ByteBuffer buffer = allocate(COMMIT_HEADER_BYTES, changes);
-    return putChanges(
-        buffer.put(type).putInt(logged.getCount()).putLong(logged.getChecksum()), changes);
+  public static byte[] encodeCommit(
+      byte type, LoggedChanges logged, List<Change> changes, long commitMicros) {
+    boolean timed = commitMicros != NO_TIME;
+    ByteBuffer buffer = allocate(COMMIT_HEADER_BYTES + (timed ? Long.BYTES : 0), changes);
+    buffer.put(timed ? (byte) (type | TIMED) : type);
+    buffer.putInt(logged.getCount()).putLong(logged.getChecksum());
+    return putChanges(timed ? buffer.putLong(commitMicros) : buffer, changes);
   }
 
-  static byte getType(ByteBuffer payload) {
-    return payload.get(0);
+  public static byte getType(ByteBuffer payload) {
+    return (byte) (payload.get(0) & ~TIMED);
   }
 
-  static int getCount(ByteBuffer payload) {
+  /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
+  public static long getCommitMicros(ByteBuffer payload) {
+    return isTimed(payload) ? payload.getLong(COMMIT_HEADER_BYTES) : NO_TIME;
+  }
+
+  private static boolean isTimed(ByteBuffer payload) {
+    return (payload.get(0) & TIMED) != 0;
+  }
+
+  public static int getCount(ByteBuffer payload) {
     return payload.getInt(1);
   }
 
@@ -65,9 +84,10 @@ public final class Payload {
   }
 
   /** Passes each change of a CHANGES, COMMIT or CHECKSUM payload to {@code consumer}. */
-  static void decodeChanges(ByteBuffer payload, Consumer<Change> consumer) {
+  public static void decodeChanges(ByteBuffer payload, Consumer<Change> consumer) {
     ByteBuffer buffer = payload.duplicate();
-    buffer.position(getType(payload) == CHANGES ? ACTIVE_HEADER_BYTES : COMMIT_HEADER_BYTES);
+    int headerBytes = getType(payload) == CHANGES ? ACTIVE_HEADER_BYTES : COMMIT_HEADER_BYTES;
+    buffer.position(headerBytes + (isTimed(payload) ? Long.BYTES : 0));
     while (buffer.hasRemaining()) {
       Change.Kind kind = KINDS[buffer.get()];
       byte[] key = ByteStrings.read(buffer);

@@ -52,6 +52,7 @@ public final class Coordinator implements AutoCloseable {
   private record Drain(CompletableFuture<Void> drained, CompletableFuture<Void> finished) {}
 
   final TermLog log;
+  final CommitClock commitClock;
   final RowTable rows;
   final History history;
   final Sequences sequences;
@@ -73,8 +74,14 @@ public final class Coordinator implements AutoCloseable {
   private CompletableFuture<Void> pruneRetry = CompletableFuture.completedFuture(null);
   private long lastRetentionMarkNanos = System.nanoTime();
 
-  Coordinator(TermLog log, RowStore store, AppliedSnapshot applied, MemoryLimits limits) {
+  Coordinator(
+      TermLog log,
+      CommitClock commitClock,
+      RowStore store,
+      AppliedSnapshot applied,
+      MemoryLimits limits) {
     this.log = log;
+    this.commitClock = commitClock;
     this.store = store;
     this.limits = limits;
     term = log.getTerm();
@@ -184,6 +191,11 @@ public final class Coordinator implements AutoCloseable {
   /** Logs an event at which every replica takes a checksum of its rows. */
   public CompletableFuture<?> requestChecksum() {
     return commitInternal(Payload.CHECKSUM, List.of()).durability;
+  }
+
+  /** Commits {@code change} to a reserved key that no transaction reads or locks. */
+  public CompletableFuture<?> commitReservedChange(Change change) {
+    return commitInternal(Payload.COMMIT, List.of(change)).durability;
   }
 
   /** Returns up to 100,000 held and awaited locks. */
@@ -316,7 +328,8 @@ public final class Coordinator implements AutoCloseable {
   /** Commits changes that no transaction reads or locks. */
   Commit commitInternal(byte payloadType, List<Change> changes) {
     Commit commit = new Commit(reserveTransactionIds(1));
-    byte[] payload = Payload.encodeCommit(payloadType, new LoggedChanges(), changes);
+    byte[] payload =
+        Payload.encodeCommit(payloadType, new LoggedChanges(), changes, commitClock.readMicros());
     synchronized (commitMutex) {
       append(commit, false, payload, 0);
     }

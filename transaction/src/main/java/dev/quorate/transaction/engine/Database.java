@@ -63,6 +63,7 @@ public final class Database implements AutoCloseable {
   private final ApplyWaiters readWaiters;
   private final ApplyWaiters localWaiters;
 
+  private final CommitClock commitClock = new CommitClock();
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
@@ -161,12 +162,24 @@ public final class Database implements AutoCloseable {
           "cannot start term " + log.getTerm() + " at " + snapshot.state());
     }
     closeCoordinator();
-    coordinator = new Coordinator(log, store, snapshot, limits);
+    coordinator = new Coordinator(log, commitClock, store, snapshot, limits);
     return coordinator;
   }
 
   public AppliedState getAppliedState() {
     return snapshot.state();
+  }
+
+  /** Returns the applied value of one of the {@link ReservedKeys}. It may read the disk. */
+  public byte @Nullable [] readReservedKey(byte[] key) {
+    try (RowSnapshot rows = acquireSnapshot().rows()) {
+      return rows.get(key);
+    }
+  }
+
+  /** Gives a time to each later commit record of this node. It needs cluster version 2. */
+  public void enableCommitTimes() {
+    commitClock.enable();
   }
 
   /** Returns the state from which a restart after a power loss would replay. */
@@ -205,6 +218,9 @@ public final class Database implements AutoCloseable {
     try (RowStore rows = RowStore.open(checkpoint, 0)) {
       RowBatch batch = new RowBatch();
       batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+      // These name positions in the original log.
+      batch.delete(ReservedKeys.LAST_BACKUP);
+      batch.delete(ReservedKeys.LOG_ARCHIVE);
       rows.write(batch);
       rows.flush();
     }

@@ -515,7 +515,7 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
           commit,
           writes.size() == 0 ? null : statements.getSnapshot(),
           schema.isChanged(),
-          writes.encodeCommitRecord(),
+          writes.encodeCommitRecord(coordinator.commitClock.readMicros()),
           memory.getUsedBytes());
     } catch (TransactionException e) {
       return rollback().thenCompose(done -> CompletableFuture.failedFuture(e));

@@ -178,9 +178,9 @@ public final class WriteSet {
     log.append(commit.transactionId, EventStatus.ACTIVE, payload);
   }
 
-  public byte[] encodeCommitRecord() {
+  public byte[] encodeCommitRecord(long commitMicros) {
     return Payload.encodeCommit(
-        Payload.COMMIT, logged, changes.subList(logged.getCount(), changes.size()));
+        Payload.COMMIT, logged, changes.subList(logged.getCount(), changes.size()), commitMicros);
   }
 
   private @Nullable Version findBefore(RowEntry entry, int endIndex) {

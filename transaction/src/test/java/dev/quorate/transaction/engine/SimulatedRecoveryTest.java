@@ -93,7 +93,9 @@ class SimulatedRecoveryTest {
 
     @Override
     public byte[] encodeCommit() {
-      return Payload.encodeCommit(Payload.COMMIT, logged, List.of(drawChange()));
+      // Half of the records have a commit time.
+      return Payload.encodeCommit(
+          Payload.COMMIT, logged, List.of(drawChange()), logged.getCount() % 2);
     }
 
     private Change drawChange() {

@@ -1,0 +1,132 @@
+package dev.quorate.server.archive;
+
+import dev.quorate.replication.LogEvent;
+import dev.quorate.server.archive.CommitSummary.TableChanges;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.apply.Payload;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Summarizes an archive's commits, so that an operator can find a mistaken one. */
+public final class CommitScanner {
+  private static final byte DATA_MARKER = KeySpace.DATA.getPrefix(0)[0];
+  private static final TableChanges WRITE = new TableChanges(1, 0, false);
+  private static final TableChanges DELETION = new TableChanges(0, 1, false);
+  private static final TableChanges DISCARD = new TableChanges(0, 0, true);
+
+  /** The changes of one event. A rollback to a savepoint drops whole events. */
+  private static final class EventChanges {
+    final Map<Integer, TableChanges> changesByStorageId = new HashMap<>();
+    int changeCount;
+    boolean changesSchema;
+
+    EventChanges(ByteBuffer payload) {
+      Payload.decodeChanges(payload, this::addChange);
+    }
+
+    private void addChange(Change change) {
+      changeCount++;
+      changesSchema |= Arrays.equals(change.key(), ReservedKeys.SCHEMA_VERSION);
+      if (change.key()[0] == DATA_MARKER) {
+        TableChanges added =
+            switch (change.kind()) {
+              case PUT -> WRITE;
+              case DELETE -> DELETION;
+              case DELETE_RANGE -> DISCARD;
+            };
+        changesByStorageId.merge(KeySpace.getId(change.key()), added, TableChanges::add);
+      }
+    }
+  }
+
+  private final TableNames names;
+  private final Map<Long, List<EventChanges>> eventsByTransactionId = new HashMap<>();
+
+  private CommitScanner(TableNames names) {
+    this.names = names;
+  }
+
+  /**
+   * Passes the commits that changed rows or the schema between two times to {@code consumer}, in
+   * log order. Those with no time, from before the archiver started, are passed if they are read.
+   */
+  public static void scanCommits(
+      LogArchive archive, long sinceMicros, long untilMicros, Consumer<CommitSummary> consumer)
+      throws IOException {
+    CommitScanner scanner = new CommitScanner(TableNames.read(archive.getDirectory()));
+    long fromLsn = archive.findLsnBefore(sinceMicros);
+    try (ArchiveReader reader = archive.openReader(fromLsn, archive.getLastLsn(), "scanned")) {
+      while (reader.hasNext()) {
+        LogEvent event = reader.readEvent();
+        long micros = CommitTimes.getCommitMicros(event);
+        if (micros > untilMicros) {
+          return;
+        }
+        scanner.addEvent(
+            event, micros == Payload.NO_TIME || micros >= sinceMicros ? consumer : _ -> {});
+      }
+    }
+  }
+
+  private void addEvent(LogEvent event, Consumer<CommitSummary> consumer) {
+    switch (event.getStatus()) {
+      case ACTIVE -> {
+        List<EventChanges> events =
+            eventsByTransactionId.computeIfAbsent(event.getTransactionId(), _ -> new ArrayList<>());
+        ByteBuffer payload = event.getPayload();
+        if (Payload.getType(payload) != Payload.ROLLBACK) {
+          events.add(new EventChanges(payload));
+        } else {
+          for (int count = sumChangeCounts(events); count > Payload.getCount(payload); ) {
+            count -= events.removeLast().changeCount;
+          }
+        }
+      }
+      case COMMITTED -> {
+        List<EventChanges> events = eventsByTransactionId.remove(event.getTransactionId());
+        CommitSummary summary = summarizeCommit(event, events == null ? new ArrayList<>() : events);
+        if (summary.changesSchema() || summary.partial() || !summary.changesByTable().isEmpty()) {
+          consumer.accept(summary);
+        }
+      }
+      case ABORTED -> eventsByTransactionId.remove(event.getTransactionId());
+      case OPENING -> eventsByTransactionId.clear();
+      case CONFIGURATION -> {}
+    }
+  }
+
+  private CommitSummary summarizeCommit(LogEvent commit, List<EventChanges> events) {
+    boolean partial = sumChangeCounts(events) != Payload.getCount(commit.getPayload());
+    events.add(new EventChanges(commit.getPayload()));
+    Map<String, TableChanges> changesByTable = new TreeMap<>();
+    boolean changesSchema = false;
+    for (EventChanges event : events) {
+      changesSchema |= event.changesSchema;
+      event.changesByStorageId.forEach((storageId, changes) -> {
+        if (!names.isSecondaryIndex(storageId)) {
+          changesByTable.merge(names.getName(storageId), changes, TableChanges::add);
+        }
+      });
+    }
+    return new CommitSummary(
+        commit.getTransactionId(),
+        commit.getLsn(),
+        CommitTimes.getCommitMicros(commit),
+        changesByTable,
+        changesSchema,
+        partial);
+  }
+
+  private static int sumChangeCounts(List<EventChanges> events) {
+    return events.stream().mapToInt(event -> event.changeCount).sum();
+  }
+}

@@ -89,7 +89,14 @@ record Backup(Path directory, Manifest manifest) {
             state.appliedTerm(),
             checksums);
     Backup backup = new Backup(directory, manifest);
-    backup.verifyContents();
+    try {
+      backup.verifyContents();
+    } catch (CorruptDataException e) {
+      throw base == null
+          ? e
+          : new IOException(
+              e.getMessage() + ". The file may come from " + base.directory + "; omit --base", e);
+    }
     DurableFiles.replaceText(directory.resolve(MANIFEST_FILE), Json.format(manifest) + "\n");
     return backup;
   }

@@ -84,6 +84,11 @@ final class PairWriters implements AutoCloseable {
     return Set.copyOf(acknowledgedIds);
   }
 
+  /** Every higher ID belongs to a transaction that begins after this call. */
+  long getLastStartedId() {
+    return nextId.get();
+  }
+
   List<Failure> getFailures() {
     return List.copyOf(failures);
   }

@@ -1,0 +1,268 @@
+package dev.quorate.cluster.admin;
+
+import static dev.quorate.cluster.CommandResult.runQuorate;
+import static dev.quorate.cluster.admin.AdminCommands.runCommand;
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static dev.quorate.cluster.admin.PairWriters.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import dev.quorate.server.NodeStatus;
+import dev.quorate.server.archive.LogArchive;
+import dev.quorate.storage.log.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PointInTimeRecoveryIT {
+  @TempDir Path directory;
+  private Path archive;
+  private Path backup;
+
+  @BeforeEach
+  void choosePaths() {
+    archive = directory.resolve("archive");
+    backup = directory.resolve("backup");
+  }
+
+  @Test
+  void undoesADeleteAfterTwoFailoversUnderTheLedger() throws Exception {
+    Set<Long> earlierPairIds;
+    long firstLaterPairId;
+    int deletedCount;
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).memory("1g").start()) {
+      runCommand(cluster, "bench", "load", "--shipments=10000").assertSuccess();
+      try (BackgroundCommand archiver = startArchiver(cluster);
+          BackgroundCommand ledger =
+              new BackgroundCommand(
+                  cluster,
+                  directory.resolve("ledger.log"),
+                  "bench run --seconds=600 --warmup=0 --clients=6 --rate=50 --batch-rate=0.3"
+                      .split(" "));
+          PairWriters writers = new PairWriters(cluster, List.of(1))) {
+        waitForDispatch(cluster, ledger);
+        runCommand(cluster, "backup", backup.toString()).assertSuccess();
+        for (int failover = 0; failover < 2; failover++) {
+          int coordinatorId = cluster.waitForCoordinator();
+          cluster.kill(coordinatorId);
+          waitForDispatch(cluster, ledger);
+          cluster.start(coordinatorId);
+          cluster.waitUntilCaughtUp();
+          // The archiver's source dies too, so that it continues from another node's log.
+          waitUntilArchived(cluster, archiver);
+          if (failover == 0) {
+            cluster.restart(
+                Integer.parseInt(
+                    archiver.readOutput().replaceAll("(?s).*archiving from node (\\d).*", "$1")));
+            cluster.waitUntilCaughtUp();
+          }
+        }
+        writers.waitForCommits();
+        try (Connection connection = cluster.connect(2);
+            Statement statement = connection.createStatement()) {
+          statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK TABLE ledger_entry");
+          deletedCount = statement.executeUpdate("DELETE FROM ledger_entry");
+          earlierPairIds = writers.getAcknowledgedIds();
+          statement.execute("COMMIT");
+          firstLaterPairId = writers.getLastStartedId() + 1;
+        }
+        writers.waitForCommits();
+        waitForDispatch(cluster, ledger);
+        waitUntilArchived(cluster, archiver);
+        assertThat(archiver.readOutput()).contains("(follower)");
+      }
+    }
+
+    String[] mistake = listTransaction("--largest", "--table=ledger_entry");
+    assertThat(mistake[3]).isEqualTo("ledger_entry: " + deletedCount + " deleted");
+    String target = "--before-transaction=" + mistake[1];
+    runRestore("restored", "--members=1,2,3", target).assertSuccess();
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("restored")).memory("1g").start()) {
+      assertThat(countLedgerEntries(cluster)).isEqualTo(deletedCount);
+      PairWriters.assertStored(cluster, 2, earlierPairIds);
+      assertThat(Long.valueOf(runSql(cluster, 3, "SELECT max(id) FROM pair")))
+          .isLessThan(firstLaterPairId);
+      assertThat(runSql(cluster, 1, "SELECT txid_status(" + mistake[1] + ")")).isEqualTo("aborted");
+      runCommand(cluster, "bench", "check").assertSuccess();
+      runCommand(cluster, "verify").assertSuccess();
+    }
+
+    String[] verification = {"verify", "--backup=" + backup, "--archive=" + archive};
+    assertThat(runQuorate(verification).assertSuccess()).contains("The archive is intact");
+    Path file = DurableFiles.listDirectory(archive.resolve("log")).getFirst();
+    byte[] contents = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(contents, contents.length / 4));
+    assertRestoreFails("the archive is incomplete", target);
+    assertThat(runQuorate(verification).exitCode()).isOne();
+  }
+
+  @Test
+  void keepsTheLogForAStoppedArchiverAndRestoresToATimeOrAnLsn() throws Exception {
+    String time;
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original"))
+            .nodeCount(1)
+            .serverArguments(_ -> List.of("--log-retention=0"))
+            .start()) {
+      assertThat(readAge(cluster, "backup")).isNaN();
+      assertThat(readAge(cluster, "archive")).isNaN();
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
+      Path base = directory.resolve("base");
+      runCommand(cluster, "backup", base.toString()).assertSuccess();
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        waitUntilArchived(cluster, archiver);
+        assertThat(runCommand(cluster, "archive", "run", archive.toString()).output())
+            .contains("another process");
+      }
+      assertThat(runCommand(cluster, "archive", "run", archive + "2").output())
+          .contains("archived to another directory");
+
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      padLog(cluster);
+      assertThat(runCommand(cluster, "backup", backup.toString(), "--base=" + base).assertSuccess())
+          .containsPattern("Reused [1-9]");
+      DurableFiles.deleteRecursively(base);
+      runSql(cluster, 1, "INSERT INTO item VALUES (3)");
+      time = runSql(cluster, 1, "SELECT clock_timestamp()");
+      runSql(cluster, 1, "TRUNCATE item");
+      // The backups have flushed the rows, so only the archive's position keeps this log.
+      cluster.stop(1);
+      cluster.start(1);
+      cluster.waitUntilCaughtUp();
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        waitUntilArchived(cluster, archiver);
+      }
+      assertThat(readAge(cluster, "backup")).isBetween(0.0, 600.0);
+      assertThat(readAge(cluster, "archive")).isBetween(0.0, 600.0);
+
+      long archivedLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
+      runCommand(cluster, "archive", "release").assertSuccess();
+      padLog(cluster);
+      runCommand(cluster, "backup", directory.resolve("flush").toString()).assertSuccess();
+      waitUntil(() -> cluster.getStatus(1).map(NodeStatus::firstLsn).orElse(0L) > archivedLsn);
+      assertThat(readAge(cluster, "archive")).isNaN();
+      assertThat(runCommand(cluster, "archive", "run", archive.toString()).output())
+          .contains("cannot be continued");
+    }
+
+    String[] truncation = listTransaction("--table=item");
+    assertThat(truncation[3]).isEqualTo("schema change; item: all rows discarded");
+    runQuorate("archive", "prune", archive.toString(), "--backup=" + backup).assertSuccess();
+    assertThat(restoreItems("to-time", "--to-time=" + time)).isEqualTo("1,2,3");
+    assertThat(restoreItems("to-lsn", "--to-lsn=" + truncation[2])).isNull();
+    assertRestoreFails("has no commit after", "--to-time=2999-01-01T00:00:00Z");
+  }
+
+  /** A node trims its log in steps, which a few rows would not fill. */
+  private static void padLog(LocalCluster cluster) throws SQLException {
+    runSql(cluster, 1, "CREATE TABLE IF NOT EXISTS padding (label text)");
+    runSql(
+        cluster, 1, "INSERT INTO padding SELECT repeat('x', 10000) FROM generate_series(1, 400)");
+  }
+
+  private BackgroundCommand startArchiver(LocalCluster cluster) throws IOException {
+    BackgroundCommand archiver =
+        new BackgroundCommand(
+            cluster, directory.resolve("archiver.log"), "archive", "run", archive.toString());
+    try {
+      archiver.waitUntil(() -> archiver.readOutput().contains("archiving from node"));
+      return archiver;
+    } catch (AssertionError e) {
+      archiver.close();
+      throw e;
+    }
+  }
+
+  private void waitUntilArchived(LocalCluster cluster, BackgroundCommand archiver)
+      throws Exception {
+    long commitLsn = cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().commitLsn();
+    archiver.waitUntil(() -> {
+      try {
+        return LogArchive.open(archive, _ -> {}).getLastLsn() >= commitLsn;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("no events yet");
+        return false;
+      }
+    });
+  }
+
+  private static void waitForDispatch(LocalCluster cluster, BackgroundCommand ledger)
+      throws Exception {
+    cluster.waitForCoordinator();
+    long initialCount = countLedgerEntries(cluster);
+    ledger.waitUntil(() -> countLedgerEntries(cluster) >= initialCount + 10);
+  }
+
+  private static long countLedgerEntries(LocalCluster cluster) {
+    try {
+      int nodeId = cluster.getRunningNodeIds().getFirst();
+      return Long.parseLong(runSql(cluster, nodeId, "SELECT count(*) FROM ledger_entry"));
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Returns the time, ID, LSN and changes of the first transaction that is listed. */
+  private String[] listTransaction(String... options) throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("archive", "list", archive.toString(), "--limit=1"));
+    command.addAll(List.of(options));
+    return runQuorate(command.toArray(String[]::new))
+        .assertSuccess()
+        .lines()
+        .toList()
+        .getLast()
+        .split(" +", 4);
+  }
+
+  private CommandResult runRestore(String name, String members, String target) throws Exception {
+    return runQuorate(
+        "restore",
+        backup.toString(),
+        "--archive=" + archive,
+        "--data-dir=" + directory.resolve(name),
+        members,
+        target);
+  }
+
+  private String restoreItems(String name, String target) throws Exception {
+    runRestore(name, "--members=1", target).assertSuccess();
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve(name)).nodeCount(1).start()) {
+      assertThat(readAge(cluster, "archive")).as("the original's archive").isNaN();
+      return runSql(cluster, 1, "SELECT string_agg(id::text, ',' ORDER BY id) FROM item");
+    }
+  }
+
+  private void assertRestoreFails(String expectedMessage, String target) throws Exception {
+    CommandResult result = runRestore("failed", "--members=1,2,3", target);
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains(expectedMessage);
+    assertThat(directory.resolve("failed")).doesNotExist();
+  }
+
+  private static double readAge(LocalCluster cluster, String subject) throws IOException {
+    URI uri = URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + "/metrics");
+    try (InputStream input = uri.toURL().openStream()) {
+      String metrics = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+      return Double.parseDouble(
+          metrics.replaceAll("(?s).*\nquorate_" + subject + "_age_seconds (\\S+).*", "$1"));
+    }
+  }
+}

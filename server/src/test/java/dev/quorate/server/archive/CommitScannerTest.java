@@ -1,0 +1,73 @@
+package dev.quorate.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CommitScannerTest {
+  private static final int TABLE_ID = 7;
+  private static final int INDEX_ID = 8;
+  private static final Change WRITE = Change.put(KeySpace.DATA.getPrefix(TABLE_ID), new byte[1]);
+  private static final Change DELETION =
+      new Change.Unversioned(Change.Kind.DELETE, KeySpace.DATA.getPrefix(TABLE_ID), null);
+
+  @TempDir Path directory;
+  private final TestLog log = new TestLog();
+
+  @Test
+  void countsOnlyTheCommittedChangesOfRows() throws IOException {
+    log.addChanges(
+        1, DELETION, DELETION, Change.put(KeySpace.DATA.getPrefix(INDEX_ID), new byte[1]));
+    log.addChanges(2, DELETION);
+    log.addChanges(1, DELETION);
+    log.addRollback(1, 3);
+    log.addAbort(2);
+    log.addCommit(1, 100, WRITE);
+    log.addCommit(3, 200, Change.put(ReservedKeys.LOG_ARCHIVE, new byte[1]));
+    log.addCommit(
+        4,
+        300,
+        Change.put(ReservedKeys.SCHEMA_VERSION, new byte[8]),
+        Change.deleteRange(KeySpace.DATA.getPrefix(9), KeySpace.DATA.getPrefix(10)));
+
+    assertThat(describeCommits(0, Long.MAX_VALUE))
+        .containsExactly(
+            "1 item: 2 deleted, 1 written", "4 schema change; relfilenode 9: all rows discarded");
+  }
+
+  @Test
+  void readsOnlyThePeriodAndSaysWhenATransactionBeganEarlier() throws IOException {
+    log.addChanges(9, DELETION);
+    for (int number = 1; number <= 4; number++) {
+      log.addCommit(number, 100L * number, WRITE);
+    }
+    log.addCommit(9, 500, WRITE);
+    log.addCommit(10, 600, WRITE);
+
+    assertThat(describeCommits(400, 500))
+        .containsExactly("4 item: 1 written", "9 item: 1 written; and earlier changes");
+  }
+
+  private List<String> describeCommits(long sinceMicros, long untilMicros) throws IOException {
+    LogArchive archive = log.writeArchive(directory, 1);
+    new TableNames(Map.of(TABLE_ID, "item"), Set.of(TABLE_ID)).mergeInto(directory);
+    new TableNames(Map.of(), Set.of(INDEX_ID)).mergeInto(directory);
+    List<String> lines = new ArrayList<>();
+    CommitScanner.scanCommits(
+        archive,
+        sinceMicros,
+        untilMicros,
+        commit -> lines.add(commit.transactionId() + " " + commit.describeChanges()));
+    return lines;
+  }
+}

@@ -63,3 +63,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No comparison of all replicas has passed for three days.
+
+      # An age is NaN until the first backup or archive, and no comparison with NaN is true.
+      - alert: QuorateArchiveStale
+        expr: absent(quorate_archive_age_seconds < 120)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The log archive lacks recent commits, or there is none. The nodes keep its log only up to their limit.
+
+      - alert: QuorateBackupStale
+        expr: absent(quorate_backup_age_seconds < 2 * 86400)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No verified backup is younger than two days.

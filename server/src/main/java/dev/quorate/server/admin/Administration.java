@@ -32,12 +32,12 @@ public final class Administration implements AutoCloseable {
       int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
     this.nodeId = nodeId;
     this.replica = replica;
+    backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     switchover = new Switchover(nodeId, replica);
     checksums = new RowChecksums(nodeId, replica);
     verifier = new Verifier(replica, checksums, router, registry);
     backups = new BackupStreams(directory, replica);
-    backupRegistry = new BackupRegistry(replica, registry);
     replica.getDatabase().setChecksumListener(checksums::startScan);
     router.startAccepting();
   }

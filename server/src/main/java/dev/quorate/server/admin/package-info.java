@@ -1,5 +1,6 @@
 /**
- * Administration of a running cluster: switchover, membership, replica checksums and backups.
+ * Administration of a running cluster: switchover, membership, replica checksums, backups and the
+ * log archive.
  *
  * <p>{@link dev.quorate.server.admin.AdminFunctions} offers each as a SQL function, on any node.
  * {@link dev.quorate.server.admin.Administration} sends the work to the node that must do it.

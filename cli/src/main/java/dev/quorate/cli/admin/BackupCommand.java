@@ -75,7 +75,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   /** Replicas compact independently, so only the source of {@code base} shares files with it. */
   private AdminConnection connectToSource(@Nullable Backup base) throws SQLException, IOException {
-    if (base != null && base.manifest().nodeId() instanceof Integer nodeId) {
+    Integer nodeId = base == null ? null : base.manifest().nodeId();
+    if (nodeId != null) {
       try (AdminConnection probe = cluster.connect(status -> status.nodeId() == nodeId)) {
         if (probe.fetchStatus().nodeId() == nodeId) {
           return cluster.connect(status -> status.nodeId() == nodeId);

@@ -76,7 +76,9 @@ public final class OfflineDisk {
     Path rows = directory.createTemporaryPath("replay");
     try (Database database = openDatabase(rows, REPLAY_ROW_STORE_BYTES)) {
       database.installCheckpoint(checkpoint);
-      for (List<LogEvent> batch; !(batch = source.readBatch()).isEmpty(); ) {
+      for (List<LogEvent> batch = source.readBatch();
+          !batch.isEmpty();
+          batch = source.readBatch()) {
         database.apply(batch);
       }
       database.createCheckpoint(checkpoint);

@@ -31,7 +31,11 @@ public interface LocalTransaction extends Transaction {
       boolean locksStoredRow,
       boolean writesRows,
       List<SequenceDemand> sequenceDemands,
-      boolean needsId) {}
+      boolean needsId) {
+    public boolean hasPlaceholders() {
+      return needsId || !sequenceDemands.isEmpty();
+    }
+  }
 
   /**
    * Starts to record the running attempt. What precedes this call, such as loading the catalog, may
@@ -47,6 +51,9 @@ public interface LocalTransaction extends Transaction {
 
   /** Makes this, which has no writes, a read-only transaction. It then needs no coordinator. */
   void forbidWrites();
+
+  /** Discards every write, and moves the snapshot to what this replica has applied by now. */
+  void restart();
 
   /** Supplies the result of {@link #revealId}. */
   void setId(long transactionId);

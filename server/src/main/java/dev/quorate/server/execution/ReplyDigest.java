@@ -16,7 +16,7 @@ public record ReplyDigest(String tag, byte[] output) {
     return new ReplyDigest(reply.tag(), digest(reply.output()));
   }
 
-  boolean matches(Reply reply) {
+  public boolean matches(Reply reply) {
     return tag.equals(reply.tag()) && Arrays.equals(output, digest(reply.output()));
   }
 

@@ -20,6 +20,7 @@ import dev.quorate.sql.settings.LocalExecutionMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the statements of one transaction on this node, and says what each needs next. */
@@ -43,6 +44,14 @@ final class LocalExecution {
    */
   record HandedOver(ReplayStep step) implements Result {}
 
+  /** The coordinator must run {@code step}, but a later statement may run here again. */
+  record Forwarded(ReplayStep step) implements Result {}
+
+  /**
+   * The replica usually needs one client round trip to apply the commit that caused a divergence.
+   */
+  private static final int MAX_REBUILD_COUNT = 3;
+
   /** One is the norm. More are needed only if the placeholders led the statement astray. */
   private static final int MAX_FETCH_COUNT = 3;
 
@@ -50,6 +59,11 @@ final class LocalExecution {
   private final LocalBackend backend;
   private final CoordinatorLink link;
   private final LocalTransaction transaction;
+
+  /** Whether the coordinator has met newer rows than the snapshot has. */
+  private boolean isDiverged;
+
+  private int rebuildCount;
 
   LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.session = session;
@@ -79,6 +93,11 @@ final class LocalExecution {
     transaction.forbidWrites();
   }
 
+  void markDiverged() {
+    isDiverged = true;
+    link.getRecord().assumeWrites();
+  }
+
   /** Runs a request that {@link #admit} has accepted. */
   CompletableFuture<Result> run(Request request) {
     ReplayStep step = ReplayStep.of(request, session);
@@ -90,11 +109,63 @@ final class LocalExecution {
           new Answered(Reply.createComplete(link.getRecord().addUnsentSavepoint(step))));
     }
     if (request instanceof Request.Execute execute) {
-      return execute(execute, step, 0);
+      return isDiverged ? rebuildAndExecute(execute, step) : execute(execute, step, 0);
     }
     return backend
         .submit(request)
         .thenApply(reply -> reply.error() == null ? new Answered(reply) : handOver(step));
+  }
+
+  /**
+   * Executes the transaction so far again, on a newer snapshot. If every reply is the same, the
+   * client has seen only that snapshot, and its writes can go on being deferred.
+   */
+  private CompletableFuture<Result> rebuildAndExecute(Request.Execute request, ReplayStep step) {
+    if (!link.getRecord().isReplayable() || rebuildCount == MAX_REBUILD_COUNT) {
+      return completedFuture(new HandedOver(step));
+    }
+    SqlStatement statement = requireNonNull(request.findStatement());
+    if (statement.getKind() == StatementKind.READ || !statement.getLockDeferral().isAllowed()) {
+      return completedFuture(new Forwarded(step));
+    }
+    rebuildCount++;
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
+    transaction.restart();
+    return repeatSteps(link.getRecord().getSteps().iterator())
+        .thenCompose(isRepeated -> {
+          session.restore(checkpoint);
+          session.setStatementTimestamp(step.statementTimestamp());
+          if (link.getInterruptReason() != null) {
+            return completedFuture(handOver(step));
+          }
+          isDiverged = !isRepeated;
+          return isRepeated ? execute(request, step, 0) : completedFuture(new Forwarded(step));
+        });
+  }
+
+  private CompletableFuture<Boolean> repeatSteps(Iterator<ReplayStep> steps) {
+    while (steps.hasNext()) {
+      ReplayStep step = steps.next();
+      if (step.request() instanceof Request.Execute execute) {
+        session.setSessionSettings(step.settings());
+        session.setStatementTimestamp(step.statementTimestamp());
+        CompletableFuture<Boolean> isRepeated =
+            backend
+                .executeLocally(transaction, execute, step.volatileValues())
+                .thenApply(reply -> isRepetitionOf(step, reply));
+        if (!isRepeated.getNow(false)) {
+          return isRepeated.thenCompose(is -> is ? repeatSteps(steps) : completedFuture(false));
+        }
+      }
+    }
+    return completedFuture(true);
+  }
+
+  private boolean isRepetitionOf(ReplayStep step, Reply reply) {
+    return link.getInterruptReason() == null
+        && reply.error() == null
+        && requireNonNull(step.expectedReply()).matches(reply)
+        && !transaction.getStatementEffects().hasPlaceholders();
   }
 
   private CompletableFuture<Result> execute(
@@ -104,7 +175,7 @@ final class LocalExecution {
         .executeLocally(transaction, request, step.volatileValues())
         .thenCompose(reply -> {
           StatementEffects effects = transaction.getStatementEffects();
-          boolean needsValues = effects.needsId() || !effects.sequenceDemands().isEmpty();
+          boolean needsValues = effects.hasPlaceholders();
           if (reply.status() == Reply.Status.TEMPLATE_REJECTED) {
             return completedFuture(new Answered(reply));
           }
@@ -183,6 +254,8 @@ final class LocalExecution {
             && !(effects.writesRows() && statement.getLockDeferral().isAllowed());
     boolean followsRowLock =
         effects.locksStoredRow()
+            // A rebuilt write can have an older value than the coordinator's, with the same reply.
+            || (rebuildCount > 0 && effects.readsRows() && !effects.writesRows())
             || (record.hasDeferredRowLocks()
                 && (effects.readsRows() || step.hasProvisionalValues()));
     if (reportsLock || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {

@@ -74,6 +74,16 @@ final class ReplayRecord {
     return sentCount < steps.size();
   }
 
+  /** Returns every step so far. The record must be replayable. */
+  List<ReplayStep> getSteps() {
+    return List.copyOf(steps);
+  }
+
+  /** Follows a statement that the coordinator executed, and whose writes this node cannot know. */
+  void assumeWrites() {
+    hasWrites = true;
+  }
+
   List<ReplayStep> getUnsentSteps() {
     return List.copyOf(steps.subList(sentCount, steps.size()));
   }
@@ -103,7 +113,7 @@ final class ReplayRecord {
     return isReplayable;
   }
 
-  /** Returns whether a statement that ran on this node has written. */
+  /** Returns whether a transaction that began locally may have written. */
   boolean hasWrites() {
     return hasWrites;
   }

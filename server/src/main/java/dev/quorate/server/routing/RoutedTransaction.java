@@ -320,6 +320,7 @@ public final class RoutedTransaction {
   private CompletableFuture<Reply> handleLocalResult(LocalExecution.Result result) {
     return switch (result) {
       case LocalExecution.Answered(Reply reply) -> completedFuture(reply);
+      case LocalExecution.Forwarded(ReplayStep step) -> forward(step);
       case LocalExecution.HandedOver(ReplayStep step) -> handOver(step);
       case LocalExecution.Unconfirmed unconfirmed ->
           link.send(unconfirmed.step()).thenApply(reply -> handleConfirmation(unconfirmed, reply));
@@ -328,7 +329,7 @@ public final class RoutedTransaction {
 
   private Reply handleConfirmation(LocalExecution.Unconfirmed unconfirmed, Reply reply) {
     if (!acceptConfirmation(reply)) {
-      leaveLocalState(State.FORWARDED);
+      requireNonNull(local).markDiverged();
       return recordForwarded(unconfirmed.step(), reply);
     }
     if (unconfirmed.step().volatileValues().length > 0) {
@@ -344,8 +345,7 @@ public final class RoutedTransaction {
       return false;
     }
     if (hasOtherWrites) {
-      // This node's buffer no longer shows what the transaction has written.
-      leaveLocalState(State.FORWARDED);
+      requireNonNull(local).markDiverged();
       if (link.getRecord().hasProvisionalValues()) {
         link.getRecord().forbidReplay();
       }

@@ -143,6 +143,21 @@ class LocalExecutionTest {
   }
 
   @Test
+  void writesAreDeferredAgainOnceTheReplicaHasTheLockedVersion() throws SQLException {
+    execute(session, "BEGIN; SELECT 1");
+    execute(other, "UPDATE account SET balance = 5");
+    assertThat(queryValue(session, INCREMENT + " RETURNING balance")).isEqualTo("6");
+    cluster.database.waitUntilApplied();
+
+    assertThat(execute(session, "UPDATE account SET note = 'a' WHERE id = 2 AND balance = 5"))
+        .isOne();
+    execute(other, "SELECT FROM account WHERE id = 2 FOR UPDATE NOWAIT");
+    execute(session, INCREMENT + "; COMMIT");
+    assertThat(queryColumn(other, "SELECT concat(balance, note) FROM account ORDER BY id"))
+        .containsExactly("7", "5a");
+  }
+
+  @Test
   void readOfADeferredWriteSeesItsRealResult() throws SQLException {
     execute(session, "BEGIN; " + INCREMENT);
     execute(other, INCREMENT);

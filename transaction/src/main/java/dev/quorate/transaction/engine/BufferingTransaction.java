@@ -114,6 +114,12 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   @Override
+  public void restart() {
+    writes.clear();
+    takeAppliedSnapshot();
+  }
+
+  @Override
   public long getSnapshotTerm() {
     return getSnapshot().state().appliedTerm();
   }

@@ -77,6 +77,10 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
           Reason.NO_QUORUM,
           "this node cannot confirm that its data is current: it has no quorum, or is catching up");
     }
+    takeAppliedSnapshot();
+  }
+
+  final void takeAppliedSnapshot() {
     releaseSnapshot();
     snapshot = database.acquireSnapshot();
     needsSnapshot = false;

@@ -7,15 +7,15 @@ find no booking of a room, insert one, and commit, though nothing was skipped.
 
 ## Options
 
-All but the last were rejected on paper.
+The last two were built.
 
 | Option | Why not |
 |---|---|
 | Validate the scan, except the skipped keys | Under a sort the scan reads every job, and other workers delete them |
-| Validate only added rows | Right, but every urgent job that arrives fails all running workers of a priority queue |
 | Ignore additions if `LIMIT` stopped the scan | Two `ORDER BY ... LIMIT 1` readers still skew, and a batch worker on a drained queue is never stopped |
 | Ignore an addition unless its writer read what this transaction writes | Misses a cycle of three, and one through a later read |
-| **Order the transaction before the addition where no cycle can follow** | Chosen |
+| Order the transaction before the addition where no writer can close a cycle | Built first (2be6f2a), and removed: a read-only transaction can close one |
+| **Validate added rows, except those that another worker has taken** | Chosen. An urgent job that nobody takes fails the running workers |
 
 ## Decision
 
@@ -25,31 +25,43 @@ version that passes the filter, was not skipped, and sorts before the last retur
 
 - An addition does not count if the scan would not return it at the new position: it is gone, or a third transaction
   has locked it.
-- The snapshot never moves past one that counts. So the transaction has read nothing after it.
-- A commit may pass it, and is then ordered before it. As in serializable snapshot isolation, a cycle needs an edge back
-  in. So each commit keeps its reads, locked ones included, until it is pruned, and the commit fails if it overwrites a
-  read of any commit since the addition, or if the adder was itself ordered early.
+- Neither the snapshot nor the commit moves past one that counts. So the scan gives the same result at the commit.
 - A row that another worker removed after the snapshot is skipped without moving the snapshot. Otherwise most claims
   would move it, meet an addition and run again.
 
-Transactions that write nothing leave no reads, and READ COMMITTED ones keep none. Such a reader can see the added row
-without the worker's writes. To it, the worker skipped a row.
+## Why ordering the worker early failed
+
+That design let a commit pass an addition, and ordered it before the adder. As in serializable snapshot isolation, a
+cycle needs an edge back in, so each commit kept its reads, and a worker failed if it overwrote one of them.
+
+Transactions that write nothing leave no reads: they run on any replica. The first judgement was that this is harmless,
+since to such a reader the worker has skipped a row. It is not. W finds no booking of a room and marks it free; A
+books it and is acknowledged; R sees the booking and no mark; W commits. W precedes A, A precedes R, and R precedes W,
+and no row was locked during W's scan. `refusesCycleThroughAReadOnlyTransaction` is that schedule.
+
+| Repair | Why not |
+|---|---|
+| Readers report their reads to the coordinator | Every read-only transaction pays, and followers no longer answer alone |
+| The adder's reply, or readers, wait for the worker | A producer would wait for the longest running job |
+| Order early only if `LIMIT` stopped the scan | The same cycle, over "this was the first row" |
+
+Removing it also took the list of locked reads off every serializable write.
 
 ## Retries
 
-pgbench, 16 clients on the coordinator, one run of 4 s each. A client inserts a job, then claims and deletes jobs in a
-transaction block. The first version counted every addition, even one that had since been taken.
+pgbench, 16 clients on the coordinator, one run of 4 s each on an overloaded machine. A client inserts a job, then
+claims and deletes jobs in a transaction block. The share of transactions that were retried:
 
-| Queue | The worker also updates | First version | Final |
+| Queue | The worker also updates | Ordered early | Validated |
 |---|---|---|---|
-| FIFO, with a backlog or drained | | 0 | 0 |
-| Priorities, drained, `LIMIT 10` | | 0 | 0 |
-| FIFO with a backlog | One shared row | 0 | 0 |
-| Priorities | One of 1,000 rows | Not run | 0.3% |
-| Priorities | One shared row | 47% | 27% |
-| FIFO, drained, `LIMIT 10` | One shared row | 73% | 48% |
+| FIFO with a backlog | Nothing, or one shared row | 0 | 0 |
+| FIFO, drained, `LIMIT 10` | | 0 | 20% |
+| Priorities | | 0 | 29% |
+| Priorities, drained, `LIMIT 10` | | 0 | 20% |
+| Priorities | One shared row | 30% | 31% |
+| FIFO, drained, `LIMIT 10` | One shared row | 56% | 54% |
 
-The last two remain. The shared row moves the snapshot past a job that the worker should have taken, and its last
-writer may depend on that job. Telling whether it does needs the dependencies among all commits in between, which was
-not built. Such workers belong at READ COMMITTED. So do jobs that outlast the history limit, since they now have a read
-to validate. Throughput is in [undurable-commits.md](undurable-commits.md#cost).
+None failed in 100 tries. A version that counted every addition, even one that had since been taken, retried 47% and
+73% of the last two. These retries are the price of a serial order: the worker did miss a job that was free. Workers
+that do not care belong at READ COMMITTED. So do jobs that outlast the history limit, since they have a read to
+validate. Throughput before the removal is in [undurable-commits.md](undurable-commits.md#cost).

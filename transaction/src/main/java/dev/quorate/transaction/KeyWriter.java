@@ -42,9 +42,8 @@ public interface KeyWriter {
    * returns is locked, so only an <em>addition</em> can change its result: a change to {@code
    * columnMask} whose new row satisfies {@code isAddition}.
    *
-   * <p>The snapshot moves past an addition only if the scan would not return it there either. A
-   * commit may pass any, which orders the transaction before the one that added the row, unless
-   * that order would close a cycle with another writer.
+   * <p>The snapshot moves past an addition, at the commit too, only if the scan would not return it
+   * there either: the row is gone, or another transaction has locked it.
    *
    * @param isAddition is not called until the statement or substatement ends, unless it runs long
    */

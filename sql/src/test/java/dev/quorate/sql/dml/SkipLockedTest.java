@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * At SERIALIZABLE, SKIP LOCKED allows no write skew, and the workers of a queue do not conflict.
+ * At SERIALIZABLE, SKIP LOCKED omits only locked rows, and workers conflict only over missed jobs.
  */
 class SkipLockedTest extends DatabaseTest {
   private static final String LOCK = " FOR UPDATE SKIP LOCKED";
@@ -87,8 +87,29 @@ class SkipLockedTest extends DatabaseTest {
             .execute("INSERT INTO booking VALUES (%d, %d)".formatted(index, 6 + (index + 1) % 3));
       }
       assertThat(writers.stream().map(writer -> writer.getSqlState("COMMIT")))
-          .containsExactly("00000", "00000", "40001");
+          .containsExactly("00000", "40001", "00000");
     }
+  }
+
+  /** The observer follows the addition and precedes the writer, which precedes the addition. */
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE room = 1", "WHERE room = 1 ORDER BY slot LIMIT 1"})
+  void refusesCycleThroughAReadOnlyTransaction(String read) {
+    session.execute("BEGIN; SELECT id FROM booking " + read + LOCK);
+    session.execute("UPDATE room SET use_count = 1 WHERE id = 1");
+    other.execute("INSERT INTO booking VALUES (1, 1, 5)");
+    assertThat(other.query("SELECT use_count FROM booking b JOIN room r USING (id)"))
+        .containsExactly("0");
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void commitPassesAnUrgentJobThatAnotherWorkerHasTaken() {
+    session.execute("INSERT INTO job (priority) VALUES (1)");
+    session.execute("BEGIN; " + TAKE_JOB.formatted(1) + "; DELETE FROM job WHERE id = 1");
+    other.execute("INSERT INTO job (priority) VALUES (0)");
+    assertThat(other.query("BEGIN; " + TAKE_JOB.formatted(1))).containsExactly("2");
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
   }
 
   @Test
@@ -136,7 +157,7 @@ class SkipLockedTest extends DatabaseTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "10, false", "10, true"})
-  void priorityQueueRunsEachJobOnceWithoutFailures(int batchSize, boolean hasIndex) {
+  void priorityQueueRunsEachJobOnce(int batchSize, boolean hasIndex) {
     if (hasIndex) {
       session.execute("CREATE INDEX ON job (state, priority, id)");
     }
@@ -156,6 +177,43 @@ class SkipLockedTest extends DatabaseTest {
         worker.execute(
             "INSERT INTO job (priority) SELECT use_count + %d FROM room WHERE id = 1"
                 .formatted(round % 3));
+        List<String> ids = worker.query("BEGIN; " + TAKE_JOB.formatted(batchSize));
+        ids.forEach(id -> worker.execute("UPDATE job SET state = 'done' WHERE id = " + id));
+        String state = worker.getSqlState("COMMIT");
+        assertThat(state).isIn("00000", "40001");
+        if (state.equals("00000")) {
+          takenIds.addAll(ids);
+        }
+      }
+    }
+    return takenIds;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "10, false", "10, true"})
+  void queueWithABacklogRunsEachJobOnceWithoutFailures(int batchSize, boolean hasIndex) {
+    if (hasIndex) {
+      session.execute("CREATE INDEX ON job (state, priority, id)");
+    }
+    int jobCount = 4 * 25 * batchSize;
+    session.execute(
+        "INSERT INTO job (priority) SELECT n % 3 FROM generate_series(1, " + jobCount + ") n");
+    List<CompletableFuture<List<String>>> workers =
+        IntStream.range(0, 4)
+            .mapToObj(_ -> runInBackground(() -> drainBacklog(batchSize)))
+            .toList();
+    assertThat(workers.stream().flatMap(worker -> worker.join().stream()))
+        .hasSize(jobCount)
+        .containsExactlyInAnyOrderElementsOf(
+            session.query("SELECT id FROM job WHERE state = 'done'"));
+  }
+
+  /** Each round also adds a job that sorts after the backlog. */
+  private List<String> drainBacklog(int batchSize) {
+    List<String> takenIds = new ArrayList<>();
+    try (TestSession worker = database.connect()) {
+      for (int round = 0; round < 25; round++) {
+        worker.execute("INSERT INTO job (priority) VALUES (3)");
         for (String id : worker.query("BEGIN; " + TAKE_JOB.formatted(batchSize))) {
           worker.execute("UPDATE job SET state = 'done' WHERE id = " + id);
           takenIds.add(id);

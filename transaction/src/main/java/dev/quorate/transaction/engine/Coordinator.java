@@ -315,12 +315,12 @@ public final class Coordinator implements AutoCloseable {
       long sizeBytes) {
     checkOpen();
     // The first pass leaves only the few commits that arrive meanwhile to the pass under the mutex.
-    validate(snapshot, commit);
+    validate(snapshot);
     synchronized (commitMutex) {
       if (fencedIds.contains(commit.transactionId)) {
         throw TransactionException.createTermEnded();
       }
-      validate(snapshot, commit);
+      validate(snapshot);
       append(commit, changesSchema, payload, sizeBytes);
     }
   }
@@ -375,8 +375,8 @@ public final class Coordinator implements AutoCloseable {
         });
   }
 
-  private void validate(@Nullable Snapshot snapshot, Commit commit) {
-    if (snapshot != null && !snapshot.tryCommitAfter(history.getLast(), commit)) {
+  private void validate(@Nullable Snapshot snapshot) {
+    if (snapshot != null && !snapshot.tryCommitAfter(history.getLast())) {
       throw Snapshot.createSerializationFailure();
     }
   }

@@ -256,8 +256,6 @@ sealed class ReadWriteTransaction extends BaseTransaction implements Coordinated
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
       current.recordKey(entry.key, revealedMask);
-    } else {
-      current.recordLockedKey(entry.key, revealedMask);
     }
     return value;
   }

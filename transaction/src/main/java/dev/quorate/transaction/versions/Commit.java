@@ -53,12 +53,6 @@ public final class Commit {
   /** Whether a frozen view reads this commit after its pruning. Set before that starts. */
   boolean isFrozen;
 
-  /** What a serializable transaction read, until it is pruned; see {@link SkippingScans}. */
-  volatile @Nullable ReadSet reads;
-
-  /** Whether the transaction is ordered before an earlier commit; see {@link SkippingScans}. */
-  boolean hasSkippedAddition;
-
   private volatile Version @Nullable [] sortedVersions;
 
   /** The start of each change's key, in one array: reading each key would be a cache miss. */
@@ -82,7 +76,6 @@ public final class Commit {
    * caller of {@link #collectVersions} must check afterwards that the commit was not pruned.
    */
   void releaseChanges() {
-    reads = null;
     if (changes.size() > MAX_INLINE_SORT_COUNT && !isFrozen) {
       changes = List.of();
       sortedVersions = null;

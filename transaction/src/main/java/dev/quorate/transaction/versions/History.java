@@ -125,9 +125,7 @@ public final class History {
     commit.schemaVersion = changesSchema ? commit.transactionId : previous.schemaVersion;
     commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
     commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
-    ReadSet reads = commit.reads;
-    commit.cumulativeBytes =
-        previous.cumulativeBytes + sizeBytes + (reads == null ? 0 : reads.estimateBytes());
+    commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
     commit.sequence = previous.sequence + 1;
     previous.next = commit;
     last = commit;

@@ -8,8 +8,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot reads of a statement, or of a transaction's finished statements. Its size is
@@ -31,10 +29,6 @@ final class ReadSet {
   private final List<Long> tableIds = new ArrayList<>();
   private final List<SkippingRead> skippingScans = new ArrayList<>();
 
-  /** Reads that a lock keeps valid. Only {@link #isOverwrittenBy} considers them. */
-  private final List<KeyRead> lockedReads = new ArrayList<>();
-
-  private boolean hasUnlistedLockedReads;
   private int maxRangeReads = MAX_RANGE_READS;
 
   /**
@@ -60,14 +54,6 @@ final class ReadSet {
     mergeableBytes += READ_OVERHEAD_BYTES + read.estimateBytes();
   }
 
-  void addLockedKey(Key key, long columnMask) {
-    if (lockedReads.size() < MAX_KEY_READS) {
-      lockedReads.add(new KeyRead(key, columnMask));
-    } else {
-      hasUnlistedLockedReads = true;
-    }
-  }
-
   /** Past the limit, {@code scan} is validated as an ordinary read. */
   void addSkippingScan(SkippingRead scan) {
     if (skippingScans.size() < MAX_RANGE_READS) {
@@ -76,10 +62,6 @@ final class ReadSet {
     } else {
       addRange(scan.range());
     }
-  }
-
-  List<SkippingRead> getSkippingScans() {
-    return skippingScans;
   }
 
   long estimateBytes() {
@@ -99,14 +81,6 @@ final class ReadSet {
     for (int index = 0; index < other.skippingScans.size(); index++) {
       addSkippingScan(other.skippingScans.get(index));
     }
-    hasUnlistedLockedReads |=
-        other.hasUnlistedLockedReads
-            || lockedReads.size() + other.lockedReads.size() > MAX_KEY_READS;
-    if (!hasUnlistedLockedReads) {
-      for (int index = 0; index < other.lockedReads.size(); index++) {
-        lockedReads.add(other.lockedReads.get(index));
-      }
-    }
     mergeIfTooLarge();
   }
 
@@ -115,10 +89,8 @@ final class ReadSet {
     rangeReads.clear();
     tableIds.clear();
     skippingScans.clear();
-    lockedReads.clear();
     mergeableBytes = 0;
     otherBytes = 0;
-    hasUnlistedLockedReads = false;
   }
 
   /**
@@ -127,31 +99,10 @@ final class ReadSet {
    */
   boolean holdsBetween(Commit from, Commit to, RowTable rows, History history) {
     return holdsExceptSkippingScans(from, to, rows, history)
-        && SkippingScans.holdBetween(skippingScans, from, to, rows, history);
+        && SkippingRead.holdBetween(skippingScans, from, to, rows, history);
   }
 
-  /** Returns whether {@code writer}, which is about to commit, changes what was read. */
-  boolean isOverwrittenBy(Commit writer, RowTable rows) {
-    List<Version> scratch = new ArrayList<>();
-    return hasUnlistedLockedReads
-        || Stream.concat(keyReads.stream(), lockedReads.stream())
-            .anyMatch(read -> isChangedBy(rows.find(read.key()), read.columnMask(), writer))
-        || rangeReads.stream().anyMatch(read -> read.conflictsWith(writer, scratch))
-        || skippingScans.stream().anyMatch(scan -> scan.gainsRowFrom(writer));
-  }
-
-  private static boolean isChangedBy(@Nullable RowEntry entry, long columnMask, Commit writer) {
-    for (Version version = entry == null ? null : entry.newest;
-        version != null && version.commit.equals(writer);
-        version = version.older) {
-      if (version.conflictsWith(columnMask)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean holdsExceptSkippingScans(Commit from, Commit to, RowTable rows, History history) {
+  private boolean holdsExceptSkippingScans(Commit from, Commit to, RowTable rows, History history) {
     if (from.sequence == to.sequence || isEmpty()) {
       return true;
     }

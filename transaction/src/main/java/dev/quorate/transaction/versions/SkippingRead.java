@@ -10,14 +10,28 @@ import java.util.List;
  * accepts the rows whose addition would change its result.
  */
 public record SkippingRead(RangeRead range, long transactionId, LockMode mode) {
-  boolean gainsRowFrom(Commit commit) {
-    return !listAdditions(commit).isEmpty();
+  /** Returns whether the commits after {@code from} up to {@code to} are kept and add no row. */
+  static boolean holdBetween(
+      List<SkippingRead> scans, Commit from, Commit to, RowTable rows, History history) {
+    if (scans.isEmpty() || from.sequence == to.sequence) {
+      return true;
+    }
+    List<Commit> commits = View.listCommits(from, to);
+    if (commits == null) {
+      return false;
+    }
+    for (Commit commit : commits) {
+      if (scans.stream().anyMatch(scan -> scan.wouldReturnRowOf(commit, to, rows))) {
+        return false;
+      }
+    }
+    return history.isCompleteAfter(from);
   }
 
   /**
    * Returns whether {@code commit} adds a row that the scan would return if it ran at {@code to}.
    */
-  boolean wouldReturnRowOf(Commit commit, Commit to, RowTable rows) {
+  private boolean wouldReturnRowOf(Commit commit, Commit to, RowTable rows) {
     for (Version addition : listAdditions(commit)) {
       Version current = addition.entry.findCommitted(to);
       if (current == null

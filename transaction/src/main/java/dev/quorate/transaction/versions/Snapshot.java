@@ -147,13 +147,6 @@ public final class Snapshot {
     attemptReads.addRange(read);
   }
 
-  /** Records a read that stays valid because its key is locked. */
-  public void recordLockedKey(Key key, long columnMask) {
-    if (isolation == Isolation.SERIALIZABLE) {
-      attemptReads.addLockedKey(key, columnMask);
-    }
-  }
-
   public void recordSkippingScan(SkippingRead read) {
     if (isolation == Isolation.SERIALIZABLE) {
       if (openScans.size() == MAX_OPEN_SCAN_COUNT) {
@@ -169,7 +162,7 @@ public final class Snapshot {
       OpenScan scan = openScans.removeLast();
       stale =
           stale
-              || !SkippingScans.holdBetween(
+              || !SkippingRead.holdBetween(
                   List.of(scan.read()), scan.start(), position, rows, history);
       attemptReads.addSkippingScan(scan.read());
     }
@@ -382,13 +375,9 @@ public final class Snapshot {
     }
   }
 
-  /** Moves to {@code target}, which {@code commit} is to follow; returns false on a conflict. */
-  public boolean tryCommitAfter(Commit target, Commit commit) {
-    commit.reads = earlierReads;
-    boolean holds =
-        earlierReads.holdsExceptSkippingScans(position, target, rows, history)
-            && SkippingScans.allowCommit(
-                earlierReads.getSkippingScans(), commit, position, target, rows, history);
+  /** Moves to {@code target}, which the commit is to follow; returns false on a conflict. */
+  public boolean tryCommitAfter(Commit target) {
+    boolean holds = earlierReads.holdsBetween(position, target, rows, history);
     if (holds) {
       position = target;
     }

@@ -6,6 +6,7 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.versions.LaterVersions;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
 import java.util.Objects;
@@ -30,12 +31,12 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       return value;
     }
     Snapshot current = statements.getSnapshot();
-    if (current.checkRemoval(entry, value == null)) {
+    if (LaterVersions.checkRemoval(current, entry, value == null)) {
       locks.held.discardLastRequest();
       return null;
     }
     // KEY SHARE does not conflict with such updates, so there is nothing to recheck.
-    return mode == LockMode.KEY_SHARE && current.hasOnlyNonKeyUpdates(entry)
+    return mode == LockMode.KEY_SHARE && LaterVersions.hasOnlyNonKeyUpdates(current, entry)
         ? snapshotValue
         : value;
   }

@@ -1,10 +1,8 @@
 package dev.quorate.transaction.versions;
 
-import dev.quorate.storage.rows.AscendingLookup;
 import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
-import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.control.StatementControl;
@@ -32,20 +30,17 @@ public final class Snapshot {
   private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
 
-  /** An attempt that reads more locked keys than this from one view is taken for a bulk write. */
-  private static final int LOOKUP_THRESHOLD_READS = 64;
-
   public final ReplyDependency replies = new ReplyDependency();
 
-  private final History history;
-  private final RowTable rows;
+  final History history;
+  final RowTable rows;
   private final Isolation isolation;
   private final StatementControl control;
   private final ReadSet earlierReads = new ReadSet();
   private final ReadSet attemptReads = new ReadSet();
   private final List<OpenScan> openScans = new ArrayList<>();
 
-  private View view;
+  private final PinnedView pinned;
   private Commit position;
 
   /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
@@ -60,22 +55,13 @@ public final class Snapshot {
   /** Cleared when the reads have failed validation; they would fail again. */
   private boolean mayCatchUp = true;
 
-  private int storedReadCount;
-  private @Nullable AscendingLookup lookup;
-
   public Snapshot(History history, RowTable rows, Isolation isolation, StatementControl control) {
     this.history = history;
     this.rows = rows;
     this.isolation = isolation;
     this.control = control;
-    view = history.acquireView();
-    position = history.getLast();
-    // The view must still be current after the position was read, or freezing could lose commits.
-    while (!view.equals(history.peekView())) {
-      view.close();
-      view = history.acquireView();
-      position = history.getLast();
-    }
+    pinned = new PinnedView(history, control);
+    position = pinned.pinNewest();
   }
 
   public Commit getPosition() {
@@ -83,7 +69,7 @@ public final class Snapshot {
   }
 
   public View getView() {
-    return view;
+    return pinned.get();
   }
 
   public boolean isStale() {
@@ -126,7 +112,7 @@ public final class Snapshot {
     }
     openScans.clear();
     attemptReads.clear();
-    closeLookup();
+    pinned.closeLookup();
   }
 
   public long estimateReadBytes() {
@@ -168,21 +154,6 @@ public final class Snapshot {
     }
   }
 
-  /** Implements {@code KeyWriter.isRemovedAfterSnapshot}. */
-  public boolean isRemovedSince(byte[] key, RowPredicate predicate) {
-    RowEntry entry = rows.find(new Key(key));
-    Version version = entry == null ? null : entry.newest;
-    // The transaction's own write is uncommitted, and so is newer than the last commit.
-    if (version == null
-        || version.commit.sequence <= position.sequence
-        || version.commit.sequence > history.getLast().sequence) {
-      return false;
-    }
-    // No reply waits for the commit: its writer held the row's lock whether or not it survives.
-    byte[] value = version.value();
-    return value == null || !predicate.matches(key, value);
-  }
-
   public void recordTable(long tableId) {
     if (attemptReads.addTable(tableId)) {
       stale |= position.schemaVersion != attemptSchemaVersion;
@@ -212,12 +183,12 @@ public final class Snapshot {
   public byte @Nullable [] get(byte[] key, @Nullable RowEntry entry, long columnMask) {
     Version version = entry == null ? null : entry.findCommitted(position);
     // Checked after the chain was read: a view is frozen before its versions are pruned.
-    if (view.frozenCommits != null) {
+    if (getView().frozenCommits != null) {
       List<Version> versions = collectVersions(key, Keys.getSuccessor(key), columnMask);
-      return versions.isEmpty() ? view.rows.get(key, control) : versions.getLast().value();
+      return versions.isEmpty() ? getView().rows.get(key, control) : versions.getLast().value();
     }
     replies.dependOnChanges(version, columnMask, null);
-    return version == null ? view.rows.get(key, control) : version.value();
+    return version == null ? getView().rows.get(key, control) : version.value();
   }
 
   /**
@@ -239,9 +210,9 @@ public final class Snapshot {
         version = entry.findCommitted(position);
       }
       byte[] value = version == null ? entry.getBaseValue() : version.value();
-      if (view.frozenCommits != null) {
+      if (getView().frozenCommits != null) {
         advance();
-        switchView();
+        pinned.update(position);
         continue;
       }
       replies.dependOnChanges(version, revealedMask, null);
@@ -261,48 +232,12 @@ public final class Snapshot {
     if (!RowEntry.isUnknown(value)) {
       return value;
     }
-    if (view.frozenCommits == null) {
+    if (getView().frozenCommits == null) {
       return readUnchanged(key, entry, readValue);
     }
     try (View newest = history.acquireView()) {
       return newest.rows.get(key, control);
     }
-  }
-
-  /**
-   * Returns whether the row that the position has under a locked entry was deleted since, even if
-   * its key is in use again. If the row may only have moved to another key, the attempt becomes
-   * stale, so that its rerun finds the row there.
-   */
-  public boolean checkRemoval(RowEntry entry, boolean isKeyAbsent) {
-    Version firstDeletion = null;
-    for (Version version = entry.findCommitted(history.getLast());
-        version != null && version.commit.sequence > position.sequence;
-        version = version.older) {
-      if (version.value() == null) {
-        firstDeletion = version;
-      }
-    }
-    if (firstDeletion == null
-        ? isKeyAbsent && !history.isCompleteAfter(position)
-        : firstDeletion.isMove) {
-      markStale();
-    }
-    return firstDeletion != null || isKeyAbsent;
-  }
-
-  /** Returns whether a locked entry was updated since the position, but never exclusively. */
-  public boolean hasOnlyNonKeyUpdates(RowEntry entry) {
-    boolean isUpdated = false;
-    for (Version version = entry.findCommitted(history.getLast());
-        version != null && version.commit.sequence > position.sequence;
-        version = version.older) {
-      if (version.isExclusive) {
-        return false;
-      }
-      isUpdated = true;
-    }
-    return isUpdated && history.isCompleteAfter(position);
   }
 
   /** Returns a snapshot at the newest commit, which the caller must close. */
@@ -349,7 +284,7 @@ public final class Snapshot {
 
   /** Releases old history where the reads allow, so that a long writer can still commit. */
   public void catchUpIfLagging() {
-    if (!mayCatchUp || !history.isLagging(view)) {
+    if (!mayCatchUp || !history.isLagging(getView())) {
       return;
     }
     finishSkippingScans();
@@ -368,10 +303,10 @@ public final class Snapshot {
    * must be applied, or before the position's {@link Commit#minViewSequence}, it advances.
    */
   public void requireView(long minSequence) {
-    switchView();
-    while (view.base.sequence < Math.max(minSequence, position.minViewSequence)) {
+    pinned.update(position);
+    while (getView().base.sequence < Math.max(minSequence, position.minViewSequence)) {
       advance();
-      switchView();
+      pinned.update(position);
     }
   }
 
@@ -385,8 +320,7 @@ public final class Snapshot {
   }
 
   public void close() {
-    closeLookup();
-    view.close();
+    pinned.close();
   }
 
   public static TransactionException createSerializationFailure() {
@@ -398,52 +332,22 @@ public final class Snapshot {
   /** Reads a key that has no version in its chain, and so is unchanged since the view. */
   private byte @Nullable [] readUnchanged(
       byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue) {
-    boolean isCurrent = !RowEntry.isUnknown(readValue) && view.base.sequence <= oldestReadSequence;
-    byte[] value = isCurrent ? readValue : readStored(key);
+    boolean isCurrent =
+        !RowEntry.isUnknown(readValue) && getView().base.sequence <= oldestReadSequence;
+    byte[] value = isCurrent ? readValue : pinned.readLocked(key);
     if (entry != null) {
       entry.offerBaseValue(value);
     }
     return value;
   }
 
-  private byte @Nullable [] readStored(byte[] key) {
-    if (lookup == null && control.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
-      lookup = new AscendingLookup(view.rows);
-    }
-    return lookup == null ? view.rows.get(key, control) : lookup.get(key);
-  }
-
-  private void closeLookup() {
-    storedReadCount = 0;
-    if (lookup != null) {
-      lookup.close();
-      lookup = null;
-    }
-  }
-
-  /** Takes the newest view, unless it is already past the position. */
-  private void switchView() {
-    View current = history.peekView();
-    if (current.equals(view) || current.base.sequence > position.sequence) {
-      return;
-    }
-    View newest = history.acquireView();
-    if (newest.base.sequence <= position.sequence) {
-      closeLookup();
-      view.close();
-      view = newest;
-    } else {
-      newest.close();
-    }
-  }
-
   /** Returns the versions in a range that the view lacks, oldest first. */
   private List<Version> collectVersions(byte[] from, byte[] to, long columnMask) {
-    List<Commit> commits = view.getCommitsUpTo(position);
+    List<Commit> commits = getView().getCommitsUpTo(position);
     while (commits == null) {
       advance();
-      switchView();
-      commits = view.getCommitsUpTo(position);
+      pinned.update(position);
+      commits = getView().getCommitsUpTo(position);
     }
     List<Version> versions = new ArrayList<>();
     for (Commit commit : commits) {
@@ -453,7 +357,7 @@ public final class Snapshot {
       commit.collectVersions(from, to, versions);
     }
     // A view is frozen before any commit after it is pruned, and so may have lost its changes.
-    if (view.frozenCommits != null && view.getCommitsUpTo(position) == null) {
+    if (getView().frozenCommits != null && getView().getCommitsUpTo(position) == null) {
       return collectVersions(from, to, columnMask);
     }
     if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {

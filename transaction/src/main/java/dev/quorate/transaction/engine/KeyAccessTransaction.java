@@ -1,0 +1,239 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.ForkedReader;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.cursors.MergingCursor;
+import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.cursors.RangeReader;
+import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.locks.LockModes;
+import dev.quorate.transaction.locks.LockOwner;
+import dev.quorate.transaction.versions.LaterVersions;
+import dev.quorate.transaction.versions.Overlay;
+import dev.quorate.transaction.versions.RangeRead;
+import dev.quorate.transaction.versions.RowEntry;
+import dev.quorate.transaction.versions.SkippingRead;
+import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.Version;
+import dev.quorate.transaction.versions.WriteSet;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on keys of a {@link ReadWriteTransaction}: snapshot reads, locks and writes. */
+abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadWriteTransaction {
+  final Coordinator coordinator;
+  final long id;
+  final MemoryAccount memory;
+  final LockOwner locks;
+  final WriteSet writes;
+  private final Isolation isolation;
+
+  KeyAccessTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
+    this.coordinator = coordinator;
+    this.id = id;
+    this.isolation = isolation;
+    memory = coordinator.createMemoryAccount();
+    locks = new LockOwner(id, lockGroup, coordinator.rows, control, memory);
+    writes = new WriteSet(id, coordinator.log, memory);
+  }
+
+  abstract StatementRunner getStatements();
+
+  @Override
+  public byte @Nullable [] get(byte[] key, long columnMask) {
+    return readKey(key, columnMask, true);
+  }
+
+  @Override
+  public byte @Nullable [] getWithoutValidation(byte[] key) {
+    return readKey(key, ColumnMasks.ALL, false);
+  }
+
+  private byte @Nullable [] readKey(byte[] key, long columnMask, boolean isValidated) {
+    Snapshot current = getStatements().startOperation();
+    getStatements().noteRevealedColumns(columnMask);
+    Key hashedKey = new Key(key);
+    RowEntry entry = coordinator.rows.find(hashedKey);
+    Version own = entry == null ? null : writes.findExposed(entry);
+    if (own != null) {
+      current.dependOnAll();
+      return own.value();
+    }
+    if (isValidated) {
+      current.recordKey(hashedKey, columnMask);
+    }
+    return current.get(key, entry, columnMask);
+  }
+
+  @Override
+  public void recordScan(
+      byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
+    getStatements().startOperation().recordRange(new RangeRead(from, to, columnMask, predicate));
+  }
+
+  @Override
+  public ForkedReader fork() {
+    control.requireBlocking();
+    return cursors.addFork(new TransactionFork(this, null));
+  }
+
+  @Override
+  KeyCursor openCursor(
+      byte[] from, byte[] to, boolean reverse, @Nullable RangeRead read, OpenCursors owner) {
+    return openCursor(getStatements().startOperation(), from, to, reverse, read, owner);
+  }
+
+  final KeyCursor openCursor(
+      Snapshot current,
+      byte[] from,
+      byte[] to,
+      boolean reverse,
+      @Nullable RangeRead read,
+      OpenCursors owner) {
+    getStatements().noteRevealedColumns(ColumnMasks.ALL);
+    Overlay recentCommits =
+        current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
+    Overlay ownWrites = writes.createOverlay(from, to, reverse);
+    if (!ownWrites.equals(Overlay.EMPTY)) {
+      current.dependOnAll();
+    }
+    if (read != null) {
+      current.recordRange(read);
+    }
+    RangeReader storedRows = owner.startRange(current.getView().rows, from, to, reverse);
+    return new MergingCursor(storedRows, recentCommits, ownWrites, reverse, read, owner);
+  }
+
+  @Override
+  public long estimateKeyCount(byte[] from, byte[] to) {
+    return getStatements().getSnapshot().getView().rows.estimateKeyCount(from, to);
+  }
+
+  @Override
+  public byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    return lockAndReread(key, RowEntry.UNKNOWN, mode, revealedMask);
+  }
+
+  @Override
+  public byte @Nullable [] lockAndReread(
+      byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    Snapshot current = getStatements().startOperation();
+    RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
+    return readLocked(current, entry, snapshotValue, mode, revealedMask);
+  }
+
+  /** Is {@link #get} for a key that had {@code knownValue} at {@code knownLsn} of this term. */
+  byte @Nullable [] repeatRead(
+      byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
+    Key hashedKey = new Key(key);
+    if (!coordinator.rows.isUnchangedSince(hashedKey, coordinator.rows.find(hashedKey), knownLsn)) {
+      return get(key, columnMask);
+    }
+    getStatements().startOperation().recordKey(hashedKey, columnMask);
+    return knownValue;
+  }
+
+  /** Is {@link #getForUpdate} for a key as in {@link #repeatRead}. */
+  byte @Nullable [] repeatLock(
+      byte[] key, LockMode mode, long revealedMask, byte @Nullable [] knownValue, long knownLsn) {
+    Snapshot current = getStatements().startOperation();
+    RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
+    if (coordinator.rows.isUnchangedSince(entry.key, entry, knownLsn)) {
+      entry.offerBaseValue(knownValue);
+    }
+    return readLocked(current, entry, RowEntry.UNKNOWN, mode, revealedMask);
+  }
+
+  private byte @Nullable [] readLocked(
+      Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    getStatements().noteRevealedColumns(revealedMask);
+    Version newest = entry.newest;
+    if (newest != null && writes.isOwn(newest)) {
+      // The write may be derived from undurable commits that no reply has revealed yet.
+      if (revealedMask != ColumnMasks.NONE || newest.value() == null) {
+        current.dependOnAll();
+      }
+      return newest.value();
+    }
+    byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
+    if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
+      // The only mode that lets other transactions update the row.
+      current.recordKey(entry.key, revealedMask);
+    }
+    return value;
+  }
+
+  @Override
+  public void dependOnPendingChanges(
+      byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
+    if (givesSameReply == null) {
+      getStatements().noteRevealedColumns(columnMask);
+    }
+    getStatements()
+        .getSnapshot()
+        .replies
+        .dependOnPendingChanges(
+            coordinator.rows.find(new Key(key)), writes, columnMask, givesSameReply);
+  }
+
+  @Override
+  public void downgradeLock(byte[] key, LockMode mode) {
+    locks.downgrade(new Key(key), LockModes.of(mode));
+  }
+
+  @Override
+  public boolean tryLock(byte[] key, LockMode mode) {
+    getStatements().startOperation();
+    return locks.tryAcquire(new Key(key), LockModes.of(mode));
+  }
+
+  @Override
+  public void recordSkippingScan(
+      byte[] from, byte[] to, LockMode mode, long columnMask, RowPredicate isAddition) {
+    getStatements()
+        .startOperation()
+        .recordSkippingScan(
+            new SkippingRead(new RangeRead(from, to, columnMask, isAddition), id, mode));
+  }
+
+  @Override
+  public boolean isRemovedAfterSnapshot(byte[] key, RowPredicate predicate) {
+    return LaterVersions.isRemovedSince(getStatements().getSnapshot(), key, predicate);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value, long changedMask) {
+    getStatements().startOperation();
+    writes.write(
+        coordinator.rows.acquire(locks, new Key(key), LockModes.UPDATE), changedMask, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    getStatements().startOperation();
+    writes.write(
+        coordinator.rows.acquire(locks, new Key(key), LockModes.EXCLUSIVE), ColumnMasks.ALL, null);
+  }
+
+  @Override
+  public void deleteForMove(byte[] key) {
+    delete(key);
+    writes.markLastAsMove();
+  }
+
+  @Override
+  public void discardRange(byte[] from, byte[] to) {
+    writes.add(Change.deleteRange(from, to));
+  }
+
+  @Override
+  public boolean isWrittenByStatement(byte[] key) {
+    return getStatements().hasWritten(key);
+  }
+}

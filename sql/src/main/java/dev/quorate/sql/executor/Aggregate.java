@@ -116,6 +116,12 @@ public final class Aggregate implements Operator {
       return bytes;
     }
 
+    void discardGroup(Object[] group) {
+      for (int i = firstAccumulator; i < group.length; i++) {
+        ((Accumulator) group[i]).discard();
+      }
+    }
+
     void writeResults(Object[] group) {
       grouping.groupLayout().restoreRow(group, frame);
       for (int i = 0; i < resultSlots.length; i++) {
@@ -226,6 +232,9 @@ public final class Aggregate implements Operator {
     @Override
     public void close() {
       memory.release();
+      for (int entry = Math.max(nextEntry, 0); entry < table.getEntryCount(); entry++) {
+        groups.discardGroup(table.getRow(entry));
+      }
       if (overflowGroups != null) {
         overflowGroups.close();
       }

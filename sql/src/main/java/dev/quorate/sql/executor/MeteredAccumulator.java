@@ -5,7 +5,7 @@ import dev.quorate.sql.function.Accumulator;
 import dev.quorate.sql.function.Implementation;
 import org.jspecify.annotations.Nullable;
 
-/** Charges the state of an aggregate that grows with its input to the memory pool. */
+/** Charges the state of an aggregate that grows with its input to the memory budget. */
 final class MeteredAccumulator implements Accumulator {
   private final Accumulator state;
   private final Workspace.Reservation memory;
@@ -32,6 +32,11 @@ final class MeteredAccumulator implements Accumulator {
   public @Nullable Object getResult() {
     memory.release();
     return state.getResult();
+  }
+
+  @Override
+  public void discard() {
+    memory.release();
   }
 
   @Override

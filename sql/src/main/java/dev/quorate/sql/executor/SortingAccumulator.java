@@ -58,4 +58,9 @@ final class SortingAccumulator implements Accumulator {
     }
     return accumulator.getResult();
   }
+
+  @Override
+  public void discard() {
+    sorter.close();
+  }
 }

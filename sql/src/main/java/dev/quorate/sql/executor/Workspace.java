@@ -16,14 +16,18 @@ public final class Workspace implements AutoCloseable {
   /** What an operator takes at a time, and may always hold before it spills. */
   private static final long MEMORY_UNIT_BYTES = 256 << 10;
 
-  /** What an operator holds without a reservation. */
-  private static final long ALLOWANCE_BYTES = 64 << 10;
+  /** The unit in which an operator counts what it cannot spill. A statement can have thousands. */
+  private static final long COUNTING_UNIT_BYTES = 4 << 10;
+
+  /** What all operators together hold without a reservation. */
+  private static final long ALLOWANCE_BYTES = 128 << 10;
 
   private final long memoryLimitBytes;
   private final MemoryReservation spillableMemory;
   private final MemoryReservation requiredMemory;
   private final Path temporaryDirectory;
   private final List<TemporaryFile> files = new ArrayList<>();
+  private long totalRequiredBytes;
   private boolean isClosed;
 
   /** {@code memoryLimitBytes} applies to each operator that holds rows, like {@code work_mem}. */
@@ -49,11 +53,18 @@ public final class Workspace implements AutoCloseable {
         && spillableMemory.tryResize(spillableMemory.getSizeBytes() + MEMORY_UNIT_BYTES);
   }
 
-  private synchronized void addBytes(MemoryReservation memory, long bytes) {
+  private synchronized void addBytes(long requiredBytes, long spillableBytes) {
     // Closing the workspace has already released everything.
     if (!isClosed) {
-      memory.resize(memory.getSizeBytes() + bytes);
+      long newBytes = totalRequiredBytes + requiredBytes;
+      requiredMemory.resize(newBytes <= ALLOWANCE_BYTES ? 0 : roundUp(newBytes, MEMORY_UNIT_BYTES));
+      totalRequiredBytes = newBytes;
+      spillableMemory.forceResize(spillableMemory.getSizeBytes() + spillableBytes);
     }
+  }
+
+  private static long roundUp(long bytes, long unitBytes) {
+    return Math.ceilDiv(bytes, unitBytes) * unitBytes;
   }
 
   @Override
@@ -90,18 +101,16 @@ public final class Workspace implements AutoCloseable {
 
     /** Throws 53200 unless the operator may hold {@code bytes} that it cannot spill. */
     void require(long bytes) {
-      if (bytes > ALLOWANCE_BYTES && bytes > requiredBytes) {
-        long addedBytes =
-            Math.ceilDiv(bytes - requiredBytes, MEMORY_UNIT_BYTES) * MEMORY_UNIT_BYTES;
-        addBytes(requiredMemory, addedBytes);
+      if (bytes > COUNTING_UNIT_BYTES && bytes > requiredBytes) {
+        long addedBytes = roundUp(bytes - requiredBytes, COUNTING_UNIT_BYTES);
+        addBytes(addedBytes, 0);
         requiredBytes += addedBytes;
       }
     }
 
     void release() {
       if (requiredBytes > 0) {
-        addBytes(spillableMemory, -spillableBytes);
-        addBytes(requiredMemory, -requiredBytes);
+        addBytes(-requiredBytes, -spillableBytes);
         spillableBytes = 0;
         requiredBytes = 0;
       }

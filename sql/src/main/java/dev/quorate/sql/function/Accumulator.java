@@ -27,4 +27,7 @@ public interface Accumulator {
   default long estimateBytes() {
     return 48;
   }
+
+  /** Frees what the state has reserved, if its result will not be taken. */
+  default void discard() {}
 }

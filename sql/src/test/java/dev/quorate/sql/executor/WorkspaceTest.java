@@ -55,6 +55,30 @@ class WorkspaceTest {
   }
 
   @Test
+  void manySmallOperatorsAreCountedTogether() {
+    MemoryBudget budget = createBudget(16 * MIB);
+    try (Workspace workspace = new Workspace(100 * MIB, budget, directory)) {
+      workspace.createReservation().require(50_000);
+      assertThat(budget.getUsedBytes(MemoryUse.STATEMENTS)).isZero();
+      for (int count = 1; count < 100; count++) {
+        workspace.createReservation().require(50_000);
+      }
+      assertThat(budget.getUsedBytes(MemoryUse.STATEMENTS)).isGreaterThan(100 * 50_000);
+    }
+  }
+
+  @Test
+  void groupsThatALimitAbandonsReleaseTheirMemory() {
+    // The states share one string. Together they would be charged several times the budget.
+    String sql =
+        "SELECT count((SELECT cardinality(array_agg(CASE WHEN k > 0 THEN s END)) FROM generate_series(1, 10) k WHERE k + n > 0 GROUP BY k LIMIT 1)) FROM repeat('x', 1000000) s, generate_series(1, 1000) n";
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      assertThat(session.query(sql)).containsExactly("1000");
+    }
+  }
+
+  @Test
   void arrayOfUnboundedSubqueryFailsBeforeTheHeapIsFull() {
     // Every element is the same string, so the query is charged for far more than it allocates.
     String sql =

@@ -21,6 +21,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The certificate and key with which the server accepts TLS 1.2 and 1.3 connections. */
@@ -29,12 +31,14 @@ public final class ServerTls implements AutoCloseable {
 
   private final SslContext context;
   private final byte[] bindingData;
+  private final Instant expiry;
 
-  private ServerTls(SslContextBuilder builder, X509Certificate certificate)
+  private ServerTls(SslContextBuilder builder, List<X509Certificate> chain)
       throws IOException, GeneralSecurityException {
     context =
         builder.sslProvider(SslProvider.OPENSSL_REFCNT).protocols("TLSv1.3", "TLSv1.2").build();
-    bindingData = TlsServerEndpoint.getChannelBindingHash(certificate);
+    bindingData = TlsServerEndpoint.getChannelBindingHash(chain.getFirst());
+    expiry = Collections.min(chain.stream().map(link -> link.getNotAfter().toInstant()).toList());
   }
 
   /** Loads a PEM certificate chain and its unencrypted key. */
@@ -42,12 +46,14 @@ public final class ServerTls implements AutoCloseable {
     try (InputStream input = Files.newInputStream(certificateFile)) {
       // Netty reports a missing or unreadable file as an invalid key.
       Files.newInputStream(keyFile).close();
-      var certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      List<X509Certificate> chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
       ServerTls tls =
           new ServerTls(
-              SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), certificate);
-      tls.checkHandshake(certificate);
+              SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), chain);
+      tls.checkHandshake(chain.getFirst());
       return tls;
     } catch (IOException | GeneralSecurityException error) {
       throw new IllegalArgumentException(
@@ -70,7 +76,7 @@ public final class ServerTls implements AutoCloseable {
               .buildSelfSigned();
       return new ServerTls(
           SslContextBuilder.forServer(bundle.getKeyPair().getPrivate(), bundle.getCertificate()),
-          bundle.getCertificate());
+          List.of(bundle.getCertificate()));
     } catch (Exception error) {
       throw new IllegalStateException("cannot create a self-signed TLS certificate", error);
     }
@@ -111,6 +117,11 @@ public final class ServerTls implements AutoCloseable {
     Object[] messages = channel.outboundMessages().toArray();
     channel.outboundMessages().clear();
     return messages;
+  }
+
+  /** Returns the earliest end of validity in the certificate chain. */
+  public Instant getExpiry() {
+    return expiry;
   }
 
   /** Frees the native context once its last connection has closed. */

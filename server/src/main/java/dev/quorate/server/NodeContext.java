@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +22,8 @@ public interface NodeContext {
   EventLoopGroup getEventLoopGroup();
 
   CoordinatorView getCoordinatorView();
+
+  DiagnosticTransport getDiagnosticTransport();
 
   /** Returns whether reads here wait for this node's disk, while a majority commits. */
   boolean isDiskStalled();

@@ -3,6 +3,7 @@ package dev.quorate.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.admin.Administration;
+import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
@@ -12,6 +13,7 @@ import dev.quorate.server.upgrade.DataMigrator;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -66,7 +68,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   static NodeRuntime start(
       NodeConfig config,
       DataDirectory directory,
-      MeterRegistry registry,
+      PrometheusMeterRegistry registry,
       Consumer<Throwable> failureHandler)
       throws IOException {
     CloseStack resources = new CloseStack();
@@ -78,6 +80,9 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       SqlServer server =
           resources.add(
               SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
+      registry.getPrometheusRegistry().register(server.getDiagnostics());
+      resources.addAction(
+          () -> registry.getPrometheusRegistry().unregister(server.getDiagnostics()));
       ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
       DataMigrator migrator = resources.add(new DataMigrator(replica, server.getEngine()));
       replica.start();
@@ -121,6 +126,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public CoordinatorView getCoordinatorView() {
     return replica.getTracker().getView();
+  }
+
+  @Override
+  public DiagnosticTransport getDiagnosticTransport() {
+    return administration.getDiagnosticTransport();
   }
 
   @Override

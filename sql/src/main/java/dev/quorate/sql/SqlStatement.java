@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.ReplaceableLiterals;
+import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.settings.Settings;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ public final class SqlStatement {
   private volatile @Nullable BitSet replaceableLiterals;
 
   private @Nullable LockDeferral lockDeferral;
+
+  /** 0 until its first use. */
+  private volatile long queryId;
 
   SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
     this.parsed = parsed;
@@ -68,6 +72,16 @@ public final class SqlStatement {
       lockDeferral = deferral;
     }
     return deferral;
+  }
+
+  /** See {@link StatementNormalizer#computeQueryId}. */
+  public long getQueryId() {
+    long id = queryId;
+    if (id == 0) {
+      id = StatementNormalizer.computeQueryId(getText());
+      queryId = id;
+    }
+    return id;
   }
 
   public boolean mayChangeSchema() {

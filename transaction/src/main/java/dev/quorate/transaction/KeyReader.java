@@ -36,6 +36,9 @@ public interface KeyReader {
   /** Returns a rough count of the stored keys in [{@code from}, {@code to}), for planning. */
   long estimateKeyCount(byte[] from, byte[] to);
 
+  /** Estimates the storage of the applied keys in [{@code from}, {@code to}). It reads the disk. */
+  long estimateSizeBytes(byte[] from, byte[] to);
+
   /**
    * Counts about {@code rowCount} rows of work toward the non-blocking budget, and throws a pending
    * interrupt. Reads and writes count themselves; other loops call this.

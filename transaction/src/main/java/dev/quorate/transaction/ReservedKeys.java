@@ -31,6 +31,11 @@ public final class ReservedKeys {
     return encode('T', tableId);
   }
 
+  /** Returns the table ID if {@code key} is a result of {@link #forTableLock}, and otherwise 0. */
+  public static long findLockedTableId(byte[] key) {
+    return isReserved(key) && key[1] == 'T' ? ByteBuffer.wrap(key).getLong(2) : 0;
+  }
+
   private static byte[] encode(char kind, long number) {
     return ByteBuffer.allocate(2 + Long.BYTES)
         .put((byte) 0)

@@ -20,7 +20,6 @@ import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.Types;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.TableVerifier;
-import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.TableLockMode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,16 +99,12 @@ final class AdminFunctions implements Extension {
                 Column.of("first_lsn", Types.INT8),
                 Column.of("last_lsn", Types.INT8),
                 Column.of("event_count", Types.INT8)),
-            this::listTransactions),
+            _ -> listTransactions()),
         createView(
             LOCKS_OID,
             "quorate_locks",
-            List.of(
-                Column.of("transaction_id", Types.INT8),
-                Column.of("key", Types.BYTEA),
-                Column.of("mode", Types.TEXT),
-                Column.of("granted", Types.BOOL)),
-            this::listLocks));
+            LockView.COLUMNS,
+            context -> LockView.listRows(context, router)));
   }
 
   private static @Nullable String verifyTable(ExecutionContext context, Object[] arguments) {
@@ -146,14 +141,6 @@ final class AdminFunctions implements Extension {
     return rows;
   }
 
-  private List<Object[]> listLocks() {
-    List<Object[]> rows = new ArrayList<>();
-    for (LockInfo lock : router.sendToCoordinator(new AdminRequest.ListLocks(), LockInfo[].class)) {
-      rows.add(new Object[] {lock.transactionId(), lock.key(), lock.mode(), lock.granted()});
-    }
-    return rows;
-  }
-
   static void define(
       FunctionRegistry.Builder builder,
       String signature,
@@ -175,14 +162,14 @@ final class AdminFunctions implements Extension {
   }
 
   private static VirtualTable createView(
-      int oid, String name, List<Column> columns, Supplier<List<Object[]>> rowSupplier) {
+      int oid, String name, List<Column> columns, VirtualTable.RowSource rowSource) {
     return new VirtualTable(
         oid,
         Catalog.PG_CATALOG_OID,
         name,
         Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID),
         columns,
-        context -> runOperation(context, rowSupplier));
+        context -> runOperation(context, () -> rowSource.getRows(context)));
   }
 
   private static <T extends @Nullable Object> T runOperation(

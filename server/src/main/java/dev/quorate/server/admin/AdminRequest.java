@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.quorate.server.diagnostics.DiagnosticRequest;
 
 /** Work that one node asks of another. Its JSON form is part of the peer format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -16,6 +17,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(AdminRequest.RecordBackup.class),
   @JsonSubTypes.Type(AdminRequest.RecordArchive.class),
   @JsonSubTypes.Type(AdminRequest.ReleaseArchive.class),
+  @JsonSubTypes.Type(AdminRequest.Diagnose.class),
   @JsonSubTypes.Type(AdminRequest.ListLocks.class)
 })
 sealed interface AdminRequest {
@@ -31,6 +33,8 @@ sealed interface AdminRequest {
 
   /** Polls a checksum; {@code urgent} raises its rate, because an operator waits for it. */
   record GetChecksum(long lsn, boolean urgent) implements AdminRequest {}
+
+  record Diagnose(DiagnosticRequest request) implements AdminRequest {}
 
   /** Tells a node that a majority has other rows at {@code lsn}. */
   record RebuildRows(long lsn) implements AdminRequest {}

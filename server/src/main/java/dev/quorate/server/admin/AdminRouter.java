@@ -53,7 +53,10 @@ final class AdminRouter {
 
   <T> T sendToNode(int nodeId, AdminRequest request, Class<T> resultType) {
     if (nodeId == localNodeId) {
-      return resultType.cast(handler.apply(request));
+      Object result = handler.apply(request);
+      return resultType.isInstance(result)
+          ? resultType.cast(result)
+          : mapper.convertValue(result, resultType);
     }
     AtomicReference<Response> received = new AtomicReference<>();
     try {

@@ -5,12 +5,13 @@ import static dev.quorate.server.admin.AdminException.awaitResult;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.diagnostics.DiagnosticRequest;
+import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.runtime.Extension;
-import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Administration implements AutoCloseable {
   private final int nodeId;
   private final LocalReplica replica;
   private final AdminRouter router;
+  private final DiagnosticRouter diagnostics;
   private final Switchover switchover;
   private final RowChecksums checksums;
   private final Verifier verifier;
@@ -34,6 +36,7 @@ public final class Administration implements AutoCloseable {
     this.replica = replica;
     backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
+    diagnostics = new DiagnosticRouter(replica, router);
     switchover = new Switchover(nodeId, replica);
     checksums = new RowChecksums(nodeId, replica);
     verifier = new Verifier(replica, checksums, router, registry);
@@ -46,6 +49,10 @@ public final class Administration implements AutoCloseable {
   public Extension createExtension() {
     return new AdminFunctions(
         replica, router, verifier, new BackupFunctions(replica, router, backups, backupRegistry));
+  }
+
+  public DiagnosticTransport getDiagnosticTransport() {
+    return diagnostics;
   }
 
   /** Hands over before a shutdown, if this node coordinates. */
@@ -64,6 +71,7 @@ public final class Administration implements AutoCloseable {
           changeMembership(new MembershipChange.Remove(memberId));
       case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
+      case AdminRequest.Diagnose(DiagnosticRequest inner) -> diagnostics.handleRequest(inner);
       case AdminRequest.RebuildRows(long lsn) -> {
         replica.reportFailure(
             new DamagedRowsException(
@@ -75,7 +83,8 @@ public final class Administration implements AutoCloseable {
       case AdminRequest.RecordArchive(var position) ->
           backupRegistry.recordArchive(awaitLocalCoordinator(), position);
       case AdminRequest.ReleaseArchive() -> backupRegistry.releaseArchive(awaitLocalCoordinator());
-      case AdminRequest.ListLocks() -> awaitLocalCoordinator().listLocks().toArray(LockInfo[]::new);
+      case AdminRequest.ListLocks() ->
+          LockView.encodeLocks(awaitLocalCoordinator().listLocks(), replica.getClusterVersion());
     };
   }
 

@@ -22,7 +22,8 @@ public record ExecutionServices(
     WorkerPool workers,
     AdmissionGate admissionGate,
     PlanningMemory planningMemory,
-    ReplayCounters replayCounters) {
+    ReplayCounters replayCounters,
+    BackendRegistry backends) {
 
   /** Evaluates {@code query} on linearizable data, without blocking {@code eventLoop}. */
   public <T> CompletableFuture<T> readCurrentData(

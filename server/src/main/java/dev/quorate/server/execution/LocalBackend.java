@@ -42,7 +42,7 @@ public final class LocalBackend implements Backend {
   private final Executor eventLoop;
   private final SessionState session;
   private final @Nullable Coordinator coordinator;
-  private final LockGroup lockGroup = new LockGroup();
+  private final LockGroup lockGroup;
 
   /** The savepoints that answered steps have created, which the session knows by their order. */
   private final List<Integer> replayedSavepoints = new ArrayList<>(0);
@@ -61,6 +61,9 @@ public final class LocalBackend implements Backend {
   private @Nullable RunningStatement running;
   private CompletableFuture<Reply> lastReply = COMPLETED;
 
+  /** Completes when the end of the last transaction is durable. */
+  private CompletableFuture<?> ending = COMPLETED;
+
   /** The error of every request to a transaction that was rolled back to free memory. */
   private @Nullable Reply shedReply;
 
@@ -78,6 +81,13 @@ public final class LocalBackend implements Backend {
     this.eventLoop = eventLoop;
     this.session = session;
     this.coordinator = coordinator;
+    lockGroup =
+        coordinator == null
+            ? new LockGroup()
+            : services.backends().createLockGroup(session.getProcessId());
+    if (coordinator != null) {
+      services.backends().add(this);
+    }
   }
 
   @Override
@@ -120,6 +130,7 @@ public final class LocalBackend implements Backend {
             // The read-only backend shares the state, and may close while a statement runs here.
             if (coordinator != null) {
               session.releaseResources();
+              services.backends().remove(this);
             }
           }
         });
@@ -149,6 +160,22 @@ public final class LocalBackend implements Backend {
                   .run(engine, session, suppliedValues);
             });
     return lastReply;
+  }
+
+  /** Returns null if it is idle or not of {@code current}. Other threads get recent values. */
+  @Nullable BackendActivity findActivity(Coordinator current) {
+    int processId = session.getProcessId();
+    LockGroup.Wait wait = lockGroup.findWait();
+    if (!current.equals(coordinator)) {
+      return null;
+    } else if (wait != null) {
+      return BackendActivity.createLockWait(processId, transactionId, wait);
+    } else if (pendingAdmission != null) {
+      return BackendActivity.create(processId, 0, "Admission");
+    } else if (transaction != null) {
+      return BackendActivity.create(processId, transactionId, null);
+    }
+    return ending.isDone() ? null : BackendActivity.create(processId, transactionId, "SyncRep");
   }
 
   public ReplayCounters getReplayCounters() {
@@ -373,6 +400,7 @@ public final class LocalBackend implements Backend {
   }
 
   private CompletableFuture<Reply> endTransaction(CompletableFuture<?> end) {
+    ending = end;
     transaction = null;
     if (permit != null) {
       permit.release();

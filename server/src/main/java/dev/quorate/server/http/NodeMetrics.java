@@ -4,7 +4,6 @@ import dev.quorate.server.NodeStatus;
 import dev.quorate.server.Version;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -72,7 +71,7 @@ public final class NodeMetrics implements AutoCloseable {
     gauges.add(new StatusGauge(createGauge(name, description), reader));
   }
 
-  public MeterRegistry getRegistry() {
+  public PrometheusMeterRegistry getRegistry() {
     return registry;
   }
 

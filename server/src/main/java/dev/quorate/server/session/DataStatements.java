@@ -66,11 +66,13 @@ final class DataStatements {
         .readForward(
             rowLimit == 0 ? Long.MAX_VALUE : rowLimit,
             row -> session.output.getBuffer().writeBytes(row))
-        .thenAccept(rowCount ->
-            writeTag(
-                rowLimit != 0 && rowCount == rowLimit
-                    ? Reply.SUSPENDED_TAG
-                    : replaceCount(result.getTag(), rowCount)));
+        .thenAccept(rowCount -> {
+          session.meter.setRowCount(rowCount);
+          writeTag(
+              rowLimit != 0 && rowCount == rowLimit
+                  ? Reply.SUSPENDED_TAG
+                  : replaceCount(result.getTag(), rowCount));
+        });
   }
 
   /** Starts the statement of {@code portal}, and returns its first reply. */
@@ -130,8 +132,11 @@ final class DataStatements {
 
   /** Returns {@code tag} with {@code rowCount} in place of its count, if it has one. */
   static String replaceCount(String tag, long rowCount) {
-    boolean hasCount = !tag.isEmpty() && Character.isDigit(tag.charAt(tag.length() - 1));
-    return hasCount ? tag.substring(0, tag.lastIndexOf(' ') + 1) + rowCount : tag;
+    return hasCount(tag) ? tag.substring(0, tag.lastIndexOf(' ') + 1) + rowCount : tag;
+  }
+
+  private static boolean hasCount(String tag) {
+    return !tag.isEmpty() && Character.isDigit(tag.charAt(tag.length() - 1));
   }
 
   /**
@@ -235,8 +240,13 @@ final class DataStatements {
 
   private void writeFinal(Portal portal, Reply reply) {
     session.output.writeMessages(reply.requireSuccess().output());
-    portal.completedTag = reply.tag();
-    writeTag(reply.tag());
+    String tag = reply.tag();
+    portal.completedTag = tag;
+    session.meter.setRowCount(
+        hasCount(tag)
+            ? Long.parseLong(tag, tag.lastIndexOf(' ') + 1, tag.length(), 10)
+            : reply.countRows());
+    writeTag(tag);
   }
 
   private void writeTag(String tag) {

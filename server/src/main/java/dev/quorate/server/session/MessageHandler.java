@@ -67,6 +67,7 @@ final class MessageHandler {
           portal, ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext()));
     }
     if (isReadyDue) {
+      session.meter.startImplicitCommit();
       return Steps.runAfter(session.block.finishImplicit(), this::writeReadyForQuery);
     }
     FrontendMessage message = input.poll();

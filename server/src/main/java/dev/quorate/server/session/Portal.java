@@ -34,6 +34,9 @@ final class Portal {
   /** Null until the statement starts. Without a {@link #result}, it decides a repeated Execute. */
   @Nullable String completedTag;
 
+  /** The time of its Execute messages so far. */
+  long elapsedNanos;
+
   /** Null if the portal is too small to count, or belongs to no name. */
   SessionMemory.@Nullable Reservation reservation;
 

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.forward.Router;
@@ -32,7 +33,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** A longer pipeline yields to the other sessions of the event loop. */
   private static final int MAX_STEPS_PER_TASK = 256;
 
-  private static final int MAX_RECORDED_QUERY_LENGTH = 1_024;
   private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   final SessionServices services;
@@ -44,6 +44,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final TransactionBlock block;
   final Portals portals;
   final PreparedStatements statements;
+  final StatementMeter meter;
 
   private final Router router;
   private final Channel channel;
@@ -54,7 +55,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final int secretKey;
 
   private final long startTimestamp = DateTimes.readClock();
-  private String lastQuery = "";
 
   /** Whether a step is under way, or {@link #runSteps} is on the stack. */
   private boolean isBusy;
@@ -93,6 +93,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new RoutedTransaction(
             state, router, new LocalBackend(services.execution(), eventLoop, state, null));
     block = new TransactionBlock(state, transaction, portals, output);
+    meter = new StatementMeter(this);
     messages = new MessageHandler(this, isSuperuser);
   }
 
@@ -110,21 +111,23 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
               case IN_TRANSACTION -> "idle in transaction";
               case FAILED -> "idle in transaction (aborted)";
             };
+    InetSocketAddress address = (InetSocketAddress) channel.remoteAddress();
     return new SessionActivity(
-        state,
-        (InetSocketAddress) channel.remoteAddress(),
+        state.getProcessId(),
+        state.getSettings().getEnvironment().authenticatedUser().oid(),
+        state.getSettings().get("application_name"),
+        address == null ? null : address.getAddress().getHostAddress(),
+        address == null ? 0 : address.getPort(),
         startTimestamp,
-        block.isOpen(),
+        block.isOpen() ? state.getTransactionTimestamp() : null,
+        state.getStatementTimestamp(),
         status,
+        output.isStalled()
+            ? "ClientWrite"
+            : !isBusy || timer.isWaitingForClient() ? "ClientRead" : null,
         transaction.getTransactionId(),
-        lastQuery);
-  }
-
-  void recordStatement(String text) {
-    lastQuery =
-        text.length() <= MAX_RECORDED_QUERY_LENGTH
-            ? text
-            : text.substring(0, MAX_RECORDED_QUERY_LENGTH);
+        meter.getLastQueryId(),
+        meter.getLastQuery());
   }
 
   /**
@@ -284,6 +287,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private void runSteps() {
     for (int stepCount = 0; !isClosed; stepCount++) {
+      meter.finish(null);
       output.flushIfFull();
       CompletableFuture<?> step =
           stepCount == MAX_STEPS_PER_TASK || output.isStalled() ? output.drain() : startStep();
@@ -339,10 +343,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Reports {@code failure}. If even that fails, the session's state is unknown, and it ends. */
   private CompletableFuture<?> recover(Throwable failure) {
+    SqlException error = Errors.toSqlException(failure);
+    meter.finish(error);
     if (isClosed) {
       return Steps.DONE;
     }
-    SqlException error = Errors.toSqlException(failure);
     services
         .meters()
         .counter("quorate.sql.errors", "sqlstate", error.getState().getCode())

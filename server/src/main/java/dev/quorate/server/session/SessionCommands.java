@@ -264,8 +264,10 @@ final class SessionCommands {
                     formatSource.resultFormats,
                     session.state);
     return moveCursor(result, fetch.direction(), fetch.count(), sink)
-        .thenCompose(
-            rowCount -> destination.complete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount));
+        .thenCompose(rowCount -> {
+          session.meter.setRowCount(rowCount);
+          return destination.complete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount);
+        });
   }
 
   private static CompletableFuture<Long> moveCursor(

@@ -1,13 +1,16 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.diagnostics.SessionActivity;
+import dev.quorate.server.diagnostics.SessionDirectory;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of this node by process ID. It is thread-safe. */
-final class SessionRegistry {
+final class SessionRegistry implements SessionDirectory {
   /**
    * The ranges of all node IDs are disjoint, because a node frees the temporary storage of every
    * process ID in its range that has no session.
@@ -54,5 +57,37 @@ final class SessionRegistry {
 
   Collection<Session> getSessions() {
     return sessions.values();
+  }
+
+  @Override
+  public int getNodeId(int processId) {
+    return processId / IDS_PER_NODE;
+  }
+
+  @Override
+  public List<SessionActivity> listActivities() {
+    return sessions.values().stream().map(Session::getActivity).toList();
+  }
+
+  @Override
+  public @Nullable SessionActivity findActivity(int processId) {
+    Session session = find(processId);
+    return session == null ? null : session.getActivity();
+  }
+
+  @Override
+  public void cancelStatement(int processId) {
+    Session session = find(processId);
+    if (session != null) {
+      session.requestCancel().join();
+    }
+  }
+
+  @Override
+  public void terminateSession(int processId) {
+    Session session = find(processId);
+    if (session != null) {
+      var _ = session.requestTermination();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.ExecutionServices;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -15,4 +16,5 @@ record SessionServices(
     Path temporaryDirectory,
     SessionMemory memory,
     KeepAlivePacer keepAlives,
+    Diagnostics diagnostics,
     MeterRegistry meters) {}

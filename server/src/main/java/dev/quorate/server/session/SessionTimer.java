@@ -73,6 +73,10 @@ final class SessionTimer {
     scheduleTask();
   }
 
+  boolean isWaitingForClient() {
+    return isWaitingForClient;
+  }
+
   void endClientWait() {
     isWaitingForClient = false;
     clientDeadline = NEVER;

@@ -6,6 +6,7 @@ import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.pgwire.ServerTls;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
+import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.PlanningMemory;
@@ -101,6 +102,15 @@ public final class SqlServer implements AutoCloseable {
     FunctionCounter.builder("quorate.memory.shed", MemoryBudget.PROCESS, MemoryBudget::getShedCount)
         .description("Statements, transactions and connections that were failed to free memory")
         .register(node.getMeterRegistry());
+    if (tls != null) {
+      Gauge.builder(
+              "quorate.tls.certificate.expiry.timestamp",
+              tls,
+              current -> current.getExpiry().getEpochSecond())
+          .description("When the first certificate of the SQL port's chain expires, in Unix time")
+          .baseUnit("seconds")
+          .register(node.getMeterRegistry());
+    }
     Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
         .description("Client sessions on this node")
         .register(node.getMeterRegistry());
@@ -109,6 +119,10 @@ public final class SqlServer implements AutoCloseable {
   /** Starts to accept clients. {@code extensions} adds the node's SQL functions and views. */
   public static SqlServer start(NodeContext node, List<Extension> extensions) throws IOException {
     return new SqlServer(node, extensions);
+  }
+
+  public Diagnostics getDiagnostics() {
+    return services.diagnostics();
   }
 
   public SqlEngine getEngine() {
@@ -128,6 +142,7 @@ public final class SqlServer implements AutoCloseable {
     CompletableFuture.allOf(endings).join();
     routers.forEach((eventLoop, router) -> eventLoop.submit(router::close).syncUninterruptibly());
     services.execution().workers().close();
+    services.diagnostics().close();
     if (tls != null) {
       tls.close();
     }
@@ -139,7 +154,8 @@ public final class SqlServer implements AutoCloseable {
         Files.createDirectories(node.getConfig().dataDirectory().resolve("tmp"));
     SessionRegistry registry = new SessionRegistry(node.getConfig().nodeId());
     List<Extension> allExtensions = new ArrayList<>(extensions);
-    allExtensions.add(new ActivityExtension(registry));
+    Diagnostics diagnostics = new Diagnostics(node, registry);
+    allExtensions.addAll(diagnostics.createExtensions());
     SqlEngine engine =
         new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
 
@@ -150,7 +166,8 @@ public final class SqlServer implements AutoCloseable {
             workers,
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
             new PlanningMemory(MemoryBudget.PROCESS),
-            ReplayCounters.register(node.getMeterRegistry()));
+            ReplayCounters.register(node.getMeterRegistry()),
+            diagnostics.getBackends());
 
     return new SessionServices(
         execution,
@@ -158,6 +175,7 @@ public final class SqlServer implements AutoCloseable {
         temporaryDirectory,
         new SessionMemory(MemoryBudget.PROCESS),
         new KeepAlivePacer(),
+        diagnostics,
         node.getMeterRegistry());
   }
 

@@ -173,7 +173,7 @@ final class StatementDispatcher {
       return Steps.DONE;
     }
     session.block.checkAllowed(statement);
-    session.recordStatement(Objects.requireNonNullElse(portal.literalSql, statement.getText()));
+    session.meter.start(portal);
     if (portal.result != null || portal.completedTag != null) {
       CompletableFuture<?> described =
           options.describeFlags() == 0

@@ -194,8 +194,16 @@ class FailoverTest {
 
   @Test
   void autocommitDeclareRunsOnTheSessionsNode() throws Exception {
-    // A forwarded transaction, which a failover would abort, cannot read this view.
-    execute(connection, "DECLARE c CURSOR WITH HOLD FOR SELECT count(*) FROM pg_stat_activity");
+    // A forwarded transaction, which a failover would abort, would wait for the paused node.
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    cluster.getNode(COORDINATOR).pauseUntil(resumption);
+    try {
+      startInBackground(() ->
+              execute(connection, "DECLARE c CURSOR WITH HOLD FOR SELECT count(*) FROM counter"))
+          .get(20, TimeUnit.SECONDS);
+    } finally {
+      resumption.complete(null);
+    }
     cluster.failOverTo(COORDINATOR);
 
     assertThat(queryValue(connection, "FETCH c")).isEqualTo("1");

@@ -5,6 +5,8 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.TestPorts;
+import dev.quorate.server.diagnostics.DiagnosticRequest;
+import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Database;
@@ -34,10 +36,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The SQL side of a node, with real sockets, whose view of the coordinator a test sets. */
-final class TestNode implements NodeContext, AutoCloseable {
+final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final NodeConfig config;
@@ -54,6 +57,7 @@ final class TestNode implements NodeContext, AutoCloseable {
   private volatile boolean diskStalled;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
+  private Function<DiagnosticRequest, Object> diagnosticHandler;
 
   TestNode(
       int nodeId,
@@ -119,6 +123,26 @@ final class TestNode implements NodeContext, AutoCloseable {
   @Override
   public EventLoopGroup getEventLoopGroup() {
     return eventLoops;
+  }
+
+  @Override
+  public DiagnosticTransport getDiagnosticTransport() {
+    return this;
+  }
+
+  @Override
+  public void setHandler(Function<DiagnosticRequest, Object> handler) {
+    diagnosticHandler = handler;
+  }
+
+  @Override
+  public List<Integer> listNodeIds() {
+    return List.of(TestCluster.COORDINATOR, TestCluster.FOLLOWER);
+  }
+
+  @Override
+  public <T> T sendToNode(int nodeId, DiagnosticRequest request, Class<T> resultType) {
+    return resultType.cast(peers.apply(nodeId).diagnosticHandler.apply(request));
   }
 
   @Override

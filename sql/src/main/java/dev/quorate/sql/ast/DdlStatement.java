@@ -145,6 +145,9 @@ public sealed interface DdlStatement extends Statement {
   /** {@code DROP ... IF EXISTS} of a kind of object that cannot be created, such as a TRIGGER. */
   record DropUnsupportedKind(String kind, List<QualifiedName> names) implements DdlStatement {}
 
+  /** {@code CREATE EXTENSION} of an extension that is built in. */
+  record CreateBuiltInExtension() implements DdlStatement {}
+
   record DropOwned(List<String> roles, boolean cascade) implements DdlStatement {}
 
   record ReassignOwned(List<String> roles, String newOwner) implements DdlStatement {}

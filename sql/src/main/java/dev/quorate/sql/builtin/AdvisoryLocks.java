@@ -54,6 +54,14 @@ public final class AdvisoryLocks implements SessionState.Resource {
   /** The net change of {@link #holdCounts} in the running transaction, without zeros. */
   private final Map<Request, Integer> holdCountChanges = new HashMap<>();
 
+  /** Returns the arguments of the function that locked {@code encodedKey}. */
+  public static String formatKey(byte[] encodedKey) {
+    long value = ByteBuffer.wrap(encodedKey).getLong(KeySpace.PREFIX_LENGTH);
+    return KeySpace.getId(encodedKey) == 1
+        ? Long.toString(value)
+        : (int) (value >> Integer.SIZE) + ", " + (int) value;
+  }
+
   /** Returns whether {@code session} holds a session-level lock, which a failover would lose. */
   public static boolean isHoldingSessionLocks(SessionState session) {
     AdvisoryLocks locks = session.findResource(AdvisoryLocks.class);

@@ -43,6 +43,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
+      case DdlStatement.CreateBuiltInExtension _ ->
+          execution.requireSuperuser("create an extension");
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
       case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
@@ -96,6 +98,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.CreateEnum _ -> "CREATE TYPE";
       case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
+      case DdlStatement.CreateBuiltInExtension _ -> "CREATE EXTENSION";
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
       case DdlStatement.Drop drop -> "DROP " + drop.kind();

@@ -44,6 +44,9 @@ final class CreateParser {
 
   static DdlStatement parseCreate(TokenStream tokens) {
     tokens.expect("create");
+    if (tokens.isAt("extension")) {
+      return ObjectParser.parseCreateExtension(tokens);
+    }
     boolean orReplace = tokens.accept("or", "replace");
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.error.SqlException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -70,6 +71,24 @@ final class ObjectParser {
     ObjectKind kind = tokens.expectEither("table", "index") ? ObjectKind.TABLE : ObjectKind.INDEX;
     tokens.refuse("concurrently", "REINDEX CONCURRENTLY");
     return new DdlStatement.Reindex(kind, tokens.parseQualifiedName());
+  }
+
+  /** Parses from {@code EXTENSION} on. The schema and the version have no effect. */
+  static DdlStatement parseCreateExtension(TokenStream tokens) {
+    SqlException unsupported = tokens.createUnsupportedError("CREATE EXTENSION");
+    tokens.expect("extension");
+    tokens.accept("if", "not", "exists");
+    if (!tokens.parseName().equals("pg_stat_statements")) {
+      throw unsupported;
+    }
+    tokens.accept("with");
+    while (!tokens.isAtStatementEnd()) {
+      if (!tokens.accept("cascade")) {
+        tokens.expectEither("schema", "version");
+        tokens.parseWordOrString();
+      }
+    }
+    return new DdlStatement.CreateBuiltInExtension();
   }
 
   /** Parses the kind of the object that {@code command} acts on. */

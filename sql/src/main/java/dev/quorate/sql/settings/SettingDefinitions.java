@@ -116,6 +116,7 @@ public final class SettingDefinitions {
             SettingValues.normalizeChoice(name, value, List.of("auto", "always", "off")));
     define("statement_timeout", "0", "integer", SettingValues::normalizeDuration);
     define("lock_timeout", "0", "integer", SettingValues::normalizeDuration);
+    define("log_min_duration_statement", "-1", "integer", SettingValues::normalizeThreshold);
     define(
         "idle_in_transaction_session_timeout", "1min", "integer", SettingValues::normalizeDuration);
     define(
@@ -223,7 +224,6 @@ public final class SettingDefinitions {
     defineText("seq_page_cost", "1");
     defineText("effective_cache_size", "4GB");
     define("log_statement", "none", "enum", choose("none", "ddl", "mod", "all"));
-    defineText("log_min_duration_statement", "-1");
     defineText("default_text_search_config", "pg_catalog.simple");
     define("default_toast_compression", "pglz", "enum", choose("pglz", "lz4"));
   }

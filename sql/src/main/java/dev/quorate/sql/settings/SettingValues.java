@@ -72,6 +72,16 @@ final class SettingValues {
     return formatQuantity(parseMillis(name, value), DURATION_UNITS);
   }
 
+  static String normalizeThreshold(String name, String value) {
+    long millis = parseThresholdMillis(name, value);
+    return millis < 0 ? "-1" : formatQuantity(millis, DURATION_UNITS);
+  }
+
+  /** Parses a duration, or -1 for none. */
+  static long parseThresholdMillis(String name, String value) {
+    return parseQuantity(name, value, DURATION_UNITS, -1, Integer.MAX_VALUE);
+  }
+
   static String normalizeMemory(String name, String value) {
     return formatQuantity(parseKibibytes(name, value), MEMORY_UNITS);
   }

@@ -155,6 +155,12 @@ public final class Settings {
     return lockTimeoutMillis;
   }
 
+  /** Parses {@code log_min_duration_statement}, which is -1 if no statement is to be logged. */
+  public long getLogThresholdMillis() {
+    String name = "log_min_duration_statement";
+    return SettingValues.parseThresholdMillis(name, get(name));
+  }
+
   public long getIdleInTransactionTimeoutMillis() {
     return idleInTransactionTimeoutMillis;
   }

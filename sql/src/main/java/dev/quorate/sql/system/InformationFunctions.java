@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Visibility tests and the other small functions that clients' catalog queries call. */
 final class InformationFunctions {
   private static final long UTF8_ENCODING = 6;
-  private static final List<String> SIZE_UNITS = List.of("kB", "MB", "GB", "TB", "PB");
 
   private InformationFunctions() {}
 
@@ -76,21 +75,7 @@ final class InformationFunctions {
     functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
     functions.defineVolatile(
         "pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
-    defineSizes(functions);
     defineTables(functions);
-  }
-
-  private static void defineSizes(CatalogFunctions functions) {
-    functions.define("pg_size_pretty(int8) text", call -> formatSize((Long) call.arguments()[0]));
-    for (String name :
-        List.of("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size")) {
-      // All relations share the files of one row store, so the size of each is unknown.
-      functions.define(name + "(regclass) int8", _ -> null);
-    }
-    for (String parameter : List.of("name", "oid")) {
-      functions.define("pg_database_size(" + parameter + ") int8", _ -> null);
-      functions.define("pg_tablespace_size(" + parameter + ") int8", _ -> null);
-    }
   }
 
   private static void defineTables(CatalogFunctions functions) {
@@ -126,20 +111,6 @@ final class InformationFunctions {
     }
     SequenceState state = call.context().readSequenceState(sequence.storageId());
     return state != null && state.called() ? state.value() : null;
-  }
-
-  /** Uses the first unit in which the rounded size is below 10240. */
-  private static String formatSize(long byteCount) {
-    if (byteCount > -10240 && byteCount < 10240) {
-      return byteCount + " bytes";
-    }
-    long halfUnits = byteCount / 512;
-    int unit = 0;
-    while (unit < SIZE_UNITS.size() - 1 && Math.abs(halfUnits) >= 20479) {
-      halfUnits /= 1024;
-      unit++;
-    }
-    return (halfUnits + Long.signum(halfUnits)) / 2 + " " + SIZE_UNITS.get(unit);
   }
 
   private static List<Object[]> listKeywords() {

@@ -58,6 +58,7 @@ public final class SystemCatalogs implements Extension {
   public void defineFunctions(FunctionRegistry.Builder builder) {
     CatalogFunctions functions = new CatalogFunctions(builder);
     InformationFunctions.defineFunctions(functions);
+    SizeFunctions.defineFunctions(functions);
     DefinitionFunctions.defineFunctions(functions);
     PrivilegeFunctions.defineFunctions(functions);
     Descriptions.defineFunctions(functions);

@@ -38,6 +38,10 @@ public enum KeySpace {
     return getPrefix(-1);
   }
 
+  public boolean contains(byte[] key) {
+    return key[0] == marker;
+  }
+
   public static int getId(byte[] key) {
     return ByteBuffer.wrap(key).getInt(1);
   }

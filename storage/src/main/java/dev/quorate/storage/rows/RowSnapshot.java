@@ -17,6 +17,10 @@ import org.rocksdb.Status;
 
 /** The row store between two batches. Any thread that holds a reference may read it. */
 public final class RowSnapshot extends ReferenceCounted {
+  private record RangeUsage(long fileBytes, long unflushedKeyCount) {}
+
+  private static final int MAX_SIZE_SAMPLE_BYTES = 64 << 10;
+
   private static final int TYPICAL_STORED_ROW_BYTES = 24;
   private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
@@ -162,6 +166,31 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** Estimates the keys in [{@code from}, {@code to}) from indexes and memtable samples. */
   public long estimateKeyCount(byte[] from, byte[] to) {
+    RangeUsage usage = estimateUsage(from, to);
+    return usage.fileBytes() / TYPICAL_STORED_ROW_BYTES + usage.unflushedKeyCount();
+  }
+
+  /**
+   * Estimates the bytes that [{@code from}, {@code to}) occupies: compressed in files, and
+   * uncompressed in memory. RocksDB's estimates are too coarse for a small range, so it is read.
+   */
+  public long estimateSizeBytes(byte[] from, byte[] to) {
+    RangeUsage usage = estimateUsage(from, to);
+    long sampleBytes = 0;
+    long sampleCount = 0;
+    try (RowIterator rows = iterate(from, to, false, DiskPolicy.ALWAYS, false)) {
+      for (; sampleBytes < MAX_SIZE_SAMPLE_BYTES && rows.next(); sampleCount++) {
+        sampleBytes += (long) rows.getKey().length + rows.getValue().length;
+      }
+    }
+    long unflushedBytes =
+        sampleBytes < MAX_SIZE_SAMPLE_BYTES
+            ? 0
+            : usage.unflushedKeyCount() * sampleBytes / sampleCount;
+    return Math.max(sampleBytes, usage.fileBytes() + unflushedBytes);
+  }
+
+  private RangeUsage estimateUsage(byte[] from, byte[] to) {
     long bufferedCount = 0;
     for (SortedRun run : getLayers().runs()) {
       int count = run.findLowerBound(new SearchKey(to)) - run.findLowerBound(new SearchKey(from));
@@ -170,11 +199,9 @@ public final class RowSnapshot extends ReferenceCounted {
     try (Slice start = new Slice(from);
         Slice limit = new Slice(to)) {
       Range range = new Range(start, limit);
-      long fileBytes =
-          rocksDb.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0];
-      return fileBytes / TYPICAL_STORED_ROW_BYTES
-          + rocksDb.getApproximateMemTableStats(range).count
-          + bufferedCount;
+      return new RangeUsage(
+          rocksDb.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0],
+          rocksDb.getApproximateMemTableStats(range).count + bufferedCount);
     }
   }
 

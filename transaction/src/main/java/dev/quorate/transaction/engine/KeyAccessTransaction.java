@@ -111,6 +111,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   }
 
   @Override
+  public long estimateSizeBytes(byte[] from, byte[] to) {
+    return getStatements().getSnapshot().getView().rows.estimateSizeBytes(from, to);
+  }
+
+  @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
     return getStatements().getSnapshot().getView().rows.estimateKeyCount(from, to);
   }

@@ -148,6 +148,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public long estimateSizeBytes(byte[] from, byte[] to) {
+    return getSnapshot().rows().estimateSizeBytes(from, to);
+  }
+
+  @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
     return getSnapshot().rows().estimateKeyCount(from, to);
   }

@@ -83,6 +83,13 @@ final class TransactionFork implements ForkedReader {
   }
 
   @Override
+  public long estimateSizeBytes(byte[] from, byte[] to) {
+    synchronized (transaction) {
+      return transaction.estimateSizeBytes(from, to);
+    }
+  }
+
+  @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
     synchronized (transaction) {
       return transaction.estimateKeyCount(from, to);

@@ -189,7 +189,7 @@ public final class LockOwner {
             && waitCount++ < MAX_COMPETING_WAIT_COUNT;
     Lock.Request queued = new Lock.Request(this, entry, mode, competes, new CompletableFuture<>());
     request = queued;
-    group.request = queued;
+    group.startWait(queued);
     return queued;
   }
 
@@ -248,7 +248,7 @@ public final class LockOwner {
     request = null;
     // A competing request that has been woken is in no queue.
     boolean mayBeQueued = group.request != null;
-    group.request = null;
+    group.endWait();
     contestedEntry = queued.competes() ? queued.entry() : null;
     return mayBeQueued && table.cancel(queued);
   }

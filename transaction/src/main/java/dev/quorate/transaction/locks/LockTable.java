@@ -3,13 +3,16 @@ package dev.quorate.transaction.locks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -159,9 +162,27 @@ public abstract class LockTable<E extends Lock> {
     return transactionIds;
   }
 
+  /** Lists the awaited keys first, so that {@code maxCount} omits only uncontended ones. */
   public List<LockInfo> listLocks(int maxCount) {
+    Set<Lock> awaited =
+        openOwners
+            .get()
+            .map(LockOwner::getBlockingRequest)
+            .filter(Objects::nonNull)
+            .map(Lock.Request::entry)
+            .collect(Collectors.toSet());
     List<LockInfo> locks = new ArrayList<>();
-    for (Lock entry : entries.values()) {
+    appendLocks(awaited, Set.of(), maxCount, locks);
+    appendLocks(entries.values(), awaited, maxCount, locks);
+    return locks;
+  }
+
+  private static void appendLocks(
+      Collection<? extends Lock> source, Set<Lock> excluded, int maxCount, List<LockInfo> locks) {
+    for (Lock entry : source) {
+      if (excluded.contains(entry)) {
+        continue;
+      }
       if (locks.size() >= maxCount) {
         break;
       }
@@ -172,7 +193,6 @@ public abstract class LockTable<E extends Lock> {
         }
       }
     }
-    return locks;
   }
 
   public int getEntryCount() {
@@ -180,7 +200,12 @@ public abstract class LockTable<E extends Lock> {
   }
 
   private static LockInfo describe(Lock entry, LockOwner owner, int modes, boolean granted) {
-    return new LockInfo(entry.key.bytes, owner.transactionId, LockModes.describe(modes), granted);
+    return new LockInfo(
+        entry.key.bytes,
+        owner.transactionId,
+        LockModes.describe(modes),
+        granted,
+        owner.getGroup().processId);
   }
 
   private static void collectBlockers(Lock.Request request, List<LockOwner> blockers) {

@@ -1,0 +1,164 @@
+package dev.quorate.server.diagnostics;
+
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeContext;
+import dev.quorate.server.execution.BackendActivity;
+import dev.quorate.server.execution.BackendRegistry;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.transaction.engine.Coordinator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Sends the requests of a running statement to other nodes, and answers those for this node. */
+final class ClusterInspector {
+  /** A paused or unreachable node delays a view by this long. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Executor SENDERS = Thread.ofPlatform().name("diagnostics").daemon()::start;
+
+  enum SignalResult {
+    SENT,
+    NOT_FOUND,
+    DENIED
+  }
+
+  private final NodeContext node;
+  private final StatementTable statements;
+  private final SessionDirectory sessions;
+  private final BackendRegistry backends;
+
+  ClusterInspector(
+      NodeContext node,
+      StatementTable statements,
+      SessionDirectory sessions,
+      BackendRegistry backends) {
+    this.node = node;
+    this.statements = statements;
+    this.sessions = sessions;
+    this.backends = backends;
+  }
+
+  Object handleRequest(DiagnosticRequest request) {
+    return switch (request) {
+      case DiagnosticRequest.GetStatistics() -> statements.createReport();
+      case DiagnosticRequest.ResetStatistics() -> {
+        statements.reset();
+        yield true;
+      }
+      case DiagnosticRequest.ListSessions() ->
+          sessions.listActivities().toArray(SessionActivity[]::new);
+      case DiagnosticRequest.ListBackends() -> {
+        Coordinator coordinator = node.getCoordinatorView().localCoordinator();
+        yield coordinator == null
+            ? new BackendActivity[0]
+            : backends.listActivities(coordinator).toArray(BackendActivity[]::new);
+      }
+      case DiagnosticRequest.SignalSession signal -> signalSession(signal);
+    };
+  }
+
+  int getNodeId(int processId) {
+    return sessions.getNodeId(processId);
+  }
+
+  List<Integer> listNodeIds(ExecutionContext context) {
+    context.requireBlocking();
+    return node.getDiagnosticTransport().listNodeIds();
+  }
+
+  /** Returns the answers that arrive in time. The client gets a warning for each other member. */
+  <T> List<T> queryAllNodes(ExecutionContext context, DiagnosticRequest request, Class<T> type) {
+    return queryNodes(context, listNodeIds(context), request, type);
+  }
+
+  /** Returns no answer, with a warning, if the coordinator is unknown or does not answer. */
+  <T> List<T> queryCoordinator(ExecutionContext context, DiagnosticRequest request, Class<T> type) {
+    int coordinatorId = node.getCoordinatorView().coordinatorId();
+    if (coordinatorId == CoordinatorView.NO_COORDINATOR) {
+      addWarning(context, "the result omits lock waits, because there is no coordinator");
+      return List.of();
+    }
+    return queryNodes(context, List.of(coordinatorId), request, type);
+  }
+
+  /** Throws if {@code nodeId} does not answer. */
+  <T> T queryNode(ExecutionContext context, int nodeId, DiagnosticRequest request, Class<T> type) {
+    context.requireBlocking();
+    try {
+      return send(nodeId, request, type).join();
+    } catch (CompletionException failure) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "node " + nodeId + " cannot be asked: " + describeFailure(failure));
+    }
+  }
+
+  static void addWarning(ExecutionContext context, String message) {
+    context.addNotice(new Notice(Notice.Severity.WARNING, SqlState.WARNING, message));
+  }
+
+  private <T> List<T> queryNodes(
+      ExecutionContext context, List<Integer> nodeIds, DiagnosticRequest request, Class<T> type) {
+    context.requireBlocking();
+    Map<Integer, CompletableFuture<T>> pendingAnswers = new TreeMap<>();
+    nodeIds.forEach(nodeId -> pendingAnswers.put(nodeId, send(nodeId, request, type)));
+    List<T> answers = new ArrayList<>();
+    pendingAnswers.forEach((nodeId, answer) -> {
+      try {
+        answers.add(answer.join());
+      } catch (CompletionException failure) {
+        addWarning(context, "the result omits node " + nodeId + ": " + describeFailure(failure));
+      }
+    });
+    return answers;
+  }
+
+  private <T> CompletableFuture<T> send(int nodeId, DiagnosticRequest request, Class<T> type) {
+    if (nodeId == node.getConfig().nodeId()) {
+      return CompletableFuture.completedFuture(type.cast(handleRequest(request)));
+    }
+    if (!node.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("the cluster version is below 2"));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> node.getDiagnosticTransport().sendToNode(nodeId, request, type), SENDERS)
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private static String describeFailure(CompletionException failure) {
+    Throwable cause = Objects.requireNonNull(failure.getCause());
+    return cause instanceof TimeoutException
+        ? "no answer within " + TIMEOUT.toSeconds() + " s"
+        : String.valueOf(cause.getMessage());
+  }
+
+  private SignalResult signalSession(DiagnosticRequest.SignalSession signal) {
+    SessionActivity target = sessions.findActivity(signal.processId());
+    if (target == null) {
+      return SignalResult.NOT_FOUND;
+    }
+    if (!signal.sender().canInspect(target.userOid())) {
+      return SignalResult.DENIED;
+    }
+    if (signal.terminates()) {
+      sessions.terminateSession(signal.processId());
+    } else {
+      sessions.cancelStatement(signal.processId());
+    }
+    return SignalResult.SENT;
+  }
+}

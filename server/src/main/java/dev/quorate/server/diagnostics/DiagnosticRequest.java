@@ -1,0 +1,27 @@
+package dev.quorate.server.diagnostics;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a view or a function asks of one node. Its JSON form is part of peer format V2. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(DiagnosticRequest.GetStatistics.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ResetStatistics.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ListSessions.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ListBackends.class),
+  @JsonSubTypes.Type(DiagnosticRequest.SignalSession.class)
+})
+public sealed interface DiagnosticRequest {
+  record GetStatistics() implements DiagnosticRequest {}
+
+  record ResetStatistics() implements DiagnosticRequest {}
+
+  record ListSessions() implements DiagnosticRequest {}
+
+  record ListBackends() implements DiagnosticRequest {}
+
+  /** Cancels a session's statement, or with {@code terminates} ends the session. */
+  record SignalSession(int processId, boolean terminates, Viewer sender)
+      implements DiagnosticRequest {}
+}

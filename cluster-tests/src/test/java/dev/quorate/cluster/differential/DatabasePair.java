@@ -11,17 +11,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Runs each statement on PostgreSQL and on Quorate, and collects the differences. */
 final class DatabasePair implements AutoCloseable {
   /** A seed that selects the simple protocol. */
   static final long SIMPLE_PROTOCOL = 1;
 
+  private static final Pattern DEFINITION = Pattern.compile("CREATE|DROP|ALTER|SET");
+
   private final Connection postgres;
   private final Connection quorate;
   private final List<String> differences = new ArrayList<>();
   private int statementCount;
   private int errorCount;
+
+  /** The number of statements in each transaction block that this class opens, or 0 for none. */
+  private int blockLength;
+
+  private int remainingBlockLength;
 
   /**
    * {@code seed} selects the protocol: extended with text results, simple, or with binary results.
@@ -34,11 +44,43 @@ final class DatabasePair implements AutoCloseable {
     quorate = DriverManager.getConnection(quorateUrl, properties);
   }
 
+  /**
+   * Makes Quorate run what it can on the session's node. It does so only in transaction blocks, so
+   * later statements run in blocks, which end after {@code statementLimit} statements or an error.
+   */
+  void enableLocalExecution(int statementLimit) {
+    assertThat(StatementResult.execute(quorate, "SET quorate.local_execution = always").isError())
+        .isFalse();
+    blockLength = statementLimit;
+  }
+
   /** Returns whether the two results of {@code sql} are the same. */
   boolean compare(String sql) {
+    // An error would undo the schema, which the rest of the workload needs.
+    boolean isDefinition = DEFINITION.matcher(sql).lookingAt();
+    if (blockLength > 0 && getTransactionState() == TransactionState.IDLE) {
+      compareControl("BEGIN");
+      remainingBlockLength = blockLength;
+    }
     StatementResult expected = StatementResult.execute(postgres, sql);
     statementCount++;
     errorCount += expected.isError() ? 1 : 0;
+    boolean isEqual = compareWithQuorate(expected, sql);
+    if (blockLength > 0 && (--remainingBlockLength <= 0 || expected.isError() || isDefinition)) {
+      isEqual &= compareControl(expected.isError() ? "ROLLBACK" : "COMMIT");
+    }
+    return isEqual;
+  }
+
+  private boolean compareControl(String sql) {
+    return compareWithQuorate(StatementResult.execute(postgres, sql), sql);
+  }
+
+  private TransactionState getTransactionState() {
+    return ((BaseConnection) postgres).getTransactionState();
+  }
+
+  private boolean compareWithQuorate(StatementResult expected, String sql) {
     Optional<String> difference =
         expected.findDifference(sql, StatementResult.execute(quorate, sql));
     difference.ifPresent(differences::add);

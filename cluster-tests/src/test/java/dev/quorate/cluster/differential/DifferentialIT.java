@@ -1,11 +1,15 @@
 package dev.quorate.cluster.differential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +82,25 @@ final class DifferentialIT {
   }
 
   @Test
+  void localExecutionMatchesPostgres() throws Exception {
+    List<Workload> workloads =
+        List.of(
+            Workloads::compareStatements, Workloads::compareStoredValues, Workloads::compareReruns);
+    for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
+      Workload workload = workloads.get((int) (seed % workloads.size()));
+      // The quotient varies the protocol and the block length independently of the workload.
+      long variant = seed / workloads.size();
+      try (DatabasePair databases =
+          new DatabasePair(postgres.getJdbcUrl(), selectUrl(seed), seed + variant)) {
+        databases.enableLocalExecution(variant % 2 == 0 ? 4 : 9);
+        workload.run(databases, seed);
+        assertThat(databases.getDifferences()).as("seed %d", seed).isEmpty();
+      }
+    }
+    assertThat(countRepeatedSteps()).isPositive();
+  }
+
+  @Test
   void readCommittedSchedulesMatchPostgres() throws Exception {
     try (ConcurrentSchedule schedule =
         new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {
@@ -103,6 +126,23 @@ final class DifferentialIT {
         assertThat(databases.getErrorRate()).as("seed %d", seed).isLessThan(0.75);
       }
     }
+  }
+
+  /** Returns how many statements the nodes have committed from a local execution's access log. */
+  private static double countRepeatedSteps() throws IOException {
+    double stepCount = 0;
+    for (int nodeId : cluster.getNodeIds()) {
+      URI uri = URI.create("http://127.0.0.1:" + cluster.getHttpPort(nodeId) + "/metrics");
+      try (InputStream metrics = uri.toURL().openStream()) {
+        stepCount +=
+            new String(metrics.readAllBytes(), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("quorate_replay_steps_total{method=\"access_log\""))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+      }
+    }
+    return stepCount;
   }
 
   /** Rotates through the nodes, so both local and forwarded sessions are compared. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,30 @@ final class DifferentialIT {
   @Test
   void sideEffectsOfRerunStatementsMatchPostgres() throws Exception {
     assertNoDifferences(Workloads::compareReruns);
+  }
+
+  @Test
+  void customSettingsOutliveTheirValues() throws Exception {
+    for (int nodeId : cluster.getNodeIds()) {
+      try (DatabasePair databases =
+          new DatabasePair(postgres.getJdbcUrl(), cluster.getJdbcUrl(nodeId), nodeId)) {
+        List<String> scripts =
+            List.of(
+                "SELECT 1",
+                "BEGIN; SET LOCAL app.name = 1; COMMIT",
+                "BEGIN; SET app.name = 1; ROLLBACK",
+                "BEGIN; SELECT set_config('app.name', '1', true); SELECT 1 / 0; ROLLBACK",
+                "BEGIN; SAVEPOINT s; SET app.name = 1; ROLLBACK TO s; COMMIT",
+                "SET app.name = 1; RESET ALL",
+                "SET app.name = 1; DISCARD ALL");
+        for (int index = 0; index < scripts.size(); index++) {
+          String script = scripts.get(index) + "; SHOW app.name";
+          Stream.of(script.replace("app.name", "app.name" + index).split("; "))
+              .forEach(databases::compare);
+        }
+        assertThat(databases.getDifferences()).isEmpty();
+      }
+    }
   }
 
   @Test

@@ -280,7 +280,7 @@ final class TransactionBlock {
           reply.requireSuccess();
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
-          session.setSessionSettings(savepoint.settings());
+          session.setSessionSettings(session.getSessionSettings().rollBackTo(savepoint.settings()));
           session.setTransactionModes(isolationName, savepoint.isReadOnly(), true);
           state = State.EXPLICIT;
           return output.complete("ROLLBACK");
@@ -333,8 +333,9 @@ final class TransactionBlock {
 
   private void close(boolean isCommitted) {
     if (state != State.NONE) {
+      SessionSettings settings = session.getSessionSettings();
       session.setSessionSettings(
-          isCommitted ? session.getSessionSettings().dropLocalValues() : settingsAtStart);
+          isCommitted ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
     }
     state = State.NONE;
     savepoints.clear();

@@ -2,13 +2,14 @@ package dev.quorate.sql.settings;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable settings of a session, with its other transactional state. To roll back, restore
- * the value from the start of the transaction or the savepoint; at commit, take {@link
- * #dropLocalValues}.
+ * The immutable settings of a session, with its other transactional state. To roll back, pass
+ * {@link #rollBackTo} the value from the start of the transaction or the savepoint; at commit, take
+ * {@link #dropLocalValues}.
  *
  * @param initial the values that RESET restores
  * @param session the values that outlast the transaction
@@ -42,13 +43,39 @@ public record SessionSettings(
   public SessionSettings set(String name, @Nullable String value, boolean local) {
     Settings newCurrent =
         value == null ? current.withValueOf(name, initial) : current.withValue(name, value);
+    // As in PostgreSQL, a custom setting exists from now on, with an empty initial value.
+    Settings newInitial = initial.find(name) == null ? initial.withValue(name, "") : initial;
     if (local) {
-      return withSettings(initial, session, newCurrent);
+      return withSettings(newInitial, addCustomNames(session, newInitial), newCurrent);
     }
     return withSettings(
-        initial,
+        newInitial,
         session == current ? newCurrent : session.withValueOf(name, newCurrent),
         newCurrent);
+  }
+
+  /** Returns {@code earlier}, with the custom settings that were created since left empty. */
+  public SessionSettings rollBackTo(SessionSettings earlier) {
+    if (initial == earlier.initial) {
+      return earlier;
+    }
+    Settings newSession = addCustomNames(earlier.session, initial);
+    return earlier.withSettings(
+        addCustomNames(earlier.initial, initial),
+        newSession,
+        earlier.current == earlier.session ? newSession : addCustomNames(earlier.current, initial));
+  }
+
+  /** It ignores the limit on the total length, because a rollback must not fail. */
+  private static Settings addCustomNames(Settings target, Settings source) {
+    Map<String, String> values = new HashMap<>(target.getChangedValues());
+    source.getChangedValues().keySet().stream()
+        .filter(name -> target.find(name) == null)
+        .forEach(name -> values.put(name, ""));
+    return values.size() == target.getChangedValues().size()
+        ? target
+        : new Settings(
+            target.getEnvironment().authenticatedUser().name(), values, target.getRoleOids());
   }
 
   /** Binds the session to the roles that its settings name, at login and after a change of them. */

@@ -79,5 +79,12 @@ Five nodes ran 230,000 ledger writes in 105 s. The coordinator was killed twice,
 | Restore over 156,000 events | 14.5 s of CPU |
 | Restored from the first backup, and from an incremental one | Exactly 350,342 entries, and the ledger's invariants hold |
 
+Catching up on 212 MB took 3.7 s of CPU on the archiver's one thread, about two thirds of which `gzip -1` takes by itself.
+That is 57 MB a second, three times the log at 12,000 writes a second, so compression was not made parallel.
+
+In a second run, with `--log-retention 1`, each node was killed in turn, one of them wiped, the archiver killed five times, and
+then all nodes at once. The archive had no gap, and the restored ledger had the live one's counts and sums. A backup four
+minutes after its base again shared nothing.
+
 The first test of the hold could not fail: a node trims in steps, and a few rows never filled one. It was noticed only because the
-trim after the release never came.
+trim after the release never came. It now pads the log, and fails when the hold is removed.

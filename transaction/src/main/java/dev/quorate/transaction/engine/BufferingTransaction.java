@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.Ablation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
@@ -83,7 +84,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
       throw refuseWrite();
     }
     isRecording = true;
-    isLogComplete = true;
+    isLogComplete = !Ablation.isDisabled("access-log");
     log.start(getSnapshot());
   }
 

@@ -17,7 +17,6 @@ import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.LocalExecutionMode;
-import dev.quorate.transaction.Ablation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
@@ -75,7 +74,7 @@ final class LocalExecution {
 
   /** Returns whether {@code request} is to try running locally. Call it once for each request. */
   static boolean admit(Request request, LocalExecutionMode mode) {
-    if (mode == LocalExecutionMode.OFF || Ablation.isDisabled("local")) {
+    if (mode == LocalExecutionMode.OFF) {
       return false;
     }
     SqlStatement statement = request.findStatement();

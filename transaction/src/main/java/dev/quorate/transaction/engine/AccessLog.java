@@ -2,7 +2,6 @@ package dev.quorate.transaction.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.transaction.Ablation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
@@ -81,10 +80,7 @@ final class AccessLog {
     long snapshotTerm = input.getLong();
     long snapshotLsn = input.getLong();
     // The coordinator knows nothing of the writes of other terms, so it must read their keys.
-    long knownLsn =
-        snapshotTerm == transaction.coordinator.getTerm() && !Ablation.isDisabled("stamps")
-            ? snapshotLsn
-            : -1;
+    long knownLsn = snapshotTerm == transaction.coordinator.getTerm() ? snapshotLsn : -1;
     if (input.getLong() != transaction.getSchemaVersion()) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.Ablation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
@@ -84,7 +83,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
       throw refuseWrite();
     }
     isRecording = true;
-    isLogComplete = !Ablation.isDisabled("access-log");
+    isLogComplete = true;
     log.start(getSnapshot());
   }
 

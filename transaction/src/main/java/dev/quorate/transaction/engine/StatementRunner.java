@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.Ablation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
@@ -200,7 +199,7 @@ final class StatementRunner {
   }
 
   private void logStatement() {
-    if (expectsCommit && !Ablation.isDisabled("one-event") && memory.getUsedBytes() <= BULK_BYTES) {
+    if (expectsCommit && memory.getUsedBytes() <= BULK_BYTES) {
       return;
     }
     while (writes.hasUnloggedChanges()) {

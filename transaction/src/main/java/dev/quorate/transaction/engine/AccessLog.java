@@ -28,7 +28,14 @@ final class AccessLog {
     LOCK,
     /** Locks a key whose value the statement itself has written. */
     LOCK_WRITTEN,
-    WRITE
+    WRITE,
+    /**
+     * Is {@link #READ} of an earlier statement's write. No snapshot vouches for the value: that
+     * statement may write other keys on the coordinator.
+     */
+    READ_BUFFERED,
+    /** Is {@link #LOCK} of an earlier statement's write; likewise. */
+    LOCK_BUFFERED
   }
 
   private static final Operation[] OPERATIONS = Operation.values();
@@ -49,12 +56,18 @@ final class AccessLog {
     startEntry(Operation.LOCK_TABLE, mode.ordinal(), tableId, 0);
   }
 
-  void addRead(byte[] key, long columnMask, byte @Nullable [] value) {
-    addKeyEntry(Operation.READ, 0, columnMask, key, value);
+  void addRead(byte[] key, long columnMask, byte @Nullable [] value, boolean isBuffered) {
+    addKeyEntry(isBuffered ? Operation.READ_BUFFERED : Operation.READ, 0, columnMask, key, value);
   }
 
-  void addLock(byte[] key, LockMode mode, long revealedMask, byte @Nullable [] value) {
-    addKeyEntry(Operation.LOCK, mode.ordinal(), revealedMask, key, value);
+  void addLock(
+      byte[] key, LockMode mode, long revealedMask, byte @Nullable [] value, boolean isBuffered) {
+    addKeyEntry(
+        isBuffered ? Operation.LOCK_BUFFERED : Operation.LOCK,
+        mode.ordinal(),
+        revealedMask,
+        key,
+        value);
   }
 
   void addLockOfWrittenKey(byte[] key, LockMode mode) {
@@ -95,21 +108,25 @@ final class AccessLog {
       byte[] key = requireNonNull(readBytes(input));
       byte[] value = readBytes(input);
       switch (operation) {
-        case READ, LOCK -> {
-          if (!Arrays.equals(
-              value,
-              operation == Operation.READ
-                  ? transaction.repeatRead(key, argument, value, knownLsn)
-                  : transaction.repeatLock(key, LOCK_MODES[mode], argument, value, knownLsn))) {
-            return false;
-          }
-        }
         case LOCK_WRITTEN -> transaction.getForUpdate(key, LOCK_MODES[mode], argument);
-        default -> {
+        case WRITE -> {
           if (value == null) {
             transaction.delete(key);
           } else {
             transaction.put(key, value, argument);
+          }
+        }
+        default -> {
+          byte[] currentValue =
+              switch (operation) {
+                case READ -> transaction.repeatRead(key, argument, value, knownLsn);
+                case LOCK ->
+                    transaction.repeatLock(key, LOCK_MODES[mode], argument, value, knownLsn);
+                case READ_BUFFERED -> transaction.get(key, argument);
+                default -> transaction.getForUpdate(key, LOCK_MODES[mode], argument);
+              };
+          if (!Arrays.equals(value, currentValue)) {
+            return false;
           }
         }
       }

@@ -130,7 +130,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     byte[] value = read(key, index);
     if (isRecording && index < statementStart) {
       readsRows = true;
-      log.addRead(key, columnMask, value);
+      log.addRead(key, columnMask, value, index >= 0);
     }
     return value;
   }
@@ -307,7 +307,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     locksKeys = true;
     locksStoredRow |= writeIndex < 0 && value != null && mode != LockMode.KEY_SHARE;
     if (writeIndex < statementStart) {
-      log.addLock(key, mode, revealedMask, value);
+      log.addLock(key, mode, revealedMask, value, writeIndex >= 0);
     } else {
       log.addLockOfWrittenKey(key, mode);
     }

@@ -69,6 +69,12 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return scanWithoutValidation(from, to, false);
   }
 
+  /**
+   * Reports a {@link #scanForConstraint} that the statement relies on. It is validated like any
+   * other read if a rollback to a savepoint releases the constraint's lock.
+   */
+  default void recordConstraintScan(byte[] from, byte[] to) {}
+
   /** Reruns the statement at the newest commit, because a row that it has locked has changed. */
   default void requestRerun() {
     refreshSnapshot();

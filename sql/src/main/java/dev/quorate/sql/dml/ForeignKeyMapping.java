@@ -145,6 +145,7 @@ public final class ForeignKeyMapping {
                 childIndex.isPrimary() ? cursor.getKey() : childLayout.toRowKey(cursor.getValue()));
           }
         }
+        transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
       }
       return;
     }
@@ -160,6 +161,7 @@ public final class ForeignKeyMapping {
         }
       }
     }
+    transaction.recordConstraintScan(childLayout.getStartKey(), childLayout.getEndKey());
   }
 
   /** Throws 23503 if {@code childRow}, which has a null in the key, breaks MATCH FULL. */

@@ -152,6 +152,9 @@ public final class IndexWriter {
         }
       }
     }
+    if (entryCount < 2) {
+      transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
+    }
     return entryCount == 2;
   }
 

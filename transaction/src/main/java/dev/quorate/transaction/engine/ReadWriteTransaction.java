@@ -84,6 +84,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void recordConstraintScan(byte[] from, byte[] to) {
+    if (!savepoints.isEmpty()) {
+      statements.getSnapshot().recordLockedRange(new RangeRead(from, to, ColumnMasks.ALL, null));
+    }
+  }
+
+  @Override
   public void exposeWrites() {
     writes.expose();
   }
@@ -270,7 +277,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     // What was read under a lock needs validation once the lock is gone.
     locks.held.rollBackTo(
         target.lockPosition(), key -> statements.getSnapshot().recordKey(key, ColumnMasks.ALL));
-    statements.keepReads();
+    statements.keepReadsAfterUnlock();
   }
 
   void undoTo(int keptCount) {

@@ -211,10 +211,18 @@ final class StatementRunner {
   }
 
   /** Keeps the reads so far for the validation of later statements and of the commit. */
-  void keepReads() {
+  private void keepReads() {
     if (snapshot != null) {
       snapshot.endAttempt(true);
     }
+  }
+
+  /** Also keeps the scans that relied on locks, some of which have just been released. */
+  void keepReadsAfterUnlock() {
+    if (snapshot != null) {
+      snapshot.unlockRanges();
+    }
+    keepReads();
   }
 
   private void endStatement() {

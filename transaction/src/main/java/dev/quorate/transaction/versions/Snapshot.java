@@ -40,6 +40,9 @@ public final class Snapshot {
   private final ReadSet attemptReads = new ReadSet();
   private final List<OpenScan> openScans = new ArrayList<>();
 
+  /** Scans that need no validation while the transaction keeps its locks. */
+  private @Nullable ReadSet lockedRanges;
+
   private final PinnedView pinned;
   private Commit position;
 
@@ -131,6 +134,21 @@ public final class Snapshot {
 
   public void recordRange(RangeRead read) {
     attemptReads.addRange(read);
+  }
+
+  /** Records a scan that stays valid until {@link #unlockRanges}. */
+  public void recordLockedRange(RangeRead read) {
+    if (isolation == Isolation.SERIALIZABLE) {
+      lockedRanges = lockedRanges == null ? new ReadSet() : lockedRanges;
+      lockedRanges.addRange(read);
+    }
+  }
+
+  public void unlockRanges() {
+    if (lockedRanges != null) {
+      attemptReads.addAll(lockedRanges);
+      lockedRanges = null;
+    }
   }
 
   public void recordSkippingScan(SkippingRead read) {

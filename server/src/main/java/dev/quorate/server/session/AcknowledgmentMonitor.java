@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
@@ -18,11 +19,11 @@ final class AcknowledgmentMonitor {
 
   private static final int CHECKS_PER_TIMEOUT = 10;
 
-  private final EpollSocketChannel channel;
+  private final Channel channel;
   private final long timeoutMillis;
   private boolean isCheckScheduled;
 
-  AcknowledgmentMonitor(EpollSocketChannel channel, Duration timeout) {
+  AcknowledgmentMonitor(Channel channel, Duration timeout) {
     this.channel = channel;
     timeoutMillis = timeout.toMillis();
   }
@@ -40,10 +41,10 @@ final class AcknowledgmentMonitor {
 
   private void checkConnection() {
     isCheckScheduled = false;
-    if (!channel.isOpen()) {
+    if (!channel.isOpen() || !(channel instanceof EpollSocketChannel socket)) {
       return;
     }
-    EpollTcpInfo info = channel.tcpInfo();
+    EpollTcpInfo info = socket.tcpInfo();
     // A live client answers each probe of its closed window, which resets their count.
     boolean isUnanswered = info.retransmits() > 0 || info.probes() > 1;
     if (isUnanswered && info.lastAckRecv() >= timeoutMillis) {

@@ -6,7 +6,6 @@ import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +31,7 @@ final class ClientOutput implements RowDestination {
 
   ClientOutput(Channel channel, SessionState session, SessionTimer timer, ConnectionMemory memory) {
     this.memory = memory;
-    acknowledgments =
-        new AcknowledgmentMonitor(
-            (EpollSocketChannel) channel, AcknowledgmentMonitor.DEFAULT_TIMEOUT);
+    acknowledgments = new AcknowledgmentMonitor(channel, AcknowledgmentMonitor.DEFAULT_TIMEOUT);
     this.channel = channel;
     this.session = session;
     this.timer = timer;

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a statement's row locks may wait for its transaction's commit. Threads share it
@@ -37,6 +38,17 @@ public final class LockDeferral {
   /** Reports that an execution with deferred locks would have had another reply with real ones. */
   public void recordMisprediction() {
     remainingExecutionCount = EXECUTIONS_PER_MISPREDICTION;
+  }
+
+  /** Returns whether {@code tree} may exclude other writers from a row that exists. */
+  public static boolean mayLockStoredRows(Statement tree) {
+    return Stream.of(
+            DataStatement.Update.class,
+            DataStatement.Delete.class,
+            DataStatement.Merge.class,
+            DataStatement.OnConflict.class,
+            Query.Locking.class)
+        .anyMatch(type -> !Trees.findAll(tree, type).isEmpty());
   }
 
   /** These clauses ask for a lock, or exist so that a race shows in the row count. */

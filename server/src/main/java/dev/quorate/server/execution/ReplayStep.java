@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param accessLog see {@link CoordinatedTransaction#repeatAccesses}
  * @param expectedReply the reply of an earlier execution, if there was one
  * @param writesRows whether a local execution wrote anything
- * @param hasProvisionalValues whether {@code volatileValues} were taken behind a deferred lock. If
- *     that lock turns out to be contended they are taken anew, so that they follow the lock's
- *     order.
+ * @param hasProvisionalValues whether {@code volatileValues} were taken behind a row lock that is
+ *     not held. Unless the access logs show that it was not contended, they are taken anew, so that
+ *     they follow the lock's order.
  */
 public record ReplayStep(
     Request request,
@@ -49,7 +49,7 @@ public record ReplayStep(
         null,
         null,
         false,
-        areProvisional && values.length > 0);
+        areProvisional && VolatileValues.hasOrderedValue(values));
   }
 
   /** Returns this step after an execution that gave {@code reply}. */
@@ -63,6 +63,21 @@ public record ReplayStep(
         ReplyDigest.of(reply),
         wroteRows,
         hasProvisionalValues);
+  }
+
+  /** Returns this step after the loss of a row lock that it followed. */
+  public ReplayStep withLostLock() {
+    return VolatileValues.hasOrderedValue(volatileValues)
+        ? new ReplayStep(
+            request,
+            settings,
+            statementTimestamp,
+            volatileValues,
+            null,
+            expectedReply,
+            writesRows,
+            true)
+        : this;
   }
 
   /** Returns whether submitting {@link #request} by itself is the same as replaying this step. */

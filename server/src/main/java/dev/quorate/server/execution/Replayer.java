@@ -30,6 +30,7 @@ final class Replayer {
   private final SessionSettings settings;
   private final long statementTimestamp;
   private final boolean isReadOnly;
+  private final SequenceValues initialSequenceValues;
 
   private int stepIndex;
 
@@ -52,6 +53,7 @@ final class Replayer {
     settings = session.getSessionSettings();
     statementTimestamp = session.getStatementTimestamp();
     isReadOnly = session.isReadOnly();
+    initialSequenceValues = session.getSequenceValues();
   }
 
   CompletableFuture<Reply> run() {
@@ -78,6 +80,8 @@ final class Replayer {
       stepIndex++;
       return runRemainingSteps();
     }
+    // The values that this replay drew never replace those of which the client knows.
+    session.setSequenceValues(initialSequenceValues);
     Reply outcome = reply.status() == Status.LOST ? reply : createAbort(error);
     return backend.dispatch(Request.Step.ROLLBACK).thenApply(_ -> outcome);
   }
@@ -87,13 +91,12 @@ final class Replayer {
       backend.createReplayedSavepoint(transaction);
       return completedFuture(Reply.COMPLETE);
     }
-    boolean takesNewValues = takesNewValues(step);
     SequenceValues sequenceValues = session.getSequenceValues();
     setStatementState(step.settings(), step.statementTimestamp(), false);
-    return runStatement(step, execute, true, takesNewValues)
+    return runStatement(step, execute, true)
         .thenApply(reply -> {
           setStatementState(settings, statementTimestamp, isReadOnly);
-          if (!takesNewValues) {
+          if (!hasTakenNewValues(step, reply)) {
             // The session has these already, and perhaps those of later steps.
             session.setSequenceValues(sequenceValues);
           }
@@ -105,17 +108,16 @@ final class Replayer {
     if (!(step.request() instanceof Request.Execute execute)) {
       return backend.dispatch(step.request());
     }
-    boolean takesNewValues = takesNewValues(step);
-    // Another replay would not know the values that replaced the recorded ones of answered steps.
+    // The session's node does not know the values that replaced the recorded ones of answered steps.
     boolean isReplayable = !hasNewValues;
-    return runStatement(step, execute, false, takesNewValues)
+    return runStatement(step, execute, false)
         .thenApply(reply -> {
           ReplyDigest expected = step.expectedReply();
           boolean isConfirmed =
               reply.detail() instanceof Reply.Confirmation
                   || (expected != null
                       && !step.writesRows()
-                      && !takesNewValues
+                      && !hasTakenNewValues(step, reply)
                       && expected.matches(reply));
           if (isConfirmed) {
             return createConfirmation();
@@ -125,9 +127,9 @@ final class Replayer {
   }
 
   private CompletableFuture<Reply> runStatement(
-      ReplayStep step, Request.Execute execute, boolean isAnswered, boolean takesNewValues) {
-    byte[] accessLog = takesNewValues ? null : step.accessLog();
-    long[] values = takesNewValues ? VolatileValues.NONE : step.volatileValues();
+      ReplayStep step, Request.Execute execute, boolean isAnswered) {
+    byte[] accessLog = hasOtherWrites && step.hasProvisionalValues() ? null : step.accessLog();
+    long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
     return backend
         .startStatement(
             transaction,
@@ -156,13 +158,13 @@ final class Replayer {
           ReplayCounters counters = backend.getReplayCounters();
           (isRepeated ? counters.repeatedSteps() : counters.executedSteps()).increment();
           hasOtherWrites |= step.writesRows() && !isRepeated;
-          hasNewValues |= takesNewValues;
+          hasNewValues |= hasTakenNewValues(step, reply);
           return reply;
         });
   }
 
-  private boolean takesNewValues(ReplayStep step) {
-    return hasOtherWrites && step.hasProvisionalValues();
+  private static boolean hasTakenNewValues(ReplayStep step, Reply reply) {
+    return step.hasProvisionalValues() && !(reply.detail() instanceof Reply.Confirmation);
   }
 
   private void setStatementState(SessionSettings newSettings, long timestamp, boolean readOnly) {

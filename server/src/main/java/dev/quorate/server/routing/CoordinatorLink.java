@@ -60,8 +60,8 @@ final class CoordinatorLink {
   /** One request, through all of its attempts. */
   private static final class Call {
     final Scope scope;
-    final @Nullable ReplayStep step;
     final SessionState.Checkpoint checkpoint;
+    @Nullable ReplayStep step;
     int retryCount;
     int conflictCount;
 
@@ -358,7 +358,9 @@ final class CoordinatorLink {
     }
     state = State.UNOPENED;
     transactionId = 0;
-    record.markAllUnsent();
+    if (record.markAllUnsent() && call.step != null) {
+      call.step = call.step.withLostLock();
+    }
     return aborted
         .thenCompose(_ -> routes.awaitDelay(RETRY_DELAY_MILLIS))
         .thenCompose(_ -> {

@@ -183,7 +183,7 @@ final class LocalExecution {
           session.rollBackTo(checkpoint);
           if (!needsValues && reply.detail() instanceof Reply.Recording(long[] values)) {
             ReplayStep executed =
-                addValues(step, values)
+                addValues(step, values, effects)
                     .withResult(reply, effects.accessLog(), effects.writesRows());
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(decide(request, executed, reply, effects, checkpoint));
@@ -232,7 +232,7 @@ final class LocalExecution {
           long[] values =
               VolatileValues.appendDraws(step.volatileValues(), demand.sequenceId(), drawn);
           return fetchValues(
-              request, addValues(step, values), effects, demandIndex + 1, fetchCount);
+              request, addValues(step, values, effects), effects, demandIndex + 1, fetchCount);
         });
   }
 
@@ -267,10 +267,11 @@ final class LocalExecution {
     return new Answered(reply);
   }
 
-  private ReplayStep addValues(ReplayStep step, long[] values) {
+  private ReplayStep addValues(ReplayStep step, long[] values, StatementEffects effects) {
     return values.length == 0
         ? step
-        : step.withValues(values, link.getRecord().hasDeferredRowLocks());
+        : step.withValues(
+            values, effects.locksStoredRow() || link.getRecord().hasDeferredRowLocks());
   }
 
   private Result handOver(ReplayStep step) {

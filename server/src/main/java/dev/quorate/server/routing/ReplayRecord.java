@@ -1,6 +1,8 @@
 package dev.quorate.server.routing;
 
 import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.sql.LockDeferral;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.transaction.memory.MemoryBudget;
 import dev.quorate.transaction.memory.MemoryReservation;
 import dev.quorate.transaction.memory.MemoryUse;
@@ -93,9 +95,27 @@ final class ReplayRecord {
     hasDeferredRowLocks = false;
   }
 
-  /** Follows the loss of the coordinator's transaction. The record must be replayable. */
-  void markAllUnsent() {
+  /**
+   * Follows the loss of the coordinator's transaction. The record must be replayable. Returns
+   * whether it may have held a row lock, under which others can now draw later values.
+   */
+  boolean markAllUnsent() {
+    boolean followsLostLock = false;
+    for (int index = 0; index < steps.size(); index++) {
+      SqlStatement statement = steps.get(index).request().findStatement();
+      followsLostLock =
+          followsLostLock
+              || (index < sentCount
+                  && statement != null
+                  && LockDeferral.mayLockStoredRows(statement.getSyntaxTree()));
+      if (followsLostLock) {
+        steps.set(index, steps.get(index).withLostLock());
+        hasProvisionalValues |= steps.get(index).hasProvisionalValues();
+      }
+    }
     sentCount = 0;
+    hasDeferredRowLocks |= followsLostLock;
+    return followsLostLock;
   }
 
   void discardUnsentSteps() {

@@ -40,8 +40,8 @@ public final class RoutedTransaction {
     /** Statements run on this node's replica, and reach the coordinator later, by replay. */
     LOCAL,
     /**
-     * The coordinator refused the hand-over, because rows that the transaction had read have
-     * changed. It has not written, and can still end as a read-only transaction at its snapshot.
+     * The hand-over failed, as when rows that the transaction had read have changed. It has not
+     * written, and can still end as a read-only transaction at its snapshot.
      */
     STALE,
     /** Each request goes to the coordinator. */
@@ -283,11 +283,17 @@ public final class RoutedTransaction {
     }
     return link.send(step)
         .thenCompose(reply -> {
-          if (reply.detail() instanceof Reply.Mismatch && !isClosed) {
+          if (reply.status() == Status.FAILED && link.isUnopened()) {
+            return completedFuture(reply);
+          }
+          if (reply.status() == Status.ABORTED && !isClosed) {
             link.reset();
             requireNonNull(local).continueReadOnly();
             state = State.STALE;
-            return submitToStaleSnapshot(step.request());
+            SqlException reason = link.getInterruptReason();
+            return reason == null
+                ? submitToStaleSnapshot(step.request())
+                : completedFuture(Reply.createFailure(Status.FAILED, reason));
           }
           leaveLocalState(State.FORWARDED);
           return completedFuture(recordForwarded(step, reply));

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client can observe of statements that run on its node and are replayed at commit. */
@@ -225,6 +226,59 @@ class LocalExecutionTest {
   }
 
   @Test
+  void sequenceValueOfAnUpdateFollowsItsOwnRowLock() throws SQLException {
+    String update = "UPDATE account SET balance = nextval('entry_id_seq') WHERE id = 1";
+    execute(session, "BEGIN; " + update);
+    execute(other, update);
+    execute(session, "COMMIT");
+    assertThat(queryValue(other, READ)).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"always,", "off,", "always,RETURNING id", "off,RETURNING id"})
+  void sequenceValuesFollowARowLockThatAFailoverReleased(String mode, String returning)
+      throws SQLException {
+    String script = READ + " FOR UPDATE; INSERT INTO entry (account_id) VALUES (%d) %s";
+    execute(session, "SET quorate.local_execution = " + mode);
+    execute(session, "BEGIN; " + script.formatted(2, returning == null ? "" : returning));
+    cluster.failOverTo(TestCluster.FOLLOWER);
+    execute(other, script.formatted(1, ""));
+    String order = "SELECT account_id FROM entry ORDER BY id";
+    if (returning == null) {
+      execute(session, "COMMIT");
+      assertThat(queryColumn(other, order)).containsExactly("1", "2");
+      assertThat(queryValue(session, "SELECT account_id FROM entry WHERE id = lastval()"))
+          .isEqualTo("2");
+    } else {
+      assertSqlState("40001", () -> execute(session, "COMMIT"));
+      assertThat(queryColumn(other, order)).containsExactly("1");
+      assertThat(queryValue(session, "SELECT lastval()")).isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE account SET balance = 5 WHERE id = 10",
+        "SELECT balance FROM account WHERE id = 10"
+      })
+  void bufferedRowIsNotTrustedIfItsInsertTookAnotherKey(String sql) throws SQLException {
+    execute(session, "BEGIN; INSERT INTO account SELECT 10 + balance, 7 FROM account WHERE id = 1");
+    execute(session, sql);
+    execute(other, INCREMENT);
+    assertSqlState("40001", () -> execute(session, "COMMIT"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "CREATE INDEX ON entry (account_id)"})
+  void foreignKeyCheckIsValidatedOnceItsLockIsRolledBack(String setup) throws SQLException {
+    execute(session, setup);
+    execute(session, "BEGIN; SAVEPOINT a; DELETE FROM account WHERE id = 2; ROLLBACK TO a");
+    execute(other, "INSERT INTO entry (account_id) VALUES (2)");
+    assertSqlState("40001", () -> execute(session, INCREMENT + "; COMMIT"));
+  }
+
+  @Test
   void handOverLeavesNoGapInASequence() throws SQLException {
     execute(session, "BEGIN; INSERT INTO entry (account_id) VALUES (1), (2)");
     execute(
@@ -304,23 +358,25 @@ class LocalExecutionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "BEGIN",
-        "BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE",
-        "BEGIN; SET LOCAL quorate.local_execution = off",
-        "BEGIN ISOLATION LEVEL READ COMMITTED"
-      })
-  void openTransactionOutlivesItsCoordinator(String start) throws SQLException {
-    execute(session, start + "; " + INCREMENT.replace("id = 1", "id = 2"));
-    String entry =
-        queryValue(session, "INSERT INTO entry (account_id) VALUES (1) RETURNING entry::text");
+  @CsvSource({
+    "BEGIN, SELECT",
+    "BEGIN, SELECT FROM account WHERE id = 1 FOR UPDATE",
+    "BEGIN; SET LOCAL quorate.local_execution = off, SELECT",
+    "BEGIN ISOLATION LEVEL READ COMMITTED, SELECT"
+  })
+  void openTransactionOutlivesItsCoordinator(String start, String read) throws SQLException {
+    execute(session, start);
+    String insert = "INSERT INTO entry (id, account_id) VALUES (%s, 1) RETURNING entry::text";
+    String entry = queryValue(session, insert.formatted("DEFAULT"));
+    execute(session, read + "; " + INCREMENT.replace("id = 1", "id = 2"));
+    String lockedEntry = queryValue(session, insert.formatted("9"));
     cluster.failOverTo(TestCluster.FOLLOWER);
     execute(session, INCREMENT);
     cluster.failOverTo(TestCluster.COORDINATOR);
     execute(session, "COMMIT");
 
-    assertThat(queryValue(other, "SELECT entry::text FROM entry")).isEqualTo(entry);
+    assertThat(queryColumn(other, "SELECT entry::text FROM entry ORDER BY id"))
+        .containsExactly(entry, lockedEntry);
     assertThat(queryColumn(other, "SELECT balance FROM account")).containsExactly("1", "1");
   }
 

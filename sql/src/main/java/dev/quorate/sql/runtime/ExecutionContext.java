@@ -361,7 +361,7 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public long getVolatileValue(VolatileSource source, LongSupplier generator) {
-    return session.getVolatileValues().getNext(-1L - source.ordinal(), generator);
+    return session.getVolatileValues().getNext(VolatileValues.getSource(source), generator);
   }
 
   @Override

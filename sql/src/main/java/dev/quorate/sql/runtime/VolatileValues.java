@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.transaction.TransactionException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,6 +57,20 @@ public final class VolatileValues {
       return null;
     }
     return recordedLength == recorded.length ? recorded : Arrays.copyOf(recorded, recordedLength);
+  }
+
+  /** Returns whether one of {@code values} is from a sequence or the clock, which only advance. */
+  public static boolean hasOrderedValue(long[] values) {
+    for (int index = 0; index < values.length; index += 2) {
+      if (values[index] >= 0 || values[index] == getSource(VolatileSource.CLOCK)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static long getSource(VolatileSource generator) {
+    return -1L - generator.ordinal();
   }
 
   /** Returns {@code values} followed by {@code drawn}, which are from {@code sequenceId}. */

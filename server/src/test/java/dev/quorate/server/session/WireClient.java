@@ -1,17 +1,12 @@
 package dev.quorate.server.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.StringJoiner;
 
 /** A client that sends exactly the messages that a test names, and renders the replies as text. */
@@ -30,14 +25,14 @@ final class WireClient implements AutoCloseable {
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    addBody(PROTOCOL_3_0, "user", "quorate", "");
+    WireMessages.writeBody(pending, PROTOCOL_3_0, "user", "quorate", "");
     readUntil('Z');
   }
 
   /** Queues a message. A field is a String, an Integer, a Short, a Character or raw bytes. */
   WireClient add(char type, Object... fields) {
     pending.write(type);
-    addBody(fields);
+    WireMessages.writeBody(pending, fields);
     return this;
   }
 
@@ -110,7 +105,7 @@ final class WireClient implements AutoCloseable {
       if (type == 'K') {
         cancelKey = body;
       }
-      String text = render((char) type, body);
+      String text = WireMessages.render((char) type, body);
       if (!text.equals("S(in_hot_standby=off)") || lastType == 'S') {
         transcript.add(text);
       }
@@ -124,52 +119,5 @@ final class WireClient implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
-  }
-
-  private static String render(char type, byte[] body) {
-    String text = new String(body, UTF_8);
-    return switch (type) {
-      case 'C', 'Z' -> type + "(" + text.replace("\0", "") + ")";
-      case 'S' -> "S(" + text.substring(0, text.length() - 1).replace('\0', '=') + ")";
-      case 'E', 'N' ->
-          Arrays.stream(text.split("\0"))
-                  .filter(field -> field.startsWith("C") || field.startsWith("P"))
-                  .map(field ->
-                      field.startsWith("C") ? field.substring(1) : "@" + field.substring(1))
-                  .reduce(type + "(", String::concat)
-              + ")";
-      case 'D' -> "D(" + renderValues(ByteBuffer.wrap(body)) + ")";
-      default -> String.valueOf(type);
-    };
-  }
-
-  private static String renderValues(ByteBuffer row) {
-    StringJoiner values = new StringJoiner(",");
-    for (int count = row.getShort(); count > 0; count--) {
-      int length = row.getInt();
-      byte[] value = new byte[Math.max(0, length)];
-      row.get(value);
-      values.add(length < 0 ? "NULL" : new String(value, UTF_8));
-    }
-    return values.toString();
-  }
-
-  private void addBody(Object... fields) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    try (DataOutputStream output = new DataOutputStream(body)) {
-      for (Object field : fields) {
-        switch (field) {
-          case String text -> output.write((text + "\0").getBytes(UTF_8));
-          case Integer number -> output.writeInt(number);
-          case Short number -> output.writeShort(number);
-          case Character code -> output.write(code);
-          default -> output.write((byte[]) field);
-        }
-      }
-      new DataOutputStream(pending).writeInt(Integer.BYTES + body.size());
-      body.writeTo(pending);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
   }
 }

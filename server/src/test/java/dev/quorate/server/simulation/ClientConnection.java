@@ -1,0 +1,152 @@
+package dev.quorate.server.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.server.session.WireMessages;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A client's connection to a simulated node, with one batch of statements in flight at a time. */
+final class ClientConnection {
+  /**
+   * The rows and the command tag or error of one statement, and the commit LSN when it was sent.
+   */
+  record Reply(String text, int lsn) {}
+
+  /** The replies to a batch, and the status of ReadyForQuery or {@link #CLOSED}. */
+  record Response(List<Reply> replies, char status) {}
+
+  static final char CLOSED = 'X';
+
+  /** The helpers of a parallel query are real threads. */
+  static final String DISABLE_PARALLELISM = "SET max_parallel_workers_per_gather = 0";
+
+  private final SimulatedCluster cluster;
+  private final SimulatedEventLoop.OrderedQueue network;
+  private final SimulatedChannel channel;
+  private final Runnable canceler;
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private final Map<String, String> statementNames = new HashMap<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private final StringBuilder rows = new StringBuilder();
+  private CompletableFuture<Response> response = new CompletableFuture<>();
+  private int statementCount;
+  private boolean hasLoggedIn;
+
+  ClientConnection(SimulatedCluster cluster, SimulatedNode node) {
+    this.cluster = cluster;
+    network = cluster.loop.new OrderedQueue(200);
+    channel = new SimulatedChannel(cluster.loop, this::handleOutput, () -> finishBatch(CLOSED));
+    node.channels.add(channel);
+    canceler = node.server.startSession(channel);
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  void cancel() {
+    canceler.run();
+  }
+
+  void close() {
+    network.execute(channel::closeNow);
+  }
+
+  CompletableFuture<Response> sendQuery(String sql) {
+    addMessage('Q', sql);
+    return flush();
+  }
+
+  /** Runs {@code sql} to its end, and returns the text of its last reply. */
+  String query(String sql) {
+    return awaitLastReply(sendQuery(sql));
+  }
+
+  String awaitLastReply(CompletableFuture<Response> pending) {
+    cluster.loop.runUntil("a query is answered", pending::isDone);
+    return pending.join().replies().getLast().text();
+  }
+
+  /** Queues Parse, unless the statement is prepared, and Bind and Execute. */
+  void addExecution(String sql, List<String> parameters, boolean isNamed) {
+    String name = isNamed ? statementNames.get(sql) : null;
+    if (name == null) {
+      name = isNamed ? "s" + statementCount++ : "";
+      addMessage('P', name, sql, (short) 0);
+      if (isNamed) {
+        statementNames.put(sql, name);
+      }
+    }
+    List<Object> fields = new ArrayList<>(List.of("", name, (short) 0, (short) parameters.size()));
+    for (String parameter : parameters) {
+      fields.add(parameter.length());
+      fields.add(parameter.getBytes(UTF_8));
+    }
+    fields.add((short) 0);
+    addMessage('B', fields.toArray());
+    addMessage('E', "", 0);
+  }
+
+  CompletableFuture<Response> sendSync() {
+    addMessage('S');
+    return flush();
+  }
+
+  private void addMessage(char type, Object... fields) {
+    output.write(type);
+    WireMessages.writeBody(output, fields);
+  }
+
+  private CompletableFuture<Response> flush() {
+    byte[] bytes = output.toByteArray();
+    output.reset();
+    response = new CompletableFuture<>();
+    network.execute(() -> channel.receive(bytes));
+    if (!channel.isOpen()) {
+      finishBatch(CLOSED);
+    }
+    return response;
+  }
+
+  private void handleOutput(byte[] bytes) {
+    for (ByteBuffer messages = ByteBuffer.wrap(bytes); messages.hasRemaining(); ) {
+      char type = (char) messages.get();
+      byte[] body = new byte[messages.getInt() - Integer.BYTES];
+      messages.get(body);
+      switch (type) {
+        case 'D' -> rows.append(WireMessages.render(type, body)).append(' ');
+        case 'C' -> addReply(rows + WireMessages.render(type, body));
+        case 'E' -> {
+          // The error may have skipped a Parse.
+          statementNames.clear();
+          addReply(WireMessages.render(type, body));
+        }
+        case 'Z' -> {
+          if (hasLoggedIn) {
+            finishBatch((char) body[0]);
+          }
+          hasLoggedIn = true;
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void addReply(String text) {
+    replies.add(new Reply(text, cluster.log.size()));
+    rows.setLength(0);
+  }
+
+  private void finishBatch(char status) {
+    Response result = new Response(List.copyOf(replies), status);
+    CompletableFuture<Response> pending = response;
+    replies.clear();
+    network.execute(() -> pending.complete(result));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.quorate.server.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The serial model's database. Each method returns a reply, and changes nothing on an error. */
+final class ModelState {
+  /** A {@code code} of 0 stands for NULL. */
+  record Account(int id, int balance, int code) {}
+
+  /** An {@code accountId} of 0 stands for NULL. */
+  record Entry(int accountId, int amount) {}
+
+  /** Each write stores the marker of its transaction in {@code writer}, to be found in the log. */
+  static final String SCHEMA =
+      """
+      CREATE TABLE account (
+        id int PRIMARY KEY, balance int CHECK (balance >= 0), code int UNIQUE, writer text,
+        stamps text);
+      CREATE SEQUENCE stamp;
+      CREATE TABLE entry (
+        id serial PRIMARY KEY, tag int, account_id int REFERENCES account, amount int DEFAULT 1,
+        writer text);
+      INSERT INTO account VALUES (1, 3), (2, 3), (3, 3)\
+      """;
+
+  final Map<Integer, Account> accounts = new TreeMap<>();
+  final Map<Integer, Entry> entriesByTag = new TreeMap<>();
+  int defaultAmount = 1;
+
+  static ModelState createInitial() {
+    ModelState state = new ModelState();
+    List.of(1, 2, 3).forEach(id -> state.accounts.put(id, new Account(id, 3, 0)));
+    return state;
+  }
+
+  ModelState copy() {
+    ModelState copy = new ModelState();
+    copy.accounts.putAll(accounts);
+    copy.entriesByTag.putAll(entriesByTag);
+    copy.defaultAmount = defaultAmount;
+    return copy;
+  }
+
+  int getBalance(int id) {
+    return accounts.containsKey(id) ? accounts.get(id).balance() : 0;
+  }
+
+  String selectAccounts(Predicate<Account> condition) {
+    return formatRows(
+        accounts.values().stream()
+            .filter(condition)
+            .map(account -> account.id() + "," + account.balance() + "," + account.code()));
+  }
+
+  String selectEntries() {
+    return formatRows(
+        entriesByTag.entrySet().stream()
+            .map(row ->
+                row.getKey() + "," + row.getValue().accountId() + "," + row.getValue().amount()));
+  }
+
+  String sumBalances(int factor) {
+    int sum = accounts.values().stream().mapToInt(Account::balance).sum();
+    return formatRows(Stream.of(factor * sum));
+  }
+
+  String sumEntries(int accountId) {
+    return formatRows(Stream.of(findEntries(accountId).mapToInt(Entry::amount).sum()));
+  }
+
+  String setBalance(int id, int balance, boolean returnsBalance) {
+    Account account = accounts.get(id);
+    if (account == null) {
+      return "C(UPDATE 0)";
+    }
+    if (balance < 0) {
+      return "E(23514)";
+    }
+    accounts.put(id, new Account(id, balance, account.code()));
+    return (returnsBalance ? "D(" + balance + ") " : "") + "C(UPDATE 1)";
+  }
+
+  String incrementBalances(int remainder) {
+    List<Account> matches =
+        accounts.values().stream().filter(account -> account.balance() % 4 == remainder).toList();
+    matches.forEach(account -> setBalance(account.id(), account.balance() + 1, false));
+    return "C(UPDATE " + matches.size() + ")";
+  }
+
+  String setCode(int id, int code) {
+    if (!accounts.containsKey(id)) {
+      return "C(UPDATE 0)";
+    }
+    if (accounts.values().stream().anyMatch(other -> other.id() != id && other.code() == code)) {
+      return "E(23505)";
+    }
+    accounts.put(id, new Account(id, getBalance(id), code));
+    return "C(UPDATE 1)";
+  }
+
+  String insertAccount(int id, String conflictReply) {
+    return accounts.putIfAbsent(id, new Account(id, 1, 0)) == null
+        ? "C(INSERT 0 1)"
+        : conflictReply;
+  }
+
+  String upsertAccount(int id) {
+    accounts.putIfAbsent(id, new Account(id, 0, 0));
+    setBalance(id, getBalance(id) + 1, false);
+    return "C(INSERT 0 1)";
+  }
+
+  String deleteAccount(int id) {
+    if (findEntries(id).findAny().isPresent()) {
+      return "E(23503)";
+    }
+    return accounts.remove(id) == null ? "C(DELETE 0)" : "C(DELETE 1)";
+  }
+
+  String insertEntry(int tag, int accountId) {
+    if (accountId != 0 && !accounts.containsKey(accountId)) {
+      return "E(23503)";
+    }
+    entriesByTag.put(tag, new Entry(accountId, defaultAmount));
+    return "C(INSERT 0 1)";
+  }
+
+  String detachEntries(int accountId) {
+    long rowCount = findEntries(accountId).count();
+    entriesByTag.replaceAll(
+        (_, entry) -> entry.accountId() == accountId ? new Entry(0, entry.amount()) : entry);
+    return "C(UPDATE " + rowCount + ")";
+  }
+
+  static String formatRows(Stream<?> rows) {
+    List<String> messages = rows.map(row -> "D(" + row + ") ").toList();
+    return String.join("", messages) + "C(SELECT " + messages.size() + ")";
+  }
+
+  private Stream<Entry> findEntries(int accountId) {
+    return entriesByTag.values().stream().filter(entry -> entry.accountId() == accountId);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.quorate.server.simulation;
+
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A statement, and its meaning in the serial model.
+ *
+ * @param subject the account of an {@code UPDATE_ACCOUNT}, or the tag of an {@code INSERT_ENTRY}
+ * @param model applies the statement to a state, and returns the reply without generated values
+ */
+record Operation(
+    Kind kind,
+    int subject,
+    String sql,
+    List<String> parameters,
+    Function<ModelState, String> model) {
+  enum Kind {
+    BEGIN,
+    COMMIT,
+    ROLLBACK,
+    SAVEPOINT,
+    ROLLBACK_TO_SAVEPOINT,
+    READ,
+    LOCKING_READ,
+    READ_CURRVAL,
+    REVEAL_ID,
+    UPDATE_ACCOUNT,
+    INSERT_ENTRY,
+    OTHER_WRITE;
+
+    boolean writes() {
+      return this == UPDATE_ACCOUNT || this == INSERT_ENTRY || this == OTHER_WRITE;
+    }
+
+    boolean returnsGeneratedValue() {
+      return this == READ_CURRVAL || this == REVEAL_ID || this == INSERT_ENTRY;
+    }
+  }
+
+  static final Operation COMMIT = createFixed(Kind.COMMIT, "COMMIT", "COMMIT");
+  static final Operation ROLLBACK = createFixed(Kind.ROLLBACK, "ROLLBACK", "ROLLBACK");
+  static final Operation SAVEPOINT = createFixed(Kind.SAVEPOINT, "SAVEPOINT s", "SAVEPOINT");
+  static final Operation ROLLBACK_TO_SAVEPOINT =
+      createFixed(Kind.ROLLBACK_TO_SAVEPOINT, "ROLLBACK TO s", "ROLLBACK");
+
+  /** Returns a statement whose command tag is always {@code tag}. */
+  static Operation createFixed(Kind kind, String sql, String tag) {
+    return new Operation(kind, 0, sql, List.of(), _ -> "C(" + tag + ")");
+  }
+
+  String formatWithLiterals() {
+    String text = sql;
+    for (int index = 0; index < parameters.size(); index++) {
+      String value = parameters.get(index);
+      text = text.replace("$" + (index + 1), value.startsWith("<") ? "'" + value + "'" : value);
+    }
+    return text;
+  }
+}

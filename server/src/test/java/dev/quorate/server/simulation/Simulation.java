@@ -1,0 +1,113 @@
+package dev.quorate.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.catalog.ClusterVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One seeded run: clients and faults, and then the checks. */
+final class Simulation {
+  private static final int TRANSACTION_COUNT = 400;
+  private static final double[] FAULT_PROBABILITIES = {0, 0.003, 0.01, 0.03};
+  private static final long SETTLING_MICROS = 15_000_000;
+  private static final Pattern STAMP = Pattern.compile(" ([0-9]+)");
+  private static final Pattern TAG_AND_ID = Pattern.compile("D\\(([0-9]+),([0-9]+)\\)");
+
+  final List<TransactionRecord> history = new ArrayList<>();
+
+  private final long seed;
+  private final List<String> faults = new ArrayList<>();
+
+  Simulation(long seed) {
+    this.seed = seed;
+  }
+
+  void run(Path directory) throws IOException {
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(Files.createDirectories(directory), seed)) {
+      SimulatedEventLoop loop = cluster.loop;
+      ClientConnection setup = new ClientConnection(cluster, cluster.getNode(1));
+      assertThat(setup.query(ModelState.SCHEMA)).isEqualTo("C(INSERT 0 3)");
+      setup.close();
+      if (loop.drawBoolean(0.05)) {
+        cluster.version = ClusterVersion.V1;
+      }
+      double faultProbability =
+          FAULT_PROBABILITIES[Math.floorMod(seed, FAULT_PROBABILITIES.length)];
+      FaultInjector injector = new FaultInjector(cluster, faultProbability, faults);
+      runClients(cluster);
+      injector.stop();
+      loop.runFor(SETTLING_MICROS);
+      cluster.assertIdle();
+      check(cluster, faultProbability > 0);
+      cluster.closeAndAssertNoSnapshots();
+    }
+  }
+
+  /** Returns the faults and the transactions. It is the same in each run of a seed. */
+  List<String> getTrace() {
+    return Stream.concat(faults.stream(), history.stream().map(String::valueOf)).toList();
+  }
+
+  private void runClients(SimulatedCluster cluster) {
+    Workload workload = new Workload(cluster.loop);
+    int clientCount = 2 + cluster.loop.random.nextInt(11);
+    List<WorkloadClient> clients =
+        IntStream.range(0, clientCount)
+            .mapToObj(_ ->
+                new WorkloadClient(cluster, workload, history, TRANSACTION_COUNT / clientCount))
+            .toList();
+    try {
+      cluster.loop.runUntil(
+          "all clients have finished", () -> clients.stream().allMatch(WorkloadClient::isFinished));
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + "; the clients are " + clients, e);
+    }
+  }
+
+  private void check(SimulatedCluster cluster, boolean hasFaults) {
+    SerialChecker serialChecker = new SerialChecker(history, cluster.log, hasFaults);
+    ModelState expected = serialChecker.check();
+    Map<Integer, Long> idsByTag = new HashMap<>();
+    for (SimulatedNode node : cluster.nodes) {
+      ClientConnection reader = new ClientConnection(cluster, node);
+      reader.query(ClientConnection.DISABLE_PARALLELISM);
+      assertRows(reader, expected);
+      TAG_AND_ID
+          .matcher(reader.query("SELECT tag, id FROM entry"))
+          .results()
+          .forEach(row -> idsByTag.put(Integer.valueOf(row.group(1)), Long.valueOf(row.group(2))));
+    }
+    SequenceChecker sequenceChecker = new SequenceChecker(history, idsByTag);
+    sequenceChecker.checkUniqueness();
+    sequenceChecker.checkCurrval(hasFaults);
+    sequenceChecker.checkLockOrder(serialChecker.getCommitOrder());
+  }
+
+  /** The conditions let the queries use whichever indexes exist. */
+  private static void assertRows(ClientConnection reader, ModelState expected) {
+    assertThat(reader.query(Workload.SELECT_ACCOUNTS + " ORDER BY id"))
+        .as("the final accounts")
+        .isEqualTo(expected.selectAccounts(_ -> true));
+    assertThat(
+            reader.query(
+                "SELECT tag, coalesce(account_id, 0), amount FROM entry WHERE tag > 0 ORDER BY tag"))
+        .as("the final entries")
+        .isEqualTo(expected.selectEntries());
+    for (String stamps : reader.query("SELECT stamps FROM account").split("\\)", -1)) {
+      assertThat(
+              STAMP.matcher(stamps).results().map(stamp -> Long.valueOf(stamp.group(1))).toList())
+          .as("the values that updates of one row drew")
+          .isSorted();
+    }
+  }
+}

@@ -283,8 +283,8 @@ final class CoordinatorLink {
             : requireNonNull(call.step).request();
     Route target = requireNonNull(route, "route");
     CompletableFuture<Reply> pending = getBackend().submit(request);
-    if (call.step != null && call.step.request() instanceof Request.Execute) {
-      pending = crashes.observe(pending, target, routes);
+    if (call.scope == Scope.RECORD) {
+      pending = crashes.observe(request, pending, target, routes);
     }
     return pending.thenCompose(reply ->
         switch (reply.status() == Status.FAILED && request.mayCommit()

@@ -18,10 +18,19 @@ public final class LockDeferral {
   private static final int EXECUTIONS_PER_MISPREDICTION = 200;
 
   private final boolean isAllowed;
+  private final boolean hasNestedWrite;
   private int remainingExecutionCount = MIN_EXECUTION_COUNT;
 
   LockDeferral(Statement tree) {
     isAllowed = !dependsOnLocks(tree);
+    hasNestedWrite =
+        Trees.findAll(tree, DataStatement.class).stream()
+            .anyMatch(node -> !(node instanceof Query) && !node.equals(tree));
+  }
+
+  /** Returns whether the statement can write rows that its reply does not count, as in WITH. */
+  public boolean hasNestedWrite() {
+    return hasNestedWrite;
   }
 
   /** Returns false if the statement's reply must always wait for its locks. */

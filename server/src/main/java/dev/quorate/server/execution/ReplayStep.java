@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param volatileValues see {@link VolatileValues}
  * @param accessLog see {@link CoordinatedTransaction#repeatAccesses}
  * @param expectedReply the reply of an earlier execution, if there was one
- * @param writesRows whether a local execution wrote anything
+ * @param writesRows whether a local execution wrote anything, or another could with the same reply
  * @param hasProvisionalValues whether {@code volatileValues} were taken behind a row lock that is
  *     not held. Unless the access logs show that it was not contended, they are taken anew, so that
  *     they follow the lock's order.

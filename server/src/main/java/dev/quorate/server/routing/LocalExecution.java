@@ -182,9 +182,12 @@ final class LocalExecution {
           // The coordinator's execution leaves its own deferred checks.
           session.rollBackTo(checkpoint);
           if (!needsValues && reply.detail() instanceof Reply.Recording(long[] values)) {
+            // With other rows it may write and still give this reply, so it counts as a write.
+            boolean writesRows =
+                effects.writesRows()
+                    || requireNonNull(request.findStatement()).getLockDeferral().hasNestedWrite();
             ReplayStep executed =
-                addValues(step, values, effects)
-                    .withResult(reply, effects.accessLog(), effects.writesRows());
+                addValues(step, values, effects).withResult(reply, effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(decide(request, executed, reply, effects, checkpoint));
             }

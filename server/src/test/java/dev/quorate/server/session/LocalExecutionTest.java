@@ -279,6 +279,23 @@ class LocalExecutionTest {
   }
 
   @Test
+  void nestedWriteThatOnlyTheCoordinatorFindsIsVisible() throws SQLException {
+    execute(session, "BEGIN; SELECT 1");
+    execute(other, INCREMENT);
+    execute(session, "WITH u AS (" + INCREMENT + " AND balance = 1) SELECT 1");
+    assertThat(queryValue(session, READ)).isEqualTo("2");
+  }
+
+  @Test
+  void valueFromBeforeARestartOfItsSequenceIsNotReplayed() throws SQLException {
+    execute(other, "INSERT INTO entry (account_id) VALUES (1)");
+    execute(session, "BEGIN; INSERT INTO entry (account_id) VALUES (2)");
+    execute(other, "TRUNCATE entry RESTART IDENTITY");
+    execute(session, "COMMIT");
+    assertThat(queryValue(other, "SELECT id FROM entry")).isEqualTo("1");
+  }
+
+  @Test
   void handOverLeavesNoGapInASequence() throws SQLException {
     execute(session, "BEGIN; INSERT INTO entry (account_id) VALUES (1), (2)");
     execute(

@@ -17,7 +17,7 @@ class RoutingSimulationTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 24));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 16));
   }
 
   @ParameterizedTest

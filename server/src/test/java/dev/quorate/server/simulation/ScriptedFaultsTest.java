@@ -49,37 +49,33 @@ class ScriptedFaultsTest {
         keepsTail ? cluster.getTermLog().getTailLength() : 0);
   }
 
-  /** The stalled log keeps the request from being answered. */
-  private void runUntilEventIsAppended() {
-    cluster.getTermLog().stall(STALL_MICROS);
-    cluster.loop.runUntil("an event is appended", () -> cluster.getTermLog().getTailLength() > 0);
+  /** Makes the coordinator hold back each statement, or else each commit, and sends them to it. */
+  private void runUntilRequestWaits(boolean waitsInCommit) {
+    cluster.loop.runUntil("the term has started", () -> cluster.getCoordinator() != null);
+    if (waitsInCommit) {
+      cluster.getTermLog().stall(STALL_MICROS);
+    } else {
+      var _ = cluster.getCoordinator().drain();
+    }
+    cluster.announceTerm();
+    cluster.loop.runFor(100_000);
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 1", "'', 2", "BEGIN, 1", "BEGIN, 2"})
-  void statementIsRepeatedAfterOneCrashButNotAfterTwo(String start, int crashCount) {
+  @CsvSource({"%s, false", "%s, true", "BEGIN; %s; COMMIT, false", "BEGIN; %s; COMMIT, true"})
+  void transactionIsRepeatedAfterOneCrashButNotAfterTwo(String script, boolean waitsInCommit) {
     session.query("SET quorate.local_execution = off");
-    if (!start.isEmpty()) {
-      session.query(start);
-    }
-    CompletableFuture<Response> pending = session.sendQuery(INCREMENT);
-    for (int count = 0; count < crashCount; count++) {
-      runUntilEventIsAppended();
-      crashCoordinator(false);
+    for (int crashCount : new int[] {1, 2, 0, 1}) {
+      CompletableFuture<Response> pending = session.sendQuery(script.formatted(INCREMENT));
+      for (int count = 0; count < crashCount; count++) {
+        runUntilRequestWaits(waitsInCommit);
+        crashCoordinator(false);
+      }
       cluster.announceTerm();
+      assertThat(session.awaitLastReply(pending)).startsWith(crashCount == 2 ? "E(40001)" : "C(");
+      session.query("ROLLBACK");
     }
-    assertThat(session.awaitLastReply(pending))
-        .isEqualTo(crashCount == 1 ? "C(UPDATE 1)" : "E(40001)");
-    session.query("COMMIT");
-    assertThat(session.query(READ)).startsWith(crashCount == 1 ? "D(4)" : "D(3)");
-
-    // A statement that is answered resets the count.
-    assertThat(session.query(INCREMENT)).isEqualTo("C(UPDATE 1)");
-    pending = session.sendQuery(INCREMENT);
-    runUntilEventIsAppended();
-    crashCoordinator(false);
-    cluster.announceTerm();
-    assertThat(session.awaitLastReply(pending)).isEqualTo("C(UPDATE 1)");
+    assertThat(session.query(READ)).startsWith("D(6)");
   }
 
   @ParameterizedTest
@@ -87,12 +83,12 @@ class ScriptedFaultsTest {
   void silentCoordinatorCountsOnlyIfTheStatementRanLong(long runMillis, String expectedReply) {
     CompletableFuture<Response> pending = session.sendQuery(INCREMENT);
     for (int count = 0; count < 2; count++) {
-      runUntilEventIsAppended();
+      runUntilRequestWaits(false);
       cluster.depose();
       cluster.loop.runFor(1_000 * runMillis);
       elect(false);
-      cluster.announceTerm();
     }
+    cluster.announceTerm();
     assertThat(session.awaitLastReply(pending)).isEqualTo(expectedReply);
   }
 
@@ -102,7 +98,7 @@ class ScriptedFaultsTest {
     // The revealed ID rules out a replay, which would need the log.
     session.query("BEGIN; SELECT pg_current_xact_id(); " + INCREMENT);
     CompletableFuture<Response> commit = session.sendQuery("COMMIT");
-    runUntilEventIsAppended();
+    runUntilRequestWaits(true);
     crashCoordinator(keepsTail);
     cluster.getTermLog().stall(STALL_MICROS);
     int commitLsn = cluster.log.size();

@@ -4,10 +4,9 @@ import dev.quorate.replication.EventStatus;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,7 +24,7 @@ final class SimulatedTermLog implements TermLog {
   private final SimulatedEventLoop loop;
   private final SimulatedEventLoop.OrderedQueue acknowledgments;
   private final Queue<Append> tail = new ArrayDeque<>();
-  private final Set<CompletableFuture<Void>> waits = new LinkedHashSet<>();
+  private final List<CompletableFuture<Void>> waits = new ArrayList<>();
   private long resumeMicros;
   private boolean isSyncing;
   private boolean isDeposed;
@@ -144,8 +143,8 @@ final class SimulatedTermLog implements TermLog {
 
   private void acknowledge(CompletableFuture<Void> wait) {
     acknowledgments.execute(() -> {
-      waits.remove(wait);
       wait.complete(null);
+      waits.removeIf(CompletableFuture::isDone);
     });
   }
 

@@ -17,7 +17,7 @@ final class Workload {
 
   private static final int ACCOUNT_COUNT = 4;
   private static final int DERIVED_KEY_KIND = 22;
-  private static final int STATEMENT_KIND_COUNT = 24;
+  private static final int STATEMENT_KIND_COUNT = 25;
 
   /** The kinds below this number only read. */
   private static final int READ_KIND_COUNT = 6;
@@ -208,6 +208,20 @@ final class Workload {
               state -> state.insertAccount(5 + state.getBalance(permanentId) % 2, "E(23505)"),
               permanentId,
               marker);
+      case 23 -> {
+        // Its reply does not show whether it wrote.
+        needsMarkerRow = true;
+        yield create(
+            Kind.OTHER_WRITE,
+            "WITH u AS (UPDATE account SET writer = $2, balance = balance + 1"
+                + " WHERE id = $1 AND balance % 2 = 0) SELECT 1",
+            state -> {
+              state.setBalance(id, state.getBalance(id) | 1, false);
+              return "D(1) C(SELECT 1)";
+            },
+            id,
+            marker);
+      }
       default -> loop.drawBoolean(0.5) ? generateSchemaChange(value) : createEntryInsert(id, "");
     };
   }

@@ -108,7 +108,8 @@ final class Replayer {
     if (!(step.request() instanceof Request.Execute execute)) {
       return backend.dispatch(step.request());
     }
-    // The session's node does not know the values that replaced the recorded ones of answered steps.
+    // The session's node does not know the values that replaced the recorded ones of answered
+    // steps.
     boolean isReplayable = !hasNewValues;
     return runStatement(step, execute, false)
         .thenApply(reply -> {

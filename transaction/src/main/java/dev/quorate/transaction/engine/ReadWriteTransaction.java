@@ -21,6 +21,7 @@ import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.memory.MemoryConsumer;
 import dev.quorate.transaction.sequences.Sequences;
 import dev.quorate.transaction.versions.Commit;
+import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.View;
 import java.util.ArrayList;
 import java.util.List;

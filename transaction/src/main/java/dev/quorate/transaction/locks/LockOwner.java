@@ -211,9 +211,9 @@ public final class LockOwner {
     if (queued == null) {
       return;
     }
-    if (contestedEntry != null && !contestedEntry.equals(queued.entry())) {
-      // The rerun may not have asked for it, and no deadlock check would see a wait for a free
-      // lock.
+    if (contestedEntry != null) {
+      // The rerun may not have asked for it, or lost it to a holder that blocks no other waiter.
+      // No deadlock check would see such a wait.
       table.wakeWaiters(contestedEntry);
     }
     if (table.cancelIfDeadlocked(queued)) {

@@ -2,6 +2,7 @@ package dev.quorate.transaction.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
@@ -71,6 +72,24 @@ class CompetingLockTest extends TransactionFixture {
     assertThat(lastWait).isNotDone();
     canceled.rollback().join();
     assertThat(lastWait).isDone();
+  }
+
+  @Test
+  void queueMovesOnIfAWokenCommitLosesToACompatibleHolder() {
+    Transaction woken = beginCommit();
+    waitFor(woken, HOT_ROW);
+    Transaction reader = begin();
+    CompletableFuture<?> wait = assertWaits(reader, () -> lockHotRowForShare(reader));
+    holder.commit().join();
+
+    lockHotRowForShare(begin());
+    waitFor(woken, HOT_ROW);
+    assertThat(wait).isDone();
+  }
+
+  private static void lockHotRowForShare(Transaction transaction) {
+    transaction.runStatement(
+        () -> transaction.getForUpdate(encodeKey(HOT_ROW), LockMode.SHARE, ColumnMasks.ALL));
   }
 
   @Test

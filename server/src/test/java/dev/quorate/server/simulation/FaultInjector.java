@@ -1,5 +1,6 @@
 package dev.quorate.server.simulation;
 
+import dev.quorate.transaction.engine.Coordinator;
 import java.util.List;
 
 /** Injects faults just after frames and log events, so that they hit every step of a request. */
@@ -29,7 +30,7 @@ final class FaultInjector {
     if (!isEnabled) {
       return;
     }
-    switch (loop.random.nextInt(8)) {
+    switch (loop.random.nextInt(9)) {
       case 0, 1 -> failOver();
       case 2 -> {
         record("the log stalls");
@@ -40,6 +41,7 @@ final class FaultInjector {
         record("node " + node.id + " lags");
         node.applyQueue.stall(loop.random.nextInt(600_000));
       }
+      case 4 -> switchOver();
       default -> breakConnection();
     }
   }
@@ -76,6 +78,16 @@ final class FaultInjector {
         (loop.random.nextBoolean() ? connection.requests : connection.replies)
             .stall(loop.drawMicros(4_000_000));
       }
+    }
+  }
+
+  /** The handover follows the drain, or else is given up. */
+  private void switchOver() {
+    Coordinator coordinator = cluster.getCoordinator();
+    if (coordinator != null) {
+      record("the coordinator drains");
+      var _ = coordinator.drain().thenRunAsync(this::failOver, loop);
+      loop.runAfter(loop.drawMicros(1_000_000), coordinator::resume);
     }
   }
 

@@ -35,11 +35,13 @@ class RoutingSimulationTest {
   }
 
   @Test
-  void seedDecidesTheHistory() throws IOException {
+  void seedDecidesAHistoryThatTakesEveryPath() throws IOException {
     Simulation first = new Simulation(2);
     Simulation second = new Simulation(2);
     first.run(directory.resolve("first"));
     second.run(directory.resolve("second"));
     assertThat(second.getTrace()).isEqualTo(first.getTrace());
+    assertThat(first.replayCounts).hasSize(4).doesNotContainValue(0.0);
+    assertThat(first.getTrace()).anyMatch(line -> line.contains("opens term"));
   }
 }

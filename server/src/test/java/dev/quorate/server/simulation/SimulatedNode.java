@@ -6,6 +6,8 @@ import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
+import dev.quorate.server.diagnostics.DiagnosticRequest;
+import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.session.EmbeddedSqlServer;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -29,9 +31,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A node with real sessions, forwarding and rows, whose replication is simulated. */
-final class SimulatedNode implements NodeContext {
+final class SimulatedNode implements NodeContext, DiagnosticTransport {
   private static final long ROW_STORE_BYTES = 32 << 20;
 
   final int id;
@@ -208,6 +211,26 @@ final class SimulatedNode implements NodeContext {
   @Override
   public ClusterVersion getClusterVersion() {
     return cluster.version;
+  }
+
+  @Override
+  public DiagnosticTransport getDiagnosticTransport() {
+    return this;
+  }
+
+  @Override
+  public void setHandler(Function<DiagnosticRequest, Object> handler) {
+    // No simulated statement reads a diagnostic view.
+  }
+
+  @Override
+  public List<Integer> listNodeIds() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> T sendToNode(int nodeId, DiagnosticRequest request, Class<T> resultType) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

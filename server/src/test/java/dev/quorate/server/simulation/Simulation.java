@@ -2,6 +2,7 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +25,9 @@ final class Simulation {
   private static final Pattern TAG_AND_ID = Pattern.compile("D\\(([0-9]+),([0-9]+)\\)");
 
   final List<TransactionRecord> history = new ArrayList<>();
+
+  /** How often each path of local execution was taken, by the name and tags of its counter. */
+  final Map<String, Double> replayCounts = new TreeMap<>();
 
   private final long seed;
   private final List<String> faults = new ArrayList<>();
@@ -48,6 +53,7 @@ final class Simulation {
       injector.stop();
       loop.runFor(SETTLING_MICROS);
       cluster.assertIdle();
+      cluster.nodes.forEach(this::addReplayCounts);
       check(cluster, faultProbability > 0);
       cluster.closeAndAssertNoSnapshots();
     }
@@ -56,6 +62,17 @@ final class Simulation {
   /** Returns the faults and the transactions. It is the same in each run of a seed. */
   List<String> getTrace() {
     return Stream.concat(faults.stream(), history.stream().map(String::valueOf)).toList();
+  }
+
+  private void addReplayCounts(SimulatedNode node) {
+    ReplayCounters counters = node.server.getExecutionServices().replayCounters();
+    Stream.of(
+            counters.repeatedSteps(),
+            counters.executedSteps(),
+            counters.mismatches(),
+            counters.handOvers())
+        .forEach(counter ->
+            replayCounts.merge(counter.getId().toString(), counter.count(), Double::sum));
   }
 
   private void runClients(SimulatedCluster cluster) {

@@ -13,7 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ public final class Router implements Routes {
   private final NodeContext node;
   private final ExecutionServices services;
   private final EventLoop eventLoop;
-  private final Set<ForwardingServer> servers = new HashSet<>();
+  private final Set<ForwardingServer> servers = new LinkedHashSet<>();
   private List<CompletableFuture<Route>> waiters = new ArrayList<>();
   private CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);

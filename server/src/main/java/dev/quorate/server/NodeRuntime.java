@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.admin.Administration;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.loops.SharedLoopGroup;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
@@ -17,8 +18,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -47,10 +46,9 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
     administration =
         resources.add(new Administration(config.nodeId(), directory, replica, registry));
     sqlLoops =
-        new MultiThreadIoEventLoopGroup(
+        SharedLoopGroup.start(
             Integer.getInteger("quorate.sqlThreads", getDefaultSqlThreadCount()),
-            new DefaultThreadFactory("sql", true),
-            EpollIoHandler.newFactory());
+            new DefaultThreadFactory("sql", true));
     resources.addAction(
         () -> sqlLoops.shutdownGracefully(0, 2_000, MILLISECONDS).syncUninterruptibly());
   }

@@ -1,8 +1,5 @@
 package dev.quorate.sql.executor;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +19,6 @@ public final class HelperThreads {
 
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sql-helper-", 0).daemon().factory());
-
-  /**
-   * Linux's counters for the reading thread. The second is its time in run queues, in nanoseconds.
-   */
-  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
 
   private static final int PAUSE_FACTOR = 20;
   private static final long MAX_PAUSE_NANOS = 20_000_000;
@@ -50,12 +42,7 @@ public final class HelperThreads {
   }
 
   private static long readQueuedNanos() {
-    try {
-      return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", 3)[1]);
-    } catch (IOException _) {
-      // A kernel without these counters leaves only the limit on the number of helpers.
-      return 0;
-    }
+    return SchedulerStatistics.read(SchedulerStatistics.CURRENT_THREAD).queuedNanos();
   }
 
   /**

@@ -1,0 +1,66 @@
+# Event loops that share threads
+
+## Problem
+
+With local execution, five nodes on one 32-core host committed 20,000 to 23,000 spread ledger writes a second, and one
+node that took all the clients committed 43,000. The same statements cost 650 µs of event-loop CPU instead of 300.
+
+Each node has 14 loops, so the host ran 70, each a fifth busy. `/proc/PID/task/TID/schedstat` showed 170,000 wake-ups
+a second, about one for each message, and the loops waited in run queues longer than they ran, with 18% of the host
+idle. A follower's loops spent 23% of their time in `epoll_wait`, which is the context switch, and every switch between
+two JVMs also replaces the code in the core's cache.
+
+## Options
+
+Thousands of writes a second, from windows of 6 s in one cluster for each row, with 384 and 768 clients.
+A compaction in a window costs about 8%.
+
+| Fixed number of loops | Writes | A follower's loops: cores, cores' worth of waiting, wake-ups a second |
+|---|---|---|
+| 14 | 23.2, 22.6 | 2.8, 3.3, 35,800 |
+| 6 | 30.5, 30.9 | 2.6, 1.8, 16,500 |
+| 4 | 29.2, 32.1 | 2.4, 0.7, 8,100 |
+| 3 | 33.2, 36.1 | 2.3, 0.1, 4,100 |
+
+| Option | Verdict |
+|---|---|
+| Divide the loops among the nodes of a host | The best spread figure, but a node that takes all the clients needs 13 cores, and a coordinator at READ COMMITTED needs 6 |
+| Fill a few loops first as clients connect | Not built: a pool connects before its load is known |
+| Move idle sessions between loops | Not built: a session's timers, forwarding stream and advisory locks belong to its loop. It would keep forwarded frames batched |
+| Netty's auto-scaling chooser | Not built: it only places new channels |
+| **Keep the loops, and vary the threads that run them** | Chosen |
+
+## Design
+
+A loop has an owner thread, taken by compare-and-set. Normally that is its own thread, which blocks in `epoll_wait`.
+While sharing, the first few threads poll the loops in turn without blocking, and sleep 50 µs after a sweep that found
+nothing. Nothing wakes them, so senders also save their `eventfd` writes and interrupts. No channel is registered again,
+and the code on the loops is unchanged.
+
+Every 200 ms, `ThreadCountPolicy` reads the threads' time on cores and in run queues. Sharing starts when they wait half
+as long as they run, and ends when the load or the contention does. It uses at most half of the threads: with 8 loops on
+6 threads, some sessions would get half the service of others.
+
+## Results
+
+| Thousand writes a second, one window each | Spread | Spread, READ COMMITTED | All on the coordinator | 32 clients |
+|---|---|---|---|---|
+| A thread for each loop | 22.5 | 13.0 | 43.3 | 7.5 |
+| Shared | 26.5 (steal 3.6%) | 19.6 | 38.0 | 7.3 |
+| Shared, with huge pages | 32.7, 34.0 | | | |
+| Three fixed loops, with huge pages | 29.6 (steal 3.4%), 32.5 | | | |
+| Shared, with huge pages, sleeping 250 µs | 32.8 | | | |
+
+## What went wrong
+
+- The first policy added one thread in each sample, so a node that suddenly took all the clients needed a second to get
+  its threads back. That is the likely cause of the 38.0 above. Saturated threads now grow by half.
+- On a host that other programs overload, fewer threads only get a smaller part of it. The policy now stops sharing for
+  3 s if the contention stays.
+- A thread that stopped sharing could block in `epoll_wait` just after sharing restarted, when another owner had already
+  run its wake-up task. It now checks again while it owns the loop. This was found by reading, not by a test.
+
+## What is left
+
+Each loop still has its own forwarding channel, so 56 channels carry about one frame in each send. The coordinator's
+loops take 4.8 to 5.2 cores, against 3.6 with four fixed loops.

@@ -1,0 +1,117 @@
+package dev.quorate.server.loops;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.sql.executor.SchedulerStatistics;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that the thread of another loop can poll. Only its owner runs it, and taking
+ * ownership orders the owners' memory accesses, so state that is confined to the loop needs no
+ * lock. Such state must not be tied to a thread from one task to the next.
+ */
+final class SharedLoop extends SingleThreadIoEventLoop {
+  /** Bounds the tasks of one poll, so that they do not starve the thread's other loops. */
+  private static final long TASK_QUANTUM_NANOS = MILLISECONDS.toNanos(1);
+
+  private final SharedLoopGroup group;
+  private final AtomicReference<@Nullable Thread> owner = new AtomicReference<>();
+  private volatile @Nullable Thread homeThread;
+  private volatile @Nullable Path homeThreadDirectory;
+
+  /** Guarded by ownership. */
+  private boolean isPolling;
+
+  SharedLoop(SharedLoopGroup group, Executor executor, IoHandlerFactory handlerFactory) {
+    super(group, executor, handlerFactory);
+    this.group = group;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Threads have identity, and this is a hot path.
+  public boolean inEventLoop(Thread thread) {
+    return owner.get() == thread;
+  }
+
+  @Override
+  protected void run() {
+    acquireOwnership();
+    homeThread = Thread.currentThread();
+    try {
+      homeThreadDirectory = SchedulerStatistics.CURRENT_THREAD.toRealPath();
+    } catch (IOException _) {
+      // Without statistics, no contention is seen and every loop keeps its thread.
+    }
+    super.run();
+  }
+
+  /** Runs on the home thread, which owns the loop before and after. */
+  @Override
+  protected int runIo() {
+    if (!group.isSharing() || isShuttingDown()) {
+      return super.runIo();
+    }
+    owner.set(null);
+    try {
+      group.pollWhileSharing(this);
+    } finally {
+      acquireOwnership();
+    }
+    // Blocking now could miss a new change, whose wake-up task another owner may have run.
+    return 0;
+  }
+
+  /** The I/O handler does not block while there are tasks. */
+  @Override
+  protected boolean hasTasks() {
+    return isPolling || super.hasTasks();
+  }
+
+  /**
+   * Handles the ready sockets and tasks without blocking, unless another thread owns the loop.
+   * Returns whether there were any.
+   */
+  boolean poll() {
+    if (homeThread == null || !tryAcquireOwnership()) {
+      return false;
+    }
+    try {
+      isPolling = true;
+      int socketCount = super.runIo();
+      return runAllTasks(TASK_QUANTUM_NANOS) || socketCount > 0;
+    } finally {
+      isPolling = false;
+      owner.set(null);
+    }
+  }
+
+  /** Starts or wakes the home thread, whether it waits for sockets or is parked. */
+  void wakeHomeThread() {
+    if (!isShuttingDown()) {
+      execute(() -> {});
+    }
+    LockSupport.unpark(homeThread);
+  }
+
+  SchedulerStatistics readHomeThreadStatistics() {
+    Path directory = homeThreadDirectory;
+    return directory == null ? SchedulerStatistics.ZERO : SchedulerStatistics.read(directory);
+  }
+
+  private void acquireOwnership() {
+    while (!tryAcquireOwnership()) {
+      LockSupport.parkNanos(SharedLoopGroup.POLL_INTERVAL_NANOS);
+    }
+  }
+
+  private boolean tryAcquireOwnership() {
+    return owner.compareAndSet(null, Thread.currentThread());
+  }
+}

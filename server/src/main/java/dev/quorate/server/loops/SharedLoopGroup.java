@@ -1,0 +1,109 @@
+package dev.quorate.server.loops;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.quorate.sql.executor.SchedulerStatistics;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Event loops that share threads while the host is short of cores. Normally each loop blocks on its
+ * own thread. When those threads wait in run queues, a few of them poll all the loops instead, so
+ * that a request costs no wake-up and no context switch. Channels never change loops.
+ */
+public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
+  /** The pause of a thread whose loops were all idle. */
+  static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(50);
+
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  private final List<SharedLoop> loops = new ArrayList<>();
+
+  /** Thread {@code i} of these runs the loops whose index is {@code i} modulo their number. */
+  private volatile int threadCount;
+
+  // Confined to the first loop.
+  private final ThreadCountPolicy policy;
+  private List<SchedulerStatistics> lastStatistics = List.of();
+  private long lastSampleNanos;
+
+  SharedLoopGroup(int loopCount, ThreadFactory threadFactory) {
+    super(loopCount, threadFactory, EpollIoHandler.newFactory());
+    forEach(loop -> loops.add((SharedLoop) loop));
+    threadCount = loopCount;
+    policy = new ThreadCountPolicy(loopCount);
+  }
+
+  /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
+  public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
+    SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
+    var _ =
+        group
+            .loops
+            .getFirst()
+            .scheduleWithFixedDelay(
+                group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
+    return group;
+  }
+
+  @Override
+  protected IoEventLoop newChild(
+      Executor executor, IoHandlerFactory handlerFactory, Object... unused) {
+    return new SharedLoop(this, executor, handlerFactory);
+  }
+
+  void setThreadCount(int count) {
+    if (count != threadCount) {
+      threadCount = count;
+      loops.forEach(SharedLoop::wakeHomeThread);
+    }
+  }
+
+  boolean isSharing() {
+    return threadCount < loops.size();
+  }
+
+  /** Runs on the thread of {@code home}, until sharing ends or that loop shuts down. */
+  void pollWhileSharing(SharedLoop home) {
+    int threadIndex = loops.indexOf(home);
+    for (int count; (count = threadCount) < loops.size() && !home.isShuttingDown(); ) {
+      if (threadIndex >= count) {
+        LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+      } else if (!pollLoops(threadIndex, count)) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  private boolean pollLoops(int firstIndex, int stride) {
+    boolean hadWork = false;
+    for (int index = firstIndex; index < loops.size(); index += stride) {
+      hadWork |= loops.get(index).poll();
+    }
+    return hadWork;
+  }
+
+  private void adjustThreadCount() {
+    long nowNanos = System.nanoTime();
+    List<SchedulerStatistics> statistics =
+        loops.stream().map(SharedLoop::readHomeThreadStatistics).toList();
+    if (!lastStatistics.isEmpty()) {
+      setThreadCount(
+          policy.chooseThreadCount(
+              threadCount,
+              ThreadCountPolicy.Load.between(
+                  lastStatistics, statistics, nowNanos - lastSampleNanos)));
+    }
+    lastStatistics = statistics;
+    lastSampleNanos = nowNanos;
+  }
+}

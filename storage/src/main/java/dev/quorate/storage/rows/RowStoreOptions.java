@@ -78,6 +78,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setCreateIfMissing(true)
             .setTableFormatConfig(tableConfig)
             .setWriteBufferSize(memtableBytes)
+            // Only an allocation of several MiB gets huge pages, which a skip list's misses need.
+            .setArenaBlockSize(Math.clamp(memtableBytes / 16 / MIB, 1, 8) * MIB)
             .setMaxWriteBufferNumber(memtableCount)
             // After each range deletion, the next read sorts all of those in the memtable again.
             .setMemtableMaxRangeDeletions(256)

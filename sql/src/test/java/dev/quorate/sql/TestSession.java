@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -165,12 +166,27 @@ public final class TestSession implements AutoCloseable {
     if (transaction != null) {
       return run(statement, parameters, copyInput);
     }
-    begin(
-        statement.getKind() == StatementKind.READ
-            ? database.getStorage().beginReadOnly(Isolation.SERIALIZABLE)
-            : database.getStorage().begin(Isolation.SERIALIZABLE),
-        false,
-        false);
+    if (statement.getKind() == StatementKind.READ) {
+      try {
+        return runAlone(
+            database.getStorage().beginReadOnly(Isolation.SERIALIZABLE),
+            statement,
+            parameters,
+            copyInput);
+      } catch (SqlException e) {
+        // As in the server, a query that turns out to need the coordinator starts again there.
+        if (e.getState() != SqlState.READ_ONLY_SQL_TRANSACTION) {
+          throw e;
+        }
+      }
+    }
+    return runAlone(
+        database.getStorage().begin(Isolation.SERIALIZABLE), statement, parameters, copyInput);
+  }
+
+  private Result runAlone(
+      Transaction newTransaction, SqlStatement statement, Object[] parameters, byte[] copyInput) {
+    begin(newTransaction, false, false);
     try {
       Result result = run(statement, parameters, copyInput);
       commit();

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LauncherIT {
   /** The JVM sets MaxRAM from the limit of its control group. */
   @ParameterizedTest
-  @CsvSource({"512m, 512, G1", "4g, 1024, G1", "16g, 2457, G1", "100g, 15360, Z"})
+  @CsvSource({"512m, 512, G1", "1g, 1024, G1", "8g, 1440, G1", "16g, 2457, G1", "100g, 15360, Z"})
   void defaultMemoryFollowsTheContainerLimit(String limit, long expectedMebibytes, String collector)
       throws Exception {
     ProcessBuilder builder = Launcher.createProcessBuilder(List.of("server", "--help"));

@@ -28,7 +28,7 @@ class LedgerIT {
   @BeforeAll
   static void loadLedger(@TempDir Path directory) throws Exception {
     // The default memory on an 8 GB machine must hold the load's 1,004,000-row transaction.
-    cluster = LocalCluster.builder(directory).memory("1200m").start();
+    cluster = LocalCluster.builder(directory).memory("1440m").start();
     runLedgerScript("load", cluster.getConnectionString(findFollower()), "10000");
   }
 

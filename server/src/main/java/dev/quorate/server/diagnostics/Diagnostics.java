@@ -24,7 +24,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   /** As in PostgreSQL. */
   private static final int MAX_STATEMENT_COUNT = 5_000;
 
-  /** An entry takes up to 4 KiB, so the table stays under a 64th of the heap. */
+  /** An entry takes up to about 4 KiB, so the table stays near a 64th of the heap. */
   private static final long HEAP_BYTES_PER_STATEMENT = 256 << 10;
 
   private final Map<EventExecutor, StatementRecorder> recorders = new HashMap<>();

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 
 /** The executions of one statement. Times are in milliseconds. One thread writes it. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-final class ExecutionTotals {
+sealed class ExecutionTotals permits LoopTotals {
   long callCount;
   long rowCount;
   double totalMillis;

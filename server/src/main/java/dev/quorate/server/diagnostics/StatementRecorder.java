@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the statements of the sessions of one event loop, to which it is confined. */
 public final class StatementRecorder {
-  private static final int CACHE_SIZE = 512;
+  private static final int CACHE_SIZE = 1_024;
   private static final double NANOS_PER_MILLI = 1e6;
 
   final LatencyHistogram statementTimes = new LatencyHistogram();
@@ -13,9 +13,8 @@ public final class StatementRecorder {
   private final StatementTable table;
   private final int loopIndex;
 
-  /** A direct-mapped cache of {@link #table}. */
-  private final StatementTable.@Nullable Entry[] cachedEntries =
-      new StatementTable.Entry[CACHE_SIZE];
+  /** A two-way associative cache of {@link #table}. */
+  private final @Nullable LoopTotals[] cachedTotals = new LoopTotals[CACHE_SIZE];
 
   StatementRecorder(StatementTable table, int loopIndex) {
     this.table = table;
@@ -49,12 +48,19 @@ public final class StatementRecorder {
   }
 
   private ExecutionTotals getTotals(int roleOid, long queryId, String sql) {
-    int slot = (Long.hashCode(queryId) + roleOid) & (CACHE_SIZE - 1);
-    StatementTable.Entry entry = cachedEntries[slot];
-    if (entry == null || entry.queryId != queryId || entry.roleOid != roleOid || entry.isRemoved) {
-      entry = table.findOrCreate(new StatementTable.Key(roleOid, queryId), sql);
-      cachedEntries[slot] = entry;
+    int index = (2 * (Long.hashCode(queryId) + roleOid)) & (CACHE_SIZE - 1);
+    LoopTotals newer = cachedTotals[index];
+    if (newer != null && newer.matches(roleOid, queryId)) {
+      return newer;
     }
-    return entry.getTotals(loopIndex);
+    LoopTotals older = cachedTotals[index + 1];
+    if (older != null && older.matches(roleOid, queryId)) {
+      return older;
+    }
+    LoopTotals totals =
+        table.findOrCreate(new StatementTable.Key(roleOid, queryId), sql, loopIndex);
+    cachedTotals[index + 1] = newer;
+    cachedTotals[index] = totals;
+    return totals;
   }
 }

@@ -3,12 +3,13 @@ package dev.quorate.server.diagnostics;
 import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.type.DateTimes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,50 +31,31 @@ final class StatementTable {
   record Report(List<Row> rows, long evictionCount, long resetTimestamp) {}
 
   /** One role's statement, with totals for each event loop that has run it. */
-  static final class Entry {
-    final int roleOid;
-    final long queryId;
+  private static final class Entry {
+    final Key key;
+    final String text;
+    final long startTimestamp = DateTimes.readClock();
+    final @Nullable LoopTotals[] totalsByLoop;
+    double weight;
+    double weighedMillis;
 
-    /** Set when the entry leaves the table, after which it must be looked up again. */
-    volatile boolean isRemoved;
-
-    private final String text;
-    private final long startTimestamp = DateTimes.readClock();
-    private final AtomicReferenceArray<@Nullable ExecutionTotals> totalsByLoop;
-
-    // These are guarded by the table.
-    private double weight;
-    private double weighedMillis;
-
-    private Entry(Key key, String text, int loopCount) {
-      roleOid = key.roleOid();
-      queryId = key.queryId();
+    Entry(Key key, String text, int loopCount) {
+      this.key = key;
       this.text = text;
-      totalsByLoop = new AtomicReferenceArray<>(loopCount);
+      totalsByLoop = new LoopTotals[loopCount];
     }
 
-    /** Only the event loop with {@code loopIndex} may call this. */
-    ExecutionTotals getTotals(int loopIndex) {
-      ExecutionTotals totals = totalsByLoop.get(loopIndex);
-      if (totals == null) {
-        totals = new ExecutionTotals();
-        totalsByLoop.set(loopIndex, totals);
-      }
-      return totals;
+    Stream<LoopTotals> streamTotals() {
+      return Arrays.stream(totalsByLoop).filter(Objects::nonNull);
     }
 
-    private ExecutionTotals sumTotals() {
+    ExecutionTotals sumTotals() {
       ExecutionTotals sum = new ExecutionTotals();
-      for (int loopIndex = 0; loopIndex < totalsByLoop.length(); loopIndex++) {
-        ExecutionTotals totals = totalsByLoop.get(loopIndex);
-        if (totals != null) {
-          sum.addAll(totals);
-        }
-      }
+      streamTotals().forEach(sum::addAll);
       return sum;
     }
 
-    private void updateWeight() {
+    void updateWeight() {
       ExecutionTotals sum = sumTotals();
       double millis = sum.totalMillis + sum.failureMillis;
       weight = weight * DECAY_FACTOR + millis - weighedMillis;
@@ -84,38 +66,47 @@ final class StatementTable {
   private final int capacity;
   private final int loopCount;
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
-  private volatile long resetTimestamp = DateTimes.readClock();
-  private final AtomicLong evictionCount = new AtomicLong();
+  private long resetTimestamp = DateTimes.readClock();
+  private long evictionCount;
 
   StatementTable(int capacity, int loopCount) {
     this.capacity = capacity;
     this.loopCount = loopCount;
   }
 
-  Entry findOrCreate(Key key, String sql) {
+  /** Returns the totals that only the event loop with {@code loopIndex} may write. */
+  LoopTotals findOrCreate(Key key, String sql, int loopIndex) {
     Entry entry = entries.get(key);
-    if (entry != null) {
-      return entry;
+    // Only that loop writes this element.
+    LoopTotals totals = entry == null ? null : entry.totalsByLoop[loopIndex];
+    if (totals != null) {
+      return totals;
     }
-    String text = QueryTexts.truncate(StatementNormalizer.normalize(sql));
-    synchronized (this) {
-      if (entries.size() >= capacity) {
-        evictCheapestEntries();
-      }
-      return entries.computeIfAbsent(key, _ -> new Entry(key, text, loopCount));
-    }
+    String text =
+        entry == null ? QueryTexts.truncate(StatementNormalizer.normalize(sql)) : entry.text;
+    return addTotals(key, text, loopIndex);
   }
 
-  Report createReport() {
+  private synchronized LoopTotals addTotals(Key key, String text, int loopIndex) {
+    if (entries.size() >= capacity && !entries.containsKey(key)) {
+      evictCheapestEntries();
+    }
+    LoopTotals totals = new LoopTotals(key.roleOid(), key.queryId());
+    entries.computeIfAbsent(key, _ -> new Entry(key, text, loopCount)).totalsByLoop[loopIndex] =
+        totals;
+    return totals;
+  }
+
+  synchronized Report createReport() {
     List<Row> rows = new ArrayList<>();
     entries.forEach((key, entry) ->
         rows.add(new Row(key, entry.text, entry.startTimestamp, entry.sumTotals())));
-    return new Report(rows, evictionCount.get(), resetTimestamp);
+    return new Report(rows, evictionCount, resetTimestamp);
   }
 
   synchronized void reset() {
     entries.values().forEach(this::remove);
-    evictionCount.set(0);
+    evictionCount = 0;
     resetTimestamp = DateTimes.readClock();
   }
 
@@ -126,11 +117,11 @@ final class StatementTable {
         .sorted(Comparator.comparingDouble(entry -> entry.weight))
         .limit(Math.ceilDiv(capacity, EVICTED_FRACTION_DIVISOR))
         .forEach(this::remove);
-    evictionCount.incrementAndGet();
+    evictionCount++;
   }
 
   private void remove(Entry entry) {
-    entries.remove(new Key(entry.roleOid, entry.queryId));
-    entry.isRemoved = true;
+    entries.remove(entry.key);
+    entry.streamTotals().forEach(totals -> totals.isRemoved = true);
   }
 }

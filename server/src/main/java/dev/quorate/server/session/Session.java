@@ -103,8 +103,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Returns what the session is doing. Another thread gets values that may be slightly stale. */
   SessionActivity getActivity() {
+    boolean isActive = isBusy;
     String status =
-        isBusy
+        isActive
             ? "active"
             : switch (block.getStatus()) {
               case IDLE -> "idle";
@@ -124,7 +125,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         status,
         output.isStalled()
             ? "ClientWrite"
-            : !isBusy || timer.isWaitingForClient() ? "ClientRead" : null,
+            : !isActive || timer.isWaitingForClient() ? "ClientRead" : null,
         transaction.getTransactionId(),
         meter.getLastQueryId(),
         meter.getLastQuery());

@@ -50,6 +50,19 @@ groups:
         annotations:
           summary: A log sync on {{ $labels.instance }} takes over 10 ms on average.
 
+      - alert: QuorateSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(quorate_commit_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One commit in a hundred takes over 250 ms. Look for a lock holder or a slow disk.
+
+      - alert: QuorateCertificateExpiring
+        expr: quorate_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The TLS certificate of {{ $labels.instance }} expires within 14 days.
+
       - alert: QuorateDiskFilling
         expr: predict_linear(quorate_disk_usable_bytes[6h], 86400) < 0 or quorate_disk_usable_bytes < 20e9
         for: 10m

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,23 @@ class ServerTlsTest {
       assertThat(tls.getBindingData())
           .isEqualTo(
               MessageDigest.getInstance("SHA-256").digest(bundle.getCertificate().getEncoded()));
+    }
+  }
+
+  @Test
+  void expiresWithTheFirstCertificateOfItsChain() throws Exception {
+    Instant expiry = Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
+    CertificateBuilder builder = new CertificateBuilder().ecp256().setIsCertificateAuthority(true);
+    X509Bundle issuer = builder.subject("CN=issuer").notAfter(expiry).buildSelfSigned();
+    X509Bundle leaf =
+        builder.subject("CN=db1").notAfter(expiry.plus(Duration.ofDays(30))).buildIssuedBy(issuer);
+
+    try (ServerTls tls =
+        ServerTls.load(
+            Files.writeString(
+                directory.resolve("chain"), leaf.getCertificatePEM() + issuer.getCertificatePEM()),
+            Files.writeString(directory.resolve("key"), leaf.getPrivateKeyPEM()))) {
+      assertThat(tls.getExpiry()).isEqualTo(expiry);
     }
   }
 

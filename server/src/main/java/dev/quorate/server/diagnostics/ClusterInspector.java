@@ -81,17 +81,17 @@ final class ClusterInspector {
 
   /** Returns the answers that arrive in time. The client gets a warning for each other member. */
   <T> List<T> queryAllNodes(ExecutionContext context, DiagnosticRequest request, Class<T> type) {
-    return queryNodes(context, listNodeIds(context), request, type);
+    return queryNodes(context, listNodeIds(context), request, type, "node ");
   }
 
   /** Returns no answer, with a warning, if the coordinator is unknown or does not answer. */
   <T> List<T> queryCoordinator(ExecutionContext context, DiagnosticRequest request, Class<T> type) {
     int coordinatorId = node.getCoordinatorView().coordinatorId();
     if (coordinatorId == CoordinatorView.NO_COORDINATOR) {
-      addWarning(context, "the result omits lock waits, because there is no coordinator");
+      addWarning(context, "the result omits the waits on the coordinator, because there is none");
       return List.of();
     }
-    return queryNodes(context, List.of(coordinatorId), request, type);
+    return queryNodes(context, List.of(coordinatorId), request, type, "the waits on coordinator ");
   }
 
   /** Throws if {@code nodeId} does not answer. */
@@ -102,7 +102,7 @@ final class ClusterInspector {
     } catch (CompletionException failure) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "node " + nodeId + " cannot be asked: " + describeFailure(failure));
+          "the request to node " + nodeId + " failed: " + describeFailure(failure));
     }
   }
 
@@ -111,7 +111,11 @@ final class ClusterInspector {
   }
 
   private <T> List<T> queryNodes(
-      ExecutionContext context, List<Integer> nodeIds, DiagnosticRequest request, Class<T> type) {
+      ExecutionContext context,
+      List<Integer> nodeIds,
+      DiagnosticRequest request,
+      Class<T> type,
+      String omissionPrefix) {
     context.requireBlocking();
     Map<Integer, CompletableFuture<T>> pendingAnswers = new TreeMap<>();
     nodeIds.forEach(nodeId -> pendingAnswers.put(nodeId, send(nodeId, request, type)));
@@ -120,7 +124,9 @@ final class ClusterInspector {
       try {
         answers.add(answer.join());
       } catch (CompletionException failure) {
-        addWarning(context, "the result omits node " + nodeId + ": " + describeFailure(failure));
+        addWarning(
+            context,
+            "the result omits " + omissionPrefix + nodeId + ": " + describeFailure(failure));
       }
     });
     return answers;

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,20 @@ class LoginTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void exportsTheExpiryOfItsCertificate() {
+    double expirySeconds =
+        cluster
+            .getNode(TestCluster.FOLLOWER)
+            .getMeterRegistry()
+            .get("quorate.tls.certificate.expiry.timestamp")
+            .gauge()
+            .value();
+
+    assertThat(Duration.between(Instant.now(), Instant.ofEpochSecond((long) expirySeconds)))
+        .isBetween(Duration.ofDays(3649), Duration.ofDays(3650));
   }
 
   private String queryAs(String properties, String sql) throws SQLException {

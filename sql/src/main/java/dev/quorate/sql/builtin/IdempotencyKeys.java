@@ -6,9 +6,9 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
-import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.ExpiringKeys;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
@@ -21,21 +21,17 @@ import org.jspecify.annotations.Nullable;
  * period.
  *
  * <p>A key is an ordinary write of its transaction, so it is present exactly if that transaction
- * committed. Keys are stored under an epoch of the cluster's uptime, never of a clock, and expire a
- * whole epoch at a time. A lookup covers the previous epoch too.
+ * committed. It is one of the {@link ExpiringKeys}, so a lookup covers each unexpired epoch.
  *
  * <p>Every use of a key first locks it under epoch 0, where nothing is stored, and only then reads
  * the epoch. So no earlier holder has written under a later epoch.
  *
- * <p>At {@link ClusterVersion#V1} a key is stored without its role, where a coordinator of an older
- * release looks for it. Such a key counts for every role until it expires.
+ * <p>At {@link ClusterVersion#V1} a key is stored without its role and in a legacy epoch, where a
+ * coordinator of an older release looks for it. Such a key counts for every role until it expires.
  */
 public final class IdempotencyKeys implements Extension {
-  /** Seven days, and a day for the transaction that writes a key to commit. */
-  private static final int EPOCH_HOURS = 8 * 24;
-
   private static final int LOCK_EPOCH = 0;
-  private static final int FIRST_EPOCH = 3;
+
   private static final int MAX_KEY_BYTES = 255;
 
   /** No UTF-8 text starts with this byte, so a role's key never equals a shared one. */
@@ -43,8 +39,6 @@ public final class IdempotencyKeys implements Extension {
 
   /** The two stored forms of a key: with the OID of the current role, and without. */
   private record Key(byte[] ofRole, byte[] shared) {}
-
-  private volatile int purgedEpoch = FIRST_EPOCH;
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
@@ -88,7 +82,9 @@ public final class IdempotencyKeys implements Extension {
           toStoredKey(LOCK_EPOCH, key.shared()), LockMode.UPDATE, ColumnMasks.NONE);
     }
     Long ownerId = waitForOwner(transaction, key, LockMode.UPDATE);
-    int epoch = getEpoch(transaction);
+    int epoch =
+        (isShared ? ExpiringKeys.LEGACY : ExpiringKeys.DAILY)
+            .getCurrentEpoch(transaction.getUptimeHours());
     long transactionId = transaction.revealId();
     if (ownerId != null && ownerId != transactionId) {
       throw new SqlException(
@@ -101,14 +97,6 @@ public final class IdempotencyKeys implements Extension {
         toStoredKey(epoch, isShared ? key.shared() : key.ofRole()),
         ByteBuffer.allocate(Long.BYTES).putLong(transactionId).array(),
         ColumnMasks.ALL);
-    if (purgedEpoch < epoch) {
-      // If this transaction aborts, the next epoch's purge covers the same range. One unused epoch
-      // is kept, so that a lookup that has just read the previous epoch finds nothing discarded.
-      transaction.discardRange(
-          KeySpace.IDEMPOTENCY.getPrefix(LOCK_EPOCH + 1),
-          KeySpace.IDEMPOTENCY.getPrefix(epoch - 2));
-      purgedEpoch = epoch;
-    }
     return transactionId;
   }
 
@@ -131,16 +119,17 @@ public final class IdempotencyKeys implements Extension {
 
   /** Returns the ID of the transaction that wrote {@code key}, whatever the snapshot, or null. */
   private static @Nullable Long findOwner(Transaction transaction, Key key) {
-    Long ownerId = readOwner(transaction, key.ofRole());
-    return ownerId != null ? ownerId : readOwner(transaction, key.shared());
+    Long ownerId = readOwner(transaction, ExpiringKeys.DAILY, key.ofRole());
+    return ownerId != null ? ownerId : readOwner(transaction, ExpiringKeys.LEGACY, key.shared());
   }
 
-  private static @Nullable Long readOwner(Transaction transaction, byte[] key) {
-    int epoch = getEpoch(transaction);
-    for (int candidate = epoch - 1; candidate <= epoch; candidate++) {
+  private static @Nullable Long readOwner(
+      Transaction transaction, ExpiringKeys epochs, byte[] key) {
+    long uptimeHours = transaction.getUptimeHours();
+    int oldestEpoch = epochs.getOldestEpoch(uptimeHours);
+    for (int epoch = epochs.getCurrentEpoch(uptimeHours); epoch >= oldestEpoch; epoch--) {
       byte[] value =
-          transaction.getForUpdate(
-              toStoredKey(candidate, key), LockMode.KEY_SHARE, ColumnMasks.ALL);
+          transaction.getForUpdate(toStoredKey(epoch, key), LockMode.KEY_SHARE, ColumnMasks.ALL);
       if (value != null) {
         return ByteBuffer.wrap(value).getLong();
       }
@@ -148,12 +137,8 @@ public final class IdempotencyKeys implements Extension {
     return null;
   }
 
-  private static int getEpoch(Transaction transaction) {
-    return FIRST_EPOCH + (int) (transaction.getUptimeHours() / EPOCH_HOURS);
-  }
-
   private static byte[] toStoredKey(int epoch, byte[] key) {
-    return TableLayout.concatenate(KeySpace.IDEMPOTENCY.getPrefix(epoch), key);
+    return TableLayout.concatenate(ExpiringKeys.getPrefix(epoch), key);
   }
 
   private static Key encodeKey(ExecutionContext context, @Nullable String text) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.table;
 
+import dev.quorate.transaction.ExpiringKeys;
 import java.nio.ByteBuffer;
 
 /** The regions of the key space. Every key starts with its region's byte and a 4-byte ID. */
@@ -14,7 +15,7 @@ public enum KeySpace {
   PENDING_STORAGE(4),
   /** Keys that are only ever locked. */
   ADVISORY_LOCK(5),
-  IDEMPOTENCY(6),
+  IDEMPOTENCY(ExpiringKeys.MARKER),
   /** The storage IDs of temporary objects, by the process ID of their session. */
   TEMPORARY_STORAGE(7),
   /** The recent schema changes, by their index in a ring. */

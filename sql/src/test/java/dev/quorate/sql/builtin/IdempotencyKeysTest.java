@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdempotencyKeysTest extends DatabaseTest {
   private static final String CLAIM = "SELECT quorate_set_idempotency_key('order-1')";
@@ -60,7 +62,10 @@ class IdempotencyKeysTest extends DatabaseTest {
 
       assertThat(second.getSqlState(CLAIM)).isEqualTo("23505");
       second.execute("SET ROLE shop");
+      old.getStorage().advanceUptime(16 * 24 - 1);
       assertThat(second.query(STATUS)).containsExactly("committed");
+      old.getStorage().advanceUptime(1);
+      assertThat(second.query(STATUS)).containsExactly("not committed");
     }
   }
 
@@ -90,20 +95,22 @@ class IdempotencyKeysTest extends DatabaseTest {
     }
   }
 
-  @Test
-  void keyLastsEightDaysOfUptimeAndIsLaterDiscarded() {
-    int epochHours = 8 * 24;
-    database.getStorage().advanceUptime(epochHours - 1);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 23})
+  void keyExpiresOnTheEighthDayAndIsDiscardedWithoutAnotherClaim(int claimHour) {
+    database.getStorage().advanceUptime(claimHour);
     session.execute(CLAIM);
-    database.getStorage().advanceUptime(epochHours);
-    session.execute("SELECT quorate_set_idempotency_key('second')");
+    database.getStorage().advanceUptime(7 * 24);
     assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
+    session.execute("SELECT quorate_set_idempotency_key('second')");
 
-    database.getStorage().advanceUptime(1);
+    database.getStorage().advanceUptime(24 - claimHour);
     assertThat(session.query(STATUS)).containsExactly("not committed");
-    database.getStorage().advanceUptime(epochHours);
-    session.execute("SELECT quorate_set_idempotency_key('third')");
-    assertThat(countKeys(KeySpace.IDEMPOTENCY, 0, -1)).isEqualTo(2);
+    database.getStorage().advanceUptime(1);
+    assertThat(countKeys(KeySpace.IDEMPOTENCY, 0, -1)).isEqualTo(1);
+    assertThat(session.query("SELECT quorate_idempotency_status('second')"))
+        .containsExactly("committed");
+    assertThat(session.getSqlState(CLAIM)).isEqualTo("00000");
   }
 
   @Test

@@ -1,9 +1,11 @@
 package dev.quorate.transaction.apply;
 
 import dev.quorate.storage.rows.RowSnapshot;
+import dev.quorate.transaction.ExpiringKeys;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -37,18 +39,37 @@ public final class OutcomeRetention {
     int droppedBytes = stored.length > MARK_COUNT * Long.BYTES ? Long.BYTES : 0;
     ByteBuffer marks = ByteBuffer.allocate(stored.length - droppedBytes + Long.BYTES);
     marks.put(stored, droppedBytes, stored.length - droppedBytes).putLong(nextTransactionId);
-    Change markChange = Change.put(ReservedKeys.OUTCOME_RETENTION, marks.array());
-    byte[] count = ByteBuffer.allocate(Long.BYTES).putLong(readMarkCount(rows) + 1).array();
-    Change countChange = Change.put(ReservedKeys.RETENTION_MARK_COUNT, count);
-    if (droppedBytes == 0) {
-      return List.of(markChange, countChange);
+    long markCount = readMarkCount(rows);
+    List<Change> changes = listExpiredEpochs(markCount);
+    changes.add(Change.put(ReservedKeys.OUTCOME_RETENTION, marks.array()));
+    byte[] count = ByteBuffer.allocate(Long.BYTES).putLong(markCount + 1).array();
+    changes.add(Change.put(ReservedKeys.RETENTION_MARK_COUNT, count));
+    if (droppedBytes != 0) {
+      long floorChunk = OutcomeBitmaps.getChunkIndex(marks.getLong(0));
+      changes.add(
+          Change.deleteRange(
+              ReservedKeys.forOutcomeChunk(0), ReservedKeys.forOutcomeChunk(floorChunk)));
     }
-    long floorChunk = OutcomeBitmaps.getChunkIndex(marks.getLong(0));
-    return List.of(
-        markChange,
-        countChange,
-        Change.deleteRange(
-            ReservedKeys.forOutcomeChunk(0), ReservedKeys.forOutcomeChunk(floorChunk)));
+    return changes;
+  }
+
+  /**
+   * Returns the deletions of the {@link ExpiringKeys} that expired with the previous mark, which
+   * leaves an hour for running lookups. Each covers all older epochs too, because a transaction can
+   * commit into an expired one.
+   */
+  private static List<Change> listExpiredEpochs(long uptimeHours) {
+    List<Change> deletions = new ArrayList<>();
+    for (ExpiringKeys keys : ExpiringKeys.values()) {
+      int oldestEpoch = keys.getOldestEpoch(uptimeHours);
+      if (oldestEpoch > keys.getOldestEpoch(uptimeHours - 1)) {
+        deletions.add(
+            Change.deleteRange(
+                ExpiringKeys.getPrefix(keys.getCurrentEpoch(0)),
+                ExpiringKeys.getPrefix(oldestEpoch)));
+      }
+    }
+    return deletions;
   }
 
   private static byte[] readMarks(RowSnapshot rows) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The constraint checks that wait for the commit of a session's transaction.
@@ -29,8 +30,17 @@ public final class DeferredChecks implements SessionState.Resource {
    *
    * @param values a key that must exist in the parent or have no children, or a row whose unique
    *     columns must have no duplicate
+   * @param childRow the only child to check, or null for all. A NOT VALID foreign key tolerates the
+   *     others
    */
-  record Suspect(Object[] values, boolean isFromChild) {}
+  record Suspect(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
+    Suspect(Object[] values, boolean isFromChild) {
+      this(values, isFromChild, null);
+    }
+  }
+
+  /** A row that moved from {@code previousKey} needs a check only if it needed one there. */
+  record ChildRow(byte[] key, byte @Nullable [] previousKey) {}
 
   private static final int SUSPECT_OVERHEAD_BYTES = 24;
 
@@ -90,6 +100,12 @@ public final class DeferredChecks implements SessionState.Resource {
   /** Returns what a check of {@code values} counts toward its transaction's size limit. */
   static long estimateBytes(Object[] values) {
     return SUSPECT_OVERHEAD_BYTES + Values.estimateRowBytes(values);
+  }
+
+  static long estimateBytes(Suspect suspect) {
+    ChildRow row = suspect.childRow();
+    return estimateBytes(suspect.values())
+        + (row == null ? 0 : 2L * (SUSPECT_OVERHEAD_BYTES + row.key().length));
   }
 
   /** Keeps {@code suspects} for later if {@code constraint} is deferred; returns whether it is. */

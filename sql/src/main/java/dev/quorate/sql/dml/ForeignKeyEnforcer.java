@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Constraint.Action;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DeferredChecks.ChildRow;
 import dev.quorate.sql.dml.DeferredChecks.Suspect;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
 import dev.quorate.sql.error.SqlException;
@@ -20,12 +21,13 @@ import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +56,7 @@ final class ForeignKeyEnforcer {
     mapping = new ForeignKeyMapping(catalog, child, constraint);
   }
 
-  void checkReferencingRow(ExecutionContext context, Object[] childRow) {
+  void checkReferencingRow(ExecutionContext context, byte[] key, Object[] childRow) {
     if (!context.enforcesForeignKeys()) {
       return;
     }
@@ -62,13 +64,21 @@ final class ForeignKeyEnforcer {
     if (reference == null) {
       mapping.checkNulls(context, childRow);
     } else if (!lockParent(context, reference)) {
-      context.addEndAction(suspectAction, new Suspect(reference.values(), true));
+      ChildRow row = mapping.constraint.validated() ? null : new ChildRow(key, null);
+      context.addEndAction(suspectAction, new Suspect(reference.values(), true, row));
     }
   }
 
-  void checkUpdatedReferencingRow(ExecutionContext context, Object[] oldRow, Object[] newRow) {
-    if (!isSameKey(mapping.fromChildRow(context, oldRow), mapping.fromChildRow(context, newRow))) {
-      checkReferencingRow(context, newRow);
+  void checkUpdatedReferencingRow(
+      ExecutionContext context, byte[] oldKey, Object[] oldRow, byte[] newKey, Object[] newRow) {
+    Reference reference = mapping.fromChildRow(context, newRow);
+    if (!isSameKey(mapping.fromChildRow(context, oldRow), reference)) {
+      checkReferencingRow(context, newKey, newRow);
+    } else if (reference != null
+        && !mapping.constraint.validated()
+        && !Arrays.equals(oldKey, newKey)) {
+      context.addEndAction(
+          suspectAction, new Suspect(reference.values(), true, new ChildRow(newKey, oldKey)));
     }
   }
 
@@ -93,25 +103,30 @@ final class ForeignKeyEnforcer {
 
   /** Throws 23503 if one of {@code suspects} has children and no parent. */
   void checkSuspects(ExecutionContext context, List<Suspect> suspects) {
-    IdentityHashMap<Reference, Suspect> orphaned = new IdentityHashMap<>();
-    List<Reference> references = new ArrayList<>();
+    Map<Key, SuspectedReference> orphaned = new LinkedHashMap<>();
     for (Suspect suspect : suspects) {
       Reference reference = mapping.fromValues(suspect.values());
-      if (!lockParent(context, reference)) {
-        orphaned.put(reference, suspect);
-        references.add(reference);
+      Key key = new Key(reference.key());
+      boolean isMove = suspect.childRow() != null && suspect.childRow().previousKey() != null;
+      if (orphaned.containsKey(key) || (!isMove && !lockParent(context, reference))) {
+        orphaned
+            .computeIfAbsent(key, _ -> new SuspectedReference(reference, suspect.isFromChild()))
+            .addSuspect(suspect, mapping.child.storageId());
       }
     }
-    if (references.isEmpty()) {
+    if (orphaned.isEmpty()) {
       return;
     }
     prepareChildScan(context.getTransaction());
     mapping.visitChildren(
         context,
-        references,
+        orphaned.values().stream().map(suspected -> suspected.reference).toList(),
         (reference, childKey) -> {
-          if (lockChild(context, childKey, LockMode.KEY_SHARE, reference) != null) {
-            throw Objects.requireNonNull(orphaned.get(reference)).isFromChild()
+          SuspectedReference suspected =
+              Objects.requireNonNull(orphaned.get(new Key(reference.key())));
+          if (suspected.coversChild(childKey)
+              && lockChild(context, childKey, LockMode.KEY_SHARE, reference) != null) {
+            throw suspected.isFromChild
                 ? mapping.createMissingParentError(context, reference)
                 : mapping.createStillReferencedError(context, reference);
           }
@@ -123,11 +138,7 @@ final class ForeignKeyEnforcer {
         context.getSession(), mapping.child, mapping.constraint, suspects)) {
       context
           .getTransaction()
-          .reserveMemory(
-              suspects.stream()
-                  .map(Suspect::values)
-                  .mapToLong(DeferredChecks::estimateBytes)
-                  .sum());
+          .reserveMemory(suspects.stream().mapToLong(DeferredChecks::estimateBytes).sum());
     } else {
       checkSuspects(context, suspects);
     }

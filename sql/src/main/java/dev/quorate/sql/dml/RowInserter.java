@@ -63,7 +63,7 @@ public final class RowInserter {
       }
     }
     for (ForeignKeyEnforcer foreignKey : foreignKeys) {
-      foreignKey.checkReferencingRow(context, row);
+      foreignKey.checkReferencingRow(context, key, row);
     }
   }
 }

@@ -94,7 +94,8 @@ final class RowUpdater {
     Catalog catalog = expressions.getCatalog();
     List<Constraint.ForeignKey> outgoing =
         table.getConstraints(Constraint.ForeignKey.class).stream()
-            .filter(key -> key.columns().stream().anyMatch(changed::get))
+            .filter(key ->
+                (mayMove && !key.validated()) || key.columns().stream().anyMatch(changed::get))
             .toList();
     outgoing.forEach(key -> key.columns().forEach(read::set));
     outgoingKeys =
@@ -161,7 +162,7 @@ final class RowUpdater {
       }
     }
     for (ForeignKeyEnforcer foreignKey : outgoingKeys) {
-      foreignKey.checkUpdatedReferencingRow(context, oldRow, newRow);
+      foreignKey.checkUpdatedReferencingRow(context, key, oldRow, newKey, newRow);
     }
     for (ForeignKeyEnforcer foreignKey : incomingKeys) {
       foreignKey.checkReferencedRow(context, oldRow, newRow);

@@ -70,6 +70,13 @@ public final class IndexWriter {
     return untrusted;
   }
 
+  /** Does the scan that the first writer of an untrusted unique index would have to wait for. */
+  public void findUnindexedRows(ExecutionContext context) {
+    if (untrusted != null) {
+      var _ = untrusted.getUnindexedRows(context);
+    }
+  }
+
   public boolean isImmutable() {
     return parts.stream().allMatch(Scalars::isImmutable)
         && (predicate == null || Scalars.isImmutable(predicate));

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.UnindexedRows;
 import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -13,6 +14,10 @@ import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * nothing until its row has been read, and a row may have no entry. See journal/stale-indexes.md.
  *
  * <p>Writers of this release give every row that they change a correct entry. So the rows without
- * one only become fewer during a term, and any snapshot of the term has all of them.
+ * one only become fewer during a term, and any snapshot of the term has all of them. One scan in
+ * each term finds them for all writers.
  */
 final class UntrustedIndex {
   private final IndexWriter writer;
@@ -52,13 +58,17 @@ final class UntrustedIndex {
     if (state == IndexState.DEFECTIVE) {
       candidates.addAll(readNewestData(context, side -> listDuplicateEntries(side, key)));
     } else if (!context.getEnvironment().verifiedIndexes().contains(writer.getIndex())) {
-      candidates.addAll(readNewestData(context, side -> scanTable(context, side, key)));
+      List<byte[]> unindexed = getUnindexedRows(context).findLocators(key);
+      candidates.addAll(
+          unindexed != null
+              ? unindexed
+              : readNewestData(context, side -> scanTable(context, side, key)));
     }
     for (byte[] locator : candidates) {
       if (!Arrays.equals(locator, ownLocator)) {
         byte[] value =
             transaction.getForUpdate(layout.toRowKey(locator), LockMode.KEY_SHARE, ColumnMasks.ALL);
-        if (value != null && hasKey(context, value, locator, key)) {
+        if (value != null && Arrays.equals(key, computeKey(context, value, locator))) {
           return locator;
         }
       }
@@ -66,9 +76,57 @@ final class UntrustedIndex {
     return null;
   }
 
+  /** Scans the table, unless another statement of this term has done so or is doing so. */
+  UnindexedRows getUnindexedRows(ExecutionContext context) {
+    // The scan's snapshot is taken after this, so it is never from a term before that of the map.
+    var scans = context.getEnvironment().verifiedIndexes().getUnindexedRows();
+    int storageId = writer.getIndex().storageId();
+    while (true) {
+      CompletableFuture<UnindexedRows> scan = scans.get(storageId);
+      if (scan == null) {
+        var _ = readNewestData(context, side -> tryPublishScan(context, side, scans));
+      } else if (scan.state() == Future.State.SUCCESS) {
+        return scan.resultNow();
+      } else {
+        context.requireBlocking();
+        SideTransactions.await(context, scan.exceptionally(_ -> null));
+      }
+    }
+  }
+
+  private boolean tryPublishScan(
+      ExecutionContext context,
+      Transaction side,
+      Map<Integer, CompletableFuture<UnindexedRows>> scans) {
+    int storageId = writer.getIndex().storageId();
+    CompletableFuture<UnindexedRows> scan = new CompletableFuture<>();
+    try {
+      return scans.putIfAbsent(storageId, scan) == null
+          && scan.complete(findUnindexedRows(context, side));
+    } finally {
+      if (!scan.isDone()) {
+        // If the statement was canceled, a waiting one takes over.
+        scans.remove(storageId, scan);
+        scan.cancel(false);
+      }
+    }
+  }
+
+  private UnindexedRows findUnindexedRows(ExecutionContext context, Transaction side) {
+    UnindexedRows rows = new UnindexedRows();
+    visitEntries(
+        context,
+        side,
+        (key, locator) -> {
+          if (!Arrays.equals(locator, side.getWithoutValidation(key))) {
+            rows.addRow(key, locator);
+          }
+        });
+    return rows;
+  }
+
   /** The statement's own snapshot may be older than the catalog, or than its lock on the key. */
-  private static List<byte[]> readNewestData(
-      ExecutionContext context, Function<Transaction, List<byte[]>> query) {
+  private static <T> T readNewestData(ExecutionContext context, Function<Transaction, T> query) {
     context.requireBlocking();
     return SideTransactions.run(context, query);
   }
@@ -85,23 +143,37 @@ final class UntrustedIndex {
 
   private List<byte[]> scanTable(ExecutionContext context, Transaction side, byte[] key) {
     List<byte[]> locators = new ArrayList<>();
+    visitEntries(
+        context,
+        side,
+        (entryKey, locator) -> {
+          if (Arrays.equals(entryKey, key)) {
+            locators.add(locator);
+          }
+        });
+    return locators;
+  }
+
+  /** Passes the key and the locator of the entry that each row should have. */
+  private void visitEntries(
+      ExecutionContext context, Transaction side, BiConsumer<byte[], byte[]> visitor) {
     try (KeyCursor cursor =
         side.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
       while (cursor.next()) {
         context.chargeWork(1);
         byte[] locator = TableLayout.toLocator(cursor.getKey());
-        if (hasKey(context, cursor.getValue(), locator, key)) {
-          locators.add(locator);
+        byte[] key = computeKey(context, cursor.getValue(), locator);
+        if (key != null) {
+          visitor.accept(key, locator);
         }
       }
     }
-    return locators;
   }
 
-  private boolean hasKey(ExecutionContext context, byte[] value, byte[] locator, byte[] key) {
+  private byte @Nullable [] computeKey(ExecutionContext context, byte[] value, byte[] locator) {
     Object[] row = new Object[columnCount];
     layout.getRowCodec().decodeColumns(value, readPositions, row, 0);
     IndexWriter.Entry entry = writer.computeStoredEntry(context, row, locator, _ -> {});
-    return entry != null && Arrays.equals(entry.key(), key);
+    return entry == null ? null : entry.key();
   }
 }

@@ -1,7 +1,9 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Index;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -12,6 +14,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class VerifiedIndexes {
   private volatile Set<Integer> storageIds = Set.of();
 
+  private volatile Map<Integer, CompletableFuture<UnindexedRows>> unindexedRows =
+      new ConcurrentHashMap<>();
+
+  /** Returns this term's scans for the rows that lack an entry, by the storage ID of the index. */
+  public Map<Integer, CompletableFuture<UnindexedRows>> getUnindexedRows() {
+    return unindexedRows;
+  }
+
   public boolean contains(Index index) {
     return storageIds.contains(index.storageId());
   }
@@ -20,6 +30,7 @@ public final class VerifiedIndexes {
   public Set<Integer> reset() {
     Set<Integer> fresh = ConcurrentHashMap.newKeySet();
     storageIds = fresh;
+    unindexedRows = new ConcurrentHashMap<>();
     return fresh;
   }
 }

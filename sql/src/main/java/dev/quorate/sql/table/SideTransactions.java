@@ -76,7 +76,7 @@ public final class SideTransactions {
   }
 
   /** Waits for {@code future} and throws its failure. */
-  private static void await(ExecutionContext context, CompletableFuture<?> future) {
+  public static void await(ExecutionContext context, CompletableFuture<?> future) {
     while (true) {
       try {
         future.get(INTERRUPT_POLL_MILLIS, TimeUnit.MILLISECONDS);

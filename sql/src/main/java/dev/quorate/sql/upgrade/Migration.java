@@ -8,6 +8,8 @@ import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.dml.GeneratedColumns;
+import dev.quorate.sql.dml.IndexWriter;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
@@ -86,6 +88,9 @@ public final class Migration {
    */
   public void run(Set<Integer> verifiedStorageIds) {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
+    listIndexes(catalog, IndexState.UNVERIFIED).stream()
+        .filter(index -> index.isUnique() && !verifiedStorageIds.contains(index.storageId()))
+        .forEach(this::findUnindexedRows);
     for (Index index : listIndexes(catalog, IndexState.UNVERIFIED)) {
       if (catalog.getClusterVersion() != ClusterVersion.V1) {
         repairIndex(index);
@@ -94,6 +99,20 @@ public final class Migration {
       }
     }
     listUnverifiedTables(catalog).forEach(this::repairGeneratedColumns);
+  }
+
+  /** A writer could do this, but a statement timeout might keep every one from finishing. */
+  private void findUnindexedRows(Index index) {
+    // The verification or the repair meets the same problem, and reports it.
+    var _ =
+        readIndex(
+            index,
+            (snapshot, current) -> {
+              Table table = snapshot.getCatalog().get(Table.class, index.tableOid());
+              new IndexWriter(new TableExpressions(snapshot, table), current)
+                  .findUnindexedRows(snapshot);
+              return null;
+            });
   }
 
   /**
@@ -129,6 +148,7 @@ public final class Migration {
       Catalog catalog = editor.getCatalog();
       editor.put(catalog.getUpgradeState().withRepairedIndex(index.storageId(), defect));
     });
+    transactions.getVerifiedIndexes().getUnindexedRows().remove(index.storageId());
   }
 
   /** Returns the problem that {@code check} finds, or null if the index was dropped or rebuilt. */

@@ -7,6 +7,7 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VerifiedIndexes;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.transaction.TableLockMode;
@@ -52,6 +53,10 @@ public final class MigrationTransactions {
     this.store = store;
     this.readers = readers;
     this.writers = writers;
+  }
+
+  VerifiedIndexes getVerifiedIndexes() {
+    return environment.verifiedIndexes();
   }
 
   /** Runs {@code query} on a snapshot that has every commit that this object has waited for. */

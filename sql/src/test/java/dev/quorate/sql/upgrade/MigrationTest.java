@@ -230,6 +230,38 @@ class MigrationTest {
             "index public.plain: its 502 entries differ from the 503 that the rows give");
   }
 
+  @Test
+  void writersOfAStaleIndexShareOneScanInEachTerm() {
+    createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    AtomicInteger scanCount = new AtomicInteger();
+    database.setSideTransactionListener(scanCount::incrementAndGet);
+    session.execute("INSERT INTO person SELECT id, 'Q' || id FROM generate_series(1000, 1099) id");
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, 'ANN')")).isEqualTo("23505");
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, 'q1000')")).isEqualTo("23505");
+    session.execute("UPDATE person SET id = 4 WHERE id = 1");
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, 'ANN')")).isEqualTo("23505");
+    assertThat(scanCount).hasValue(1);
+
+    database.failOver();
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, ' BOB')")).isEqualTo("23505");
+    assertThat(scanCount).hasValue(2);
+  }
+
+  @Test
+  void enforcesUniquenessWithMoreStaleRowsThanAreListed() {
+    session.execute(
+        "INSERT INTO person SELECT id, repeat('Q', 1000) || id FROM generate_series(1000, 18000) id");
+    createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    AtomicInteger scanCount = new AtomicInteger();
+    database.setSideTransactionListener(scanCount::incrementAndGet);
+    session.execute(
+        "INSERT INTO person SELECT id, 'r' || id FROM generate_series(20000, 20099) id");
+    assertThat(scanCount).hasValue(1);
+    assertThat(session.getSqlState("INSERT INTO person VALUES (3, repeat('q', 1000) || 18000)"))
+        .isEqualTo("23505");
+    assertThat(scanCount).hasValue(2);
+  }
+
   private static String createRandomWrite(Random random) {
     int id = random.nextInt(100, 140);
     int other = random.nextInt(100, 140);

@@ -4,7 +4,6 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -18,7 +17,6 @@ import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +56,8 @@ final class SettingCommands {
                   SqlState.NO_ACTIVE_SQL_TRANSACTION,
                   "SET LOCAL can only be used in transaction blocks"));
         }
-        session.setSessionSettings(settings.set(set.name(), joinValues(set), set.local()));
+        session.setSessionSettings(
+            settings.set(set.name(), Settings.joinValues(set.name(), set.values()), set.local()));
         return CommandResult.of("SET");
       }
       case SessionStatement.SetSessionCharacteristics set -> {
@@ -92,16 +91,6 @@ final class SettingCommands {
       throw Settings.createUnknownNameError(show.name());
     }
     return List.<Object[]>of(new Object[] {value});
-  }
-
-  private static @Nullable String joinValues(SessionStatement.SetVariable set) {
-    if (set.values().isEmpty()) {
-      return null;
-    }
-    boolean isIdentifierList = set.name().equals("search_path");
-    return set.values().stream()
-        .map(value -> isIdentifierList ? Identifiers.quote(value) : value)
-        .collect(Collectors.joining(", "));
   }
 
   private static SessionSettings applyDefaultModes(

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.HandshakeListener;
 import dev.quorate.pgwire.ProtocolException;
 import dev.quorate.pgwire.ScramDecoys;
@@ -13,7 +14,9 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.SessionSettings;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
@@ -124,16 +127,27 @@ final class Login implements HandshakeListener {
     }
     policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
-        SessionSettings.create(
-                user,
-                Map.of(
-                    "max_connections",
-                    Integer.toString(policy.connectionLimit().getMaxSessionCount())),
-                StartupParameters.getSettings(parameters))
-            .resolveRoles(roles);
+        LoginSettings.create(
+            roles,
+            role,
+            Map.of(
+                "max_connections", Integer.toString(policy.connectionLimit().getMaxSessionCount())),
+            StartupParameters.getSettings(parameters),
+            this::sendWarning);
     SessionState state =
         new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
     return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());
+  }
+
+  private void sendWarning(SqlException warning) {
+    ByteBuf output = channel.alloc().buffer();
+    BackendEncoder.writeReport(
+        output,
+        "WARNING",
+        warning.getState().getCode(),
+        String.valueOf(warning.getMessage()),
+        Map.of());
+    channel.write(output, channel.voidPromise());
   }
 
   private @Nullable ScramVerifier findVerifier(Role role) {

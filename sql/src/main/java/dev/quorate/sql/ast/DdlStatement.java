@@ -130,6 +130,22 @@ public sealed interface DdlStatement extends Statement {
   /** {@code ALTER ROLE}, with the options of {@link CreateRole}. */
   record AlterRole(String name, List<Option> options) implements DdlStatement {}
 
+  /**
+   * {@code ALTER ROLE} or {@code ALTER DATABASE}, as {@code kind} says, with SET or RESET.
+   *
+   * @param role null for all roles
+   * @param database null for all databases
+   * @param name in lower case, and null for {@code RESET ALL}
+   * @param values empty to reset
+   */
+  record AlterSettings(
+      ObjectKind kind,
+      @Nullable String role,
+      @Nullable String database,
+      @Nullable String name,
+      List<String> values)
+      implements DdlStatement {}
+
   /** {@code ALTER kind name}. Only a table has more than one action. */
   record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<AlterAction> actions)
       implements DdlStatement {}

@@ -292,7 +292,7 @@ public final class Catalog {
     return new Catalog(changed, systemRelations);
   }
 
-  private <T> @Nullable T findByName(Class<T> kind, int schemaOid, String name) {
+  <T> @Nullable T findByName(Class<T> kind, int schemaOid, String name) {
     return kind.cast(maps.objectsByName.get(new CatalogMaps.NameKey(kind, schemaOid, name)));
   }
 }

@@ -53,7 +53,8 @@ final class CatalogCodec {
           Comment[].class,
           Database.class,
           DefaultPrivileges.class,
-          UpgradeState.class);
+          UpgradeState.class,
+          SettingDefaults.class);
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -83,6 +84,9 @@ final class CatalogCodec {
 
   /** Returns the feature of {@code record} that needs {@link ClusterVersion#V2}, if it has one. */
   static @Nullable String findVersionedFeature(Object record) {
+    if (record instanceof SettingDefaults) {
+      return "a setting for a role or the database";
+    }
     Acl acl = record instanceof CatalogObject object ? Acl.findFor(object) : null;
     if (acl != null && !acl.rowSecurity().isEmpty()) {
       return "row-level security";

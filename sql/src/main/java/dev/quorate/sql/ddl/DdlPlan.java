@@ -46,6 +46,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.CreateBuiltInExtension _ ->
           execution.requireSuperuser("create an extension");
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
+      case DdlStatement.AlterSettings alter -> SettingDdl.alter(context, alter);
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
       case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
           Dropper.drop(context, drop);
@@ -100,6 +101,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
       case DdlStatement.CreateBuiltInExtension _ -> "CREATE EXTENSION";
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
+      case DdlStatement.AlterSettings alter -> "ALTER " + alter.kind();
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
       case DdlStatement.Drop drop -> "DROP " + drop.kind();
       case DdlStatement.DropUnsupportedKind drop -> "DROP " + drop.kind();

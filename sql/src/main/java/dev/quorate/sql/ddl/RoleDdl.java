@@ -33,10 +33,14 @@ final class RoleDdl {
     if (!setsOwnPassword) {
       requireAdministrator(context, role);
     }
+    requireNotReserved(role);
+    applyOptions(context, role, statement.options());
+  }
+
+  static void requireNotReserved(Role role) {
     if (role.oid() < Catalog.FIRST_USER_OID && role.oid() != Catalog.BOOTSTRAP_ROLE_OID) {
       throw createReservedError(role.name());
     }
-    applyOptions(context, role, statement.options());
   }
 
   static void rename(DdlContext context, Role role, String name) {
@@ -71,6 +75,7 @@ final class RoleDdl {
         setMembership(context, role, member, false);
       }
     }
+    SettingDdl.dropSettings(context, role);
     context.editor.remove(role.oid());
   }
 

@@ -46,6 +46,9 @@ final class AlterParser {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
     ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
+    if (kind == ObjectKind.ROLE && tokens.accept("all")) {
+      return SettingParser.parseRoleSettings(tokens, null);
+    }
     boolean ifExists = tokens.accept("if", "exists");
     QualifiedName name =
         kind == ObjectKind.TABLE
@@ -53,9 +56,14 @@ final class AlterParser {
             : ObjectParser.parseObjectName(tokens, kind);
     if (kind == ObjectKind.ROLE && !tokens.isAt("rename")) {
       if (tokens.isAt("set") || tokens.isAt("reset") || tokens.isAt("in", "database")) {
-        throw tokens.createUnsupportedError("a setting for a role");
+        return SettingParser.parseRoleSettings(tokens, name.name());
       }
       return new DdlStatement.AlterRole(name.name(), RoleParser.parseOptions(tokens, false));
+    }
+    if (kind == ObjectKind.DATABASE
+        && (tokens.isAt("set") || tokens.isAt("reset"))
+        && !tokens.isAt("set", "tablespace")) {
+      return SettingParser.parseStoredSetting(tokens, kind, null, name.name());
     }
     List<AlterAction> actions;
     if (tokens.accept("rename")) {

@@ -1,5 +1,7 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SessionStatement;
@@ -33,6 +35,33 @@ final class SettingParser {
             && !tokens.isAt("session", "authorization")
             && !tokens.isAt("session", "characteristics")
             && tokens.acceptEither("local", "session");
+    return parseAssignment(tokens, local);
+  }
+
+  /** Parses what follows {@code ALTER ROLE role}; {@code role} is null for {@code ALL}. */
+  static DdlStatement parseRoleSettings(TokenStream tokens, @Nullable String role) {
+    String database = tokens.accept("in", "database") ? tokens.parseName() : null;
+    return parseStoredSetting(tokens, ObjectKind.ROLE, role, database);
+  }
+
+  /** Parses the SET or RESET clause of {@code ALTER ROLE} or {@code ALTER DATABASE}. */
+  static DdlStatement parseStoredSetting(
+      TokenStream tokens, ObjectKind kind, @Nullable String role, @Nullable String database) {
+    if (tokens.isAt("reset")) {
+      String name = ((SessionStatement.Reset) parseResetOrShow(tokens)).name();
+      return new DdlStatement.AlterSettings(kind, role, database, name, List.of());
+    }
+    tokens.expect("set");
+    if (!(parseAssignment(tokens, false) instanceof SetVariable set)) {
+      throw SqlException.unsupported("SET TRANSACTION for a role or the database")
+          .with(
+              SqlException.Field.HINT,
+              "Set default_transaction_isolation or default_transaction_read_only.");
+    }
+    return new DdlStatement.AlterSettings(kind, role, database, set.name(), set.values());
+  }
+
+  private static Statement parseAssignment(TokenStream tokens, boolean local) {
     if (!isAtAssignment(tokens)) {
       Statement special = parseSpecialSet(tokens, local);
       if (special != null) {

@@ -3,6 +3,7 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.QueryContext;
@@ -251,7 +252,7 @@ public final class ExecutionContext implements QueryContext {
     }
     Settings settings = session.getSettings();
     if (settings.skipsForeignKeys()
-        && !requireRole(settings.getEnvironment().authenticatedUser()).superuser()) {
+        && !maySkipForeignKeys(requireRole(settings.getEnvironment().authenticatedUser()))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to set parameter \"session_replication_role\"");
@@ -260,7 +261,15 @@ public final class ExecutionContext implements QueryContext {
     return role;
   }
 
-  /** Returns false if the session, which must then be a superuser's, has disabled foreign keys. */
+  /** Only a superuser can store this default for a role. */
+  private boolean maySkipForeignKeys(Role user) {
+    return user.superuser()
+        || "replica"
+            .equalsIgnoreCase(
+                SettingDefaults.resolveValues(catalog, user.oid()).get("session_replication_role"));
+  }
+
+  /** Returns false if the session has disabled foreign keys, which it must be permitted to do. */
   public boolean enforcesForeignKeys() {
     if (!session.getSettings().skipsForeignKeys()) {
       return true;

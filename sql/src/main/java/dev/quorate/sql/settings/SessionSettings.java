@@ -26,13 +26,11 @@ public record SessionSettings(
     ConstraintModes constraintModes) {
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
-    return create(user, Map.of(), startupValues);
+    return create(new Settings(user, Map.of(), RoleOids.UNRESOLVED), startupValues);
   }
 
-  /** Also takes {@code nodeValues}, for the unchangeable settings that differ between nodes. */
-  public static SessionSettings create(
-      String user, Map<String, String> nodeValues, Map<String, String> startupValues) {
-    Settings settings = new Settings(user, nodeValues, RoleOids.UNRESOLVED);
+  static SessionSettings create(Settings defaults, Map<String, String> startupValues) {
+    Settings settings = defaults;
     for (Map.Entry<String, String> entry : startupValues.entrySet()) {
       settings = settings.withValue(entry.getKey(), entry.getValue());
     }

@@ -70,7 +70,7 @@ public final class SettingDefinitions {
     define("integer_datetimes", "on", "bool", null);
     define("in_hot_standby", "off", "bool", null);
     define("fsync", "on", "bool", null);
-    // A client session gets its node's value from SessionSettings.create.
+    // A client session gets its node's value from LoginSettings.create.
     define("max_connections", "0", "integer", null);
     define("max_identifier_length", "63", "integer", null);
     define("max_index_keys", "32", "integer", null);

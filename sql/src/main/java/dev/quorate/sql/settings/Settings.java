@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Interner;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting. Those that statements need are parsed once. */
@@ -259,6 +261,17 @@ public final class Settings {
             environment.authenticatedUser().resolveOid(catalog),
             environment.sessionUser().resolveOid(catalog),
             environment.currentUser().resolveOid(catalog)));
+  }
+
+  /** Returns the text that the list of {@code values} in SET stands for, or null for DEFAULT. */
+  public static @Nullable String joinValues(String name, List<String> values) {
+    if (values.isEmpty()) {
+      return null;
+    }
+    boolean isIdentifierList = name.equals("search_path");
+    return values.stream()
+        .map(value -> isIdentifierList ? Identifiers.quote(value) : value)
+        .collect(Collectors.joining(", "));
   }
 
   public static SqlException createUnknownNameError(String name) {

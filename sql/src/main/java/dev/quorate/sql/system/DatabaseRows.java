@@ -5,10 +5,12 @@ import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SettingDefinition;
 import dev.quorate.sql.settings.SettingDefinitions;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.TimeZones;
@@ -90,6 +92,20 @@ final class DatabaseRows {
           .set("rolcreaterole", role.canCreateRole())
           .set("rolcanlogin", role.canLogin())
           .set("rolpassword", role.findPasswordVerifier());
+    }
+  }
+
+  static void writeSettingDefaults(Catalog catalog, RowWriter rows) {
+    for (SettingDefaults defaults : catalog.list(SettingDefaults.class)) {
+      rows.addRow()
+          .set("setdatabase", defaults.databaseOid())
+          .set("setrole", defaults.roleOid())
+          .set(
+              "setconfig",
+              ArrayValue.of(
+                  defaults.values().entrySet().stream()
+                      .map(entry -> entry.getKey() + "=" + entry.getValue())
+                      .toList()));
     }
   }
 

@@ -22,6 +22,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_default_acl", DatabaseRows::writeDefaultPrivileges),
           Map.entry("pg_init_privs", DatabaseRows::writeInitialPrivileges),
           Map.entry("pg_authid", DatabaseRows::writeRoles),
+          Map.entry("pg_db_role_setting", DatabaseRows::writeSettingDefaults),
           Map.entry("pg_auth_members", DatabaseRows::writeMemberships),
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),
           Map.entry("pg_opclass", (_, rows) -> OperatorClasses.writeClasses(rows)),

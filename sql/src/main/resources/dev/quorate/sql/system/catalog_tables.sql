@@ -162,6 +162,10 @@ CREATE TABLE pg_timezone_names (
   name text, abbrev text, utc_offset interval, is_dst bool
 ) WITH (oid = 12126);
 
+CREATE TABLE pg_db_role_setting (
+  setdatabase oid, setrole oid, setconfig text[]
+) WITH (oid = 2964);
+
 CREATE TABLE pg_default_acl (
   oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char", defaclacl aclitem[]
 ) WITH (oid = 826);

@@ -3,7 +3,9 @@
 CREATE VIEW pg_roles AS
 SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
   rolconnlimit, '********'::text AS rolpassword, rolvaliduntil, rolbypassrls,
-  NULL::text[] AS rolconfig, oid
+  (SELECT setconfig FROM pg_db_role_setting WHERE setrole = pg_authid.oid AND setdatabase = 0)::text[]
+    AS rolconfig,
+  oid
 FROM pg_authid;
 
 CREATE VIEW pg_user AS

@@ -31,10 +31,6 @@ CREATE TABLE pg_conversion (
   conproc regproc, condefault bool
 ) WITH (oid = 2607);
 
-CREATE TABLE pg_db_role_setting (
-  setdatabase oid, setrole oid, setconfig text[]
-) WITH (oid = 2964);
-
 CREATE TABLE pg_event_trigger (
   oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]
 ) WITH (oid = 3466);

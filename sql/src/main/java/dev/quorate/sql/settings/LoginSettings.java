@@ -1,0 +1,52 @@
+package dev.quorate.sql.settings;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.SettingDefaults;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Combines the stored defaults of a role with the values of a startup message. */
+public final class LoginSettings {
+  private LoginSettings() {}
+
+  /**
+   * Returns the settings of a new session of {@code user}. As in PostgreSQL, a stored default that
+   * has become unusable does not prevent the login: {@code warningHandler} gets the reason.
+   *
+   * @param nodeValues the unchangeable settings that differ between nodes
+   */
+  public static SessionSettings create(
+      Catalog catalog,
+      Role user,
+      Map<String, String> nodeValues,
+      Map<String, String> startupValues,
+      Consumer<SqlException> warningHandler) {
+    Settings settings = new Settings(user.name(), nodeValues, RoleOids.UNRESOLVED);
+    for (var entry : SettingDefaults.resolveValues(catalog, user.oid()).entrySet()) {
+      try {
+        if (entry.getKey().equals("role")) {
+          checkRole(catalog, user, entry.getValue());
+        }
+        settings = settings.withValue(entry.getKey(), entry.getValue());
+      } catch (SqlException e) {
+        warningHandler.accept(e);
+      }
+    }
+    return SessionSettings.create(settings, startupValues).resolveRoles(catalog);
+  }
+
+  private static void checkRole(Catalog catalog, Role user, String roleName) {
+    Role role = roleName.equals("none") ? user : catalog.findRole(roleName);
+    if (role == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + roleName + "\" does not exist");
+    }
+    if (!catalog.isMember(user, role.oid())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + roleName + "\"");
+    }
+  }
+}

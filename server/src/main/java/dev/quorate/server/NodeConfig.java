@@ -7,8 +7,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +62,8 @@ public record NodeConfig(
    * The node's credentials.
    *
    * @param password the password of the superuser {@code quorate}
-   * @param clusterSecret the secret from which the key of peer traffic is derived
+   * @param clusterSecret the secret from which the key of peer traffic is derived, at startup
+   * @param clusterSecretFile where that secret came from, and where its later values are
    * @param tlsCertificateFile the PEM certificate chain that SQL clients see
    * @param tlsKeyFile the PEM private key of that certificate
    * @param requiresTls whether SQL clients on other hosts must use TLS
@@ -67,20 +71,26 @@ public record NodeConfig(
   public record Secrets(
       @Nullable String password,
       @Nullable String clusterSecret,
+      @Nullable Path clusterSecretFile,
       @Nullable Path tlsCertificateFile,
       @Nullable Path tlsKeyFile,
       boolean requiresTls) {
 
     public static final Secrets NONE = new Secrets(null, null, null, null, true);
 
-    private static final int MIN_CLUSTER_SECRET_LENGTH = 16;
+    /** Creates credentials whose cluster secret never changes. */
+    public Secrets(
+        @Nullable String password,
+        @Nullable String clusterSecret,
+        @Nullable Path tlsCertificateFile,
+        @Nullable Path tlsKeyFile,
+        boolean requiresTls) {
+      this(password, clusterSecret, null, tlsCertificateFile, tlsKeyFile, requiresTls);
+    }
 
     public Secrets {
-      if (clusterSecret != null && clusterSecret.length() < MIN_CLUSTER_SECRET_LENGTH) {
-        throw new IllegalArgumentException(
-            "QUORATE_CLUSTER_SECRET must have at least "
-                + MIN_CLUSTER_SECRET_LENGTH
-                + " characters; generate one with: openssl rand -hex 32");
+      if (clusterSecret != null) {
+        ClusterSecrets.checkLength(clusterSecret);
       }
       if ((tlsCertificateFile == null) != (tlsKeyFile == null)) {
         throw new IllegalArgumentException(
@@ -93,6 +103,7 @@ public record NodeConfig(
       return new Secrets(
           readPassword(environment),
           readSecret(environment, "QUORATE_CLUSTER_SECRET"),
+          getPath(environment, "QUORATE_CLUSTER_SECRET_FILE"),
           getPath(environment, "QUORATE_TLS_CERTIFICATE_FILE"),
           getPath(environment, "QUORATE_TLS_KEY_FILE"),
           readRequiresTls(environment));
@@ -107,6 +118,24 @@ public record NodeConfig(
             throw new IllegalArgumentException(
                 "QUORATE_REQUIRE_TLS is '" + value + "'; expected true or false");
       };
+    }
+
+    /**
+     * Returns a value that follows the cluster secret through a rotation, or null without a secret.
+     */
+    public <T> @Nullable ReloadingValue<T> deriveFromClusterSecrets(
+        String description, Function<ClusterSecrets, T> derivation) {
+      if (clusterSecret == null) {
+        return null;
+      }
+      return new ReloadingValue<>(
+          description,
+          Stream.ofNullable(clusterSecretFile).toList(),
+          () ->
+              derivation.apply(
+                  clusterSecretFile == null
+                      ? new ClusterSecrets(clusterSecret, List.of())
+                      : ClusterSecrets.readFrom(clusterSecretFile)));
     }
 
     /** Throws IllegalArgumentException if a certificate is set and cannot be used with its key. */

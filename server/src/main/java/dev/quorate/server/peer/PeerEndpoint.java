@@ -3,6 +3,7 @@ package dev.quorate.server.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.NodeConfig;
+import dev.quorate.server.ReloadingValue;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -52,7 +53,7 @@ public final class PeerEndpoint {
   private final NodeConfig config;
   private final PeerDirectory directory;
   private final LongSupplier clusterIdSupplier;
-  private final @Nullable PeerTls tls;
+  private final @Nullable ReloadingValue<PeerTls> tls;
   private final long processId = Hello.createProcessId();
   private final PeerVersions versions = new PeerVersions();
   private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
@@ -64,8 +65,14 @@ public final class PeerEndpoint {
     this.config = config;
     this.directory = directory;
     this.clusterIdSupplier = clusterIdSupplier;
-    String secret = config.secrets().clusterSecret();
-    tls = secret == null ? null : PeerTls.deriveFrom(secret);
+    tls = config.secrets().deriveFromClusterSecrets("the cluster secret", PeerTls::deriveFrom);
+  }
+
+  /** Stops following the file of the cluster secret. Open channels are not affected. */
+  public void stopReloading() {
+    if (tls != null) {
+      tls.close();
+    }
   }
 
   public PeerDirectory getDirectory() {
@@ -114,7 +121,7 @@ public final class PeerEndpoint {
 
   private void acceptChannel(Channel channel) {
     CompletableFuture<Hello> received = new CompletableFuture<>();
-    startHandshake(channel, tls == null ? null : tls.serverContext(), received);
+    startHandshake(channel, tls == null ? null : tls.get().serverContext(), received);
     received
         .thenAccept(hello -> answerHello(channel, hello))
         .exceptionally(cause -> failHandshake(channel, cause));
@@ -207,7 +214,7 @@ public final class PeerEndpoint {
       BiConsumer<Hello, Channel> initializer,
       CompletableFuture<Channel> result) {
     CompletableFuture<Hello> received = new CompletableFuture<>();
-    startHandshake(channel, tls == null ? null : tls.clientContext(), received);
+    startHandshake(channel, tls == null ? null : tls.get().clientContext(), received);
     channel.writeAndFlush(hello.encode());
     received
         .thenAccept(reply -> {

@@ -2,6 +2,7 @@ package dev.quorate.server.peer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.quorate.server.ClusterSecrets;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,7 +18,9 @@ import java.security.spec.ECParameterSpec;
 import java.security.spec.ECPrivateKeySpec;
 import java.security.spec.ECPublicKeySpec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import javax.net.ssl.X509TrustManager;
@@ -27,8 +30,8 @@ import org.bouncycastle.jcajce.provider.asymmetric.util.EC5Util;
 
 /**
  * Mutual TLS 1.3 with no certificate to distribute. Every node derives the same P-256 key from the
- * cluster secret, and accepts only a peer that proves that it has this key. See
- * journal/peer-security.md.
+ * cluster secret, and accepts only a peer that proves that it has this key, or that of another
+ * accepted secret. See journal/peer-security.md.
  */
 record PeerTls(SslContext clientContext, SslContext serverContext) {
   // The derivation is part of the peer format. It is slow because any client sees the public key,
@@ -38,11 +41,15 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
   private static final int KEY_BITS = 256;
   private static final String PROTOCOL = "TLSv1.3";
 
-  static PeerTls deriveFrom(String clusterSecret) {
+  static PeerTls deriveFrom(ClusterSecrets secrets) {
     try {
-      KeyPair keyPair = deriveKeyPair(clusterSecret);
+      KeyPair keyPair = deriveKeyPair(secrets.own());
+      List<PublicKey> acceptedKeys = new ArrayList<>(List.of(keyPair.getPublic()));
+      for (String secret : secrets.alsoAccepted()) {
+        acceptedKeys.add(deriveKeyPair(secret).getPublic());
+      }
       X509Certificate certificate = createCertificate(keyPair.getPublic());
-      X509TrustManager trustManager = new PinnedKeyTrustManager(keyPair.getPublic());
+      X509TrustManager trustManager = new PinnedKeyTrustManager(acceptedKeys);
       return new PeerTls(
           SslContextBuilder.forClient()
               .keyManager(keyPair.getPrivate(), certificate)
@@ -92,11 +99,12 @@ record PeerTls(SslContext clientContext, SslContext serverContext) {
   }
 
   /** The handshake proves that the peer has the private key of its first certificate. */
-  private record PinnedKeyTrustManager(PublicKey expectedKey) implements X509TrustManager {
+  private record PinnedKeyTrustManager(List<PublicKey> acceptedKeys) implements X509TrustManager {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType)
         throws CertificateException {
-      if (!Arrays.equals(chain[0].getPublicKey().getEncoded(), expectedKey.getEncoded())) {
+      byte[] peerKey = chain[0].getPublicKey().getEncoded();
+      if (acceptedKeys.stream().noneMatch(key -> Arrays.equals(peerKey, key.getEncoded()))) {
         throw new CertificateException("the peer has a different key");
       }
     }

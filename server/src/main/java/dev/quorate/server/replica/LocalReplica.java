@@ -83,6 +83,7 @@ public final class LocalReplica {
     endpoint =
         new PeerEndpoint(
             config, new PeerDirectory(config.cluster()), storage.metadata()::getClusterId);
+    resources.addAction(endpoint::stopReloading);
     streams = new PeerStreams(endpoint, bulkLoops.next());
     snapshots =
         resources.add(

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one connection may log in, and creates its session. */
@@ -36,7 +37,7 @@ final class Login implements HandshakeListener {
    */
   record Policy(
       @Nullable ScramVerifier superuserVerifier,
-      ScramDecoys decoys,
+      Supplier<ScramDecoys> decoys,
       ConnectionLimit connectionLimit,
       CompletableFuture<?> versionBarrier) {}
 
@@ -83,7 +84,8 @@ final class Login implements HandshakeListener {
           Role role = found.findRole(user);
           ScramVerifier verifier = role == null ? null : findVerifier(role);
           boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
-          return new Authentication(needsDecoy ? policy.decoys().createVerifier(user) : verifier);
+          return new Authentication(
+              needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
         });
   }
 

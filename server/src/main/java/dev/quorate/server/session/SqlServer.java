@@ -1,9 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.HandshakeHandler;
-import dev.quorate.pgwire.ScramDecoys;
 import dev.quorate.pgwire.ScramVerifier;
-import dev.quorate.pgwire.ServerTls;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
 import dev.quorate.server.diagnostics.Diagnostics;
@@ -42,7 +40,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
@@ -64,7 +61,7 @@ public final class SqlServer implements AutoCloseable {
 
   private final SessionServices services;
   private final Map<EventLoop, Router> routers = new HashMap<>();
-  private final @Nullable ServerTls tls;
+  private final ClientCredentials credentials;
   private final Channel listener;
   private final TemporaryStorageCollector temporaryStorageCollector;
   private volatile boolean isClosed;
@@ -80,7 +77,7 @@ public final class SqlServer implements AutoCloseable {
         (peerId, channel) -> getRouter(channel).acceptChannel(peerId, channel));
     node.addCoordinatorListener(_ -> refreshViews());
     refreshViews();
-    tls = createTls(node.getConfig().secrets());
+    credentials = new ClientCredentials(node.getConfig().secrets());
     listener = bindListener(node);
     temporaryStorageCollector =
         new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
@@ -102,11 +99,11 @@ public final class SqlServer implements AutoCloseable {
     FunctionCounter.builder("quorate.memory.shed", MemoryBudget.PROCESS, MemoryBudget::getShedCount)
         .description("Statements, transactions and connections that were failed to free memory")
         .register(node.getMeterRegistry());
-    if (tls != null) {
+    if (credentials.getTls() != null) {
       Gauge.builder(
               "quorate.tls.certificate.expiry.timestamp",
-              tls,
-              current -> current.getExpiry().getEpochSecond())
+              credentials,
+              current -> Objects.requireNonNull(current.getTls()).getExpiry().getEpochSecond())
           .description("When the first certificate of the SQL port's chain expires, in Unix time")
           .baseUnit("seconds")
           .register(node.getMeterRegistry());
@@ -143,9 +140,7 @@ public final class SqlServer implements AutoCloseable {
     routers.forEach((eventLoop, router) -> eventLoop.submit(router::close).syncUninterruptibly());
     services.execution().workers().close();
     services.diagnostics().close();
-    if (tls != null) {
-      tls.close();
-    }
+    credentials.close();
   }
 
   static SessionServices createServices(
@@ -188,17 +183,6 @@ public final class SqlServer implements AutoCloseable {
     return coordinator.begin(Isolation.READ_COMMITTED);
   }
 
-  /**
-   * A node with neither a certificate nor a password listens on loopback, where TLS protects
-   * nothing. Clients take TLS whenever it is offered; see journal/throughput.md for its cost.
-   */
-  private static @Nullable ServerTls createTls(NodeConfig.Secrets secrets) {
-    if (secrets.tlsCertificateFile() != null && secrets.tlsKeyFile() != null) {
-      return ServerTls.load(secrets.tlsCertificateFile(), secrets.tlsKeyFile());
-    }
-    return secrets.password() == null ? null : ServerTls.createSelfSigned();
-  }
-
   private Channel bindListener(NodeContext node) throws IOException {
     NodeConfig config = node.getConfig();
     NodeConfig.Secrets secrets = config.secrets();
@@ -208,7 +192,7 @@ public final class SqlServer implements AutoCloseable {
             secrets.password() == null
                 ? null
                 : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
-            new ScramDecoys(secrets.clusterSecret()),
+            credentials::getDecoys,
             new ConnectionLimit(config.maxConnections()),
             node.getVersionBarrier());
     ChannelFuture bound =
@@ -235,7 +219,7 @@ public final class SqlServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new HandshakeHandler(
-                                tls,
+                                credentials.getTls(),
                                 secrets.requiresTls(),
                                 new Login(policy, services, getRouter(channel), channel)));
                   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.server.NodeConfig;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,12 +17,17 @@ import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
@@ -75,6 +81,53 @@ class PeerEndpointTest {
     assertThatThrownBy(() -> openStreams(endpoints.createEndpoint(2, 7, openerSecret), 1))
         .isInstanceOf(ExecutionException.class);
     assertThat(accepted).isNotDone();
+  }
+
+  @Test
+  @Timeout(60)
+  void followsARotationOfTheSecretFile(@TempDir Path directory) throws Exception {
+    String newSecret = "the new cluster secret";
+    Path file = Files.writeString(directory.resolve("secret"), SECRET + "\n" + newSecret + "\n");
+    PeerEndpoint rotating = createEndpointFromFile(2, file);
+    PeerEndpoint acceptor =
+        createEndpointFromFile(
+            1, Files.writeString(directory.resolve("other"), newSecret + "\naccept " + SECRET));
+    try {
+      startAcceptor(acceptor);
+      // A line without the prefix is no secret.
+      assertThat(canConnect(rotating)).isFalse();
+      Files.writeString(file, SECRET + "\naccept " + newSecret + "\n");
+      waitUntilConnects(rotating, true);
+
+      Files.writeString(directory.resolve("other"), newSecret);
+      waitUntilConnects(rotating, false);
+      Files.writeString(file, newSecret);
+      waitUntilConnects(rotating, true);
+    } finally {
+      rotating.stopReloading();
+      acceptor.stopReloading();
+    }
+  }
+
+  private PeerEndpoint createEndpointFromFile(int nodeId, Path file) {
+    return endpoints.createEndpointWith(
+        nodeId,
+        7,
+        NodeConfig.Secrets.readFrom(Map.of("QUORATE_CLUSTER_SECRET_FILE", file.toString())));
+  }
+
+  private void waitUntilConnects(PeerEndpoint opener, boolean expected) throws Exception {
+    while (canConnect(opener) != expected) {
+      Thread.sleep(50);
+    }
+  }
+
+  private boolean canConnect(PeerEndpoint opener) throws Exception {
+    try (ChannelStreams _ = openStreams(opener, 1)) {
+      return true;
+    } catch (ExecutionException _) {
+      return false;
+    }
   }
 
   @Test
@@ -162,7 +215,10 @@ class PeerEndpointTest {
   }
 
   private PeerEndpoint startAcceptor(long clusterId, String secret) throws IOException {
-    PeerEndpoint endpoint = endpoints.createEndpoint(1, clusterId, secret);
+    return startAcceptor(endpoints.createEndpoint(1, clusterId, secret));
+  }
+
+  private PeerEndpoint startAcceptor(PeerEndpoint endpoint) throws IOException {
     endpoint.setAcceptor(
         ChannelKind.SNAPSHOT,
         eventLoops,

@@ -17,6 +17,11 @@ record TestEndpoints(InetSocketAddress address) {
   }
 
   PeerEndpoint createEndpoint(int nodeId, long clusterId, String secret) {
+    return createEndpointWith(
+        nodeId, clusterId, new NodeConfig.Secrets(null, secret, null, null, true));
+  }
+
+  PeerEndpoint createEndpointWith(int nodeId, long clusterId, NodeConfig.Secrets secrets) {
     Map<Integer, InetSocketAddress> cluster = Map.of(1, address, 2, address, 3, address);
     NodeConfig config =
         new NodeConfig(
@@ -30,7 +35,7 @@ record TestEndpoints(InetSocketAddress address) {
             0,
             1,
             ReplicaSettings.DEFAULTS,
-            new NodeConfig.Secrets(null, secret, null, null, true));
+            secrets);
     return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
   }
 }

@@ -66,6 +66,28 @@ class LoginTest {
   }
 
   @Test
+  void sessionStartsWithTheStoredSettingsOfItsRole() throws SQLException {
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      execute(
+          connection,
+          """
+          CREATE USER app PASSWORD 'app';
+          ALTER ROLE app SET default_transaction_isolation = 'read committed';
+          ALTER ROLE app SET role = missing;
+          ALTER DATABASE quorate SET lock_timeout = '3s'
+          """);
+    }
+    try (Connection app = cluster.connect(FOLLOWER, "user=app&password=app")) {
+      assertThat(app.getWarnings().getMessage()).contains("role \"missing\" does not exist");
+      assertThat(app.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(queryValue(app, "SELECT current_setting('lock_timeout'), pg_current_xact_id()"))
+          .isEqualTo("3s");
+    }
+    assertThat(queryAs(SUPERUSER + "&options=-c%20lock_timeout=1s", "SHOW lock_timeout"))
+        .isEqualTo("1s");
+  }
+
+  @Test
   void wrongPasswordAndUnknownUserFailAlike() {
     assertSqlState("28P01", () -> queryAs("user=quorate&password=wrong", "SELECT 1"));
     assertSqlState("28P01", () -> queryAs("user=nobody&password=secret", "SELECT 1"));

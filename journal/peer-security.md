@@ -40,3 +40,19 @@ Any client that connects sees the public key, and can test guesses of the secret
 derivation is 200,000 rounds of PBKDF2, a secret has at least 16 characters, and the manual
 generates a random one. All nodes share the key, so a node can claim any node ID; the protocol does
 not tolerate malicious members anyway.
+
+## Rotation and reloading
+
+A node knew one secret, so changing it stopped the cluster. Now it presents one key and accepts several.
+
+| Option | Result |
+|---|---|
+| A second variable, and three rolling restarts | Each restart closes that node's sessions, so transactions fail |
+| Every line of the file is a secret | The file's later lines were ignored until now, so an existing comment would become a guessable secret |
+| Lines that start with `accept `, in a file that is polled (chosen) | No restart, no new variable, and older releases ignore the lines |
+
+The same poller reloads the client certificate. It compares contents twice a second: a signal needs an unsupported JDK
+API, and a directory watch misses a replaced link target. systemd credentials are immutable while a service runs, so the unit
+copies the secret with `ExecStartPre` and `ExecReload`; that was not run under systemd. Open peer connections are kept, because closing
+them would cause an election; after a leak, a rolling restart closes them. The salts of unknown users follow the secret, or
+nodes would disagree on them after the next restart.

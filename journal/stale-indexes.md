@@ -75,3 +75,12 @@ looked rows up by the expression, inserted duplicates and upserted new keys.
 ## Cost
 
 A trusted index adds one null check to each entry that is written, and one catalog lookup when it is planned.
+
+## One scan in each term
+
+A scan for each written key made a statement of 100 rows scan 100 times. The option rejected above for its memory is now
+used with a bound: one scan lists the rows that lack their entry, up to 16 MiB, and puts the keys of the rest in a 16 MiB
+Bloom filter. Only a key that hits the filter scans the table. The list stays complete because such rows only become fewer
+during a term. The migration starts the scan, so that statement timeouts cannot prevent it from finishing; a writer that
+comes first does it instead, and the others wait. In `MigrationTest`, 104 written keys take one scan. It was not timed at
+500,000 rows. What remains is the wait for that one scan after each change of coordinator, until the repair ends.

@@ -237,7 +237,9 @@ final class ConstraintDdl {
     Table parent = resolver.resolveTable(definition.referencedTable());
     resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
+    // Writers usually insert a parent before its children, so the other order would deadlock.
     context.transaction.lockTable(parent.oid(), TableLockMode.SHARE);
+    context.transaction.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
     String role = "referenced in foreign key constraint";
     List<Integer> columns =
         definition.columns().stream().map(name -> resolveKeyColumn(table, name, role)).toList();

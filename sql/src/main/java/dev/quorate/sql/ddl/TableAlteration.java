@@ -76,11 +76,12 @@ final class TableAlteration {
   /** Only {@link TableLockMode#EXCLUSIVE} fails the open transactions that have read the table. */
   private static TableLockMode chooseLockMode(AlterAction action) {
     return switch (action) {
-      // A type change takes a stronger lock once it knows that it needs one.
+      // A type change and a foreign key take their stronger locks themselves.
       case AlterAction.ValidateConstraint _, AlterAction.SetColumnType _ ->
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
-      case AlterAction.AddConstraint add when !(add.constraint() instanceof TableConstraint.Key) ->
-          TableLockMode.SHARE_ROW_EXCLUSIVE;
+      case AlterAction.AddConstraint(TableConstraint.ForeignKey _) ->
+          TableLockMode.SHARE_UPDATE_EXCLUSIVE;
+      case AlterAction.AddConstraint(TableConstraint.Check _) -> TableLockMode.SHARE_ROW_EXCLUSIVE;
       default -> TableLockMode.EXCLUSIVE;
     };
   }

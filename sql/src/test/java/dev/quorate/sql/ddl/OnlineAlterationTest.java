@@ -96,6 +96,17 @@ class OnlineAlterationTest extends DatabaseTest {
     assertThat(other.getSqlState("ROLLBACK TO valid; COMMIT")).isEqualTo("00000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO parent VALUES (3)", "INSERT INTO child VALUES (3, 1)"})
+  void newForeignKeyWaitsForAWriterWithoutDeadlock(String firstWrite) {
+    other.execute("RESET lock_timeout");
+    session.execute("BEGIN; " + firstWrite);
+    CompletableFuture<String> addition =
+        startBlocked("ALTER TABLE child ADD FOREIGN KEY (parent_id) REFERENCES parent");
+    session.execute("INSERT INTO child VALUES (2, 9); COMMIT");
+    assertThat(addition.join()).isEqualTo("23503");
+  }
+
   @Test
   void validationSeesOwnCorrectionsButNotUncommittedOnesOfOthers() {
     session.execute("INSERT INTO child VALUES (2, 7, -1)");

@@ -34,3 +34,12 @@ attempt held the lock. It now reads the committed value whoever holds the lock.
 
 A claim took 5-8 µs in one thread with an embedded database, measured on the first version, which made three
 lookups. The second makes two, takes one more lock and reads the uptime; it was not timed.
+
+## Expiry at the documented age
+
+The documented age was seven days, but a key was honored for 8 to 16 and stored for up to 32: 1.4 TB at 12,000 a second,
+since 200,000 random UUIDs as text added 41 bytes each to a backup. Only a claim discarded old epochs, so the keys of an
+application that stopped using them stayed for ever. The option rejected above for its lookups is now in use: an epoch is a
+day, and the hourly retention mark discards it an hour after it expires. That leaves 340 GB. A claim makes eight lookups,
+and two for the keys of older releases, instead of four in all; that was not timed. Keeping the long epochs and storing
+the hour in the value would have fixed the age but not the disk.

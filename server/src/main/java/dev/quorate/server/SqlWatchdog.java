@@ -1,6 +1,6 @@
 package dev.quorate.server;
 
-import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.MemoryBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

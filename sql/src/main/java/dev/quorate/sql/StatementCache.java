@@ -2,7 +2,7 @@ package dev.quorate.sql;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.quorate.transaction.memory.HeapMonitor;
+import dev.quorate.transaction.HeapMonitor;
 import java.nio.IntBuffer;
 import java.util.List;
 import java.util.function.Supplier;

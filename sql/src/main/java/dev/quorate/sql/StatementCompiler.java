@@ -25,7 +25,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
-import dev.quorate.transaction.memory.HeapMonitor;
+import dev.quorate.transaction.HeapMonitor;
 import java.util.Arrays;
 import java.util.List;
 

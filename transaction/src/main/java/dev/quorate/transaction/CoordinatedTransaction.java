@@ -1,7 +1,5 @@
 package dev.quorate.transaction;
 
-import dev.quorate.transaction.memory.MemoryConsumer;
-
 /**
  * A read-write transaction on the coordinator, which can take over from a {@link LocalTransaction}.
  */

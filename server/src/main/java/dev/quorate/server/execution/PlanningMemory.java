@@ -3,10 +3,10 @@ package dev.quorate.server.execution;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.StatementMemory;
 import java.util.function.Supplier;
 
 /**

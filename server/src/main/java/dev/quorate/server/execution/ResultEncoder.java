@@ -13,7 +13,7 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
 import java.util.ArrayList;

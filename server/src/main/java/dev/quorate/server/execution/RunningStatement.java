@@ -2,11 +2,11 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.WouldBlockException;
-import dev.quorate.transaction.memory.MemoryConsumer;
-import dev.quorate.transaction.memory.StatementMemory;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

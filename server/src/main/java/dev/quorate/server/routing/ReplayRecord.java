@@ -3,9 +3,9 @@ package dev.quorate.server.routing;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.sql.LockDeferral;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 

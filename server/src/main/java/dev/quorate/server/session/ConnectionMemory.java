@@ -1,10 +1,10 @@
 package dev.quorate.server.session;
 
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import dev.quorate.transaction.TransactionException;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryConsumer;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
 import java.util.function.Consumer;
 
 /** The buffers of one connection, as one consumer. Shedding it ends the connection. */

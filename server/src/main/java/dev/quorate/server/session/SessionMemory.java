@@ -2,9 +2,9 @@ package dev.quorate.server.session;
 
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

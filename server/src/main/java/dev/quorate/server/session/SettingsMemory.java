@@ -2,9 +2,9 @@ package dev.quorate.server.session;
 
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.TransactionException;
-import dev.quorate.transaction.memory.MemoryBudget;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

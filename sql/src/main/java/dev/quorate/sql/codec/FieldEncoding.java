@@ -12,7 +12,7 @@ import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Values;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

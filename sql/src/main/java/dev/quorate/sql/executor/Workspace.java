@@ -1,9 +1,9 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.StatementMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

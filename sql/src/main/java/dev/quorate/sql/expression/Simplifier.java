@@ -6,7 +6,7 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import dev.quorate.sql.type.Values;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

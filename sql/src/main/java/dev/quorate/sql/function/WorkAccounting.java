@@ -4,7 +4,7 @@ import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.Texts;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

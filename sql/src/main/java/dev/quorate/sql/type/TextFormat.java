@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.quorate.sql.type;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.transaction.memory.StatementMemory;
+import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
-import dev.quorate.transaction.memory.MemoryBudget;
-import dev.quorate.transaction.memory.MemoryUse;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryUse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

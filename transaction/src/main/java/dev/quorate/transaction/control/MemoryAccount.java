@@ -1,10 +1,10 @@
 package dev.quorate.transaction.control;
 
+import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
-import dev.quorate.transaction.memory.MemoryConsumer;
-import dev.quorate.transaction.memory.MemoryReservation;
-import dev.quorate.transaction.memory.MemoryUse;
 import org.jspecify.annotations.Nullable;
 
 /** The estimated heap size of one transaction's locks, reads and writes. */

@@ -1,6 +1,6 @@
 package dev.quorate.transaction.control;
 
-import dev.quorate.transaction.memory.MemoryBudget;
+import dev.quorate.transaction.MemoryBudget;
 import java.time.Duration;
 
 /**

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.control.MemoryLimits;
-import dev.quorate.transaction.memory.MemoryBudget;
 import dev.quorate.transaction.versions.Commit;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
-import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
-import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reserve lies above the capacity. It serves small transactions and sessions, and requests
  * that are granted while a shed consumer is still freeing its memory.
+ *
+ * <p>Invariants (see journal/memory-budget.md):
+ *
+ * <ul>
+ *   <li>A consumer reserves memory only past a small allowance, so a short statement or transaction
+ *       writes no shared state and is never refused.
+ *   <li>A request never waits. It is granted, possibly by shedding larger consumers, or gets 53200.
+ *   <li>No consumer is called while the budget's lock is held.
+ * </ul>
  */
 public final class MemoryBudget {
   /**

@@ -1,4 +1,4 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;

@@ -1,4 +1,4 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
 /** What a reservation holds, with the percentage of the budget that all such may take. */
 public enum MemoryUse {

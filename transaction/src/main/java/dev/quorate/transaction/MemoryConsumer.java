@@ -1,6 +1,4 @@
-package dev.quorate.transaction.memory;
-
-import dev.quorate.transaction.TransactionException;
+package dev.quorate.transaction;
 
 /** An owner of reservations that the budget can shed. Any thread may call it. */
 @FunctionalInterface

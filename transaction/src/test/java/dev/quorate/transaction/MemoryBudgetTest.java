@@ -1,9 +1,8 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.quorate.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

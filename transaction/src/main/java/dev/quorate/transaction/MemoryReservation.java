@@ -1,6 +1,5 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
-import dev.quorate.transaction.TransactionException;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one use that one owner holds. One thread at a time resizes it. */

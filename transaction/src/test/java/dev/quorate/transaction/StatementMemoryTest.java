@@ -1,4 +1,4 @@
-package dev.quorate.transaction.memory;
+package dev.quorate.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -70,6 +70,9 @@ snapshot would show part of a transaction, and waiting for a confirmed snapshot 
 instead executes the record again on whatever it has applied by then. If every reply is the same, the client has seen only that snapshot.
 With every transaction on one row, throughput went from 13,300 to 16,400 a second, and hand-overs from about 280 a run to 20 (single runs).
 
+**Long scans.** sysbench's transaction scans 400 rows before it writes, and lost 2 to 24% in three comparisons with the previous release, because
+each scan ran twice. A scan of over 32 rows that had to be replayed is now forwarded for its next 200 runs.
+
 ### Sequences
 
 | Option | Verdict |

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a statement's row locks may wait for its transaction's commit. Threads share it
@@ -17,25 +18,27 @@ public final class LockDeferral {
   /** So under one execution in this many fails its transaction by a wrong row count. */
   private static final int EXECUTIONS_PER_MISPREDICTION = 200;
 
-  private final boolean isAllowed;
-  private final boolean hasNestedWrite;
-  private int remainingExecutionCount = MIN_EXECUTION_COUNT;
+  private record Traits(boolean isAllowed, boolean hasNestedWrite) {}
 
-  LockDeferral(Statement tree) {
-    isAllowed = !dependsOnLocks(tree);
-    hasNestedWrite =
-        Trees.findAll(tree, DataStatement.class).stream()
-            .anyMatch(node -> !(node instanceof Query) && !node.equals(tree));
+  private final Statement tree;
+  private int remainingExecutionCount;
+
+  /** Computed on first use, since most statements that are written only once never need it. */
+  private @Nullable Traits traits;
+
+  LockDeferral(Statement tree, StatementKind kind) {
+    this.tree = tree;
+    remainingExecutionCount = kind == StatementKind.WRITE ? MIN_EXECUTION_COUNT : 0;
   }
 
   /** Returns whether the statement can write rows that its reply does not count, as in WITH. */
   public boolean hasNestedWrite() {
-    return hasNestedWrite;
+    return getTraits().hasNestedWrite();
   }
 
   /** Returns false if the statement's reply must always wait for its locks. */
   public boolean isAllowed() {
-    return isAllowed;
+    return getTraits().isAllowed();
   }
 
   /** Counts an execution, and returns whether the statement is frequent and predictable. */
@@ -44,7 +47,7 @@ public final class LockDeferral {
     return remainingExecutionCount <= 0 || remainingExecutionCount-- <= 0;
   }
 
-  /** Reports that an execution with deferred locks would have had another reply with real ones. */
+  /** Reports that a local execution gave a wrong reply, or cost more than forwarding would have. */
   public void recordMisprediction() {
     remainingExecutionCount = EXECUTIONS_PER_MISPREDICTION;
   }
@@ -58,6 +61,19 @@ public final class LockDeferral {
             DataStatement.OnConflict.class,
             Query.Locking.class)
         .anyMatch(type -> !Trees.findAll(tree, type).isEmpty());
+  }
+
+  private Traits getTraits() {
+    Traits known = traits;
+    if (known == null) {
+      known =
+          new Traits(
+              !dependsOnLocks(tree),
+              Trees.findAll(tree, DataStatement.class).stream()
+                  .anyMatch(node -> !(node instanceof Query) && !node.equals(tree)));
+      traits = known;
+    }
+    return known;
   }
 
   /** These clauses ask for a lock, or exist so that a race shows in the row count. */

@@ -68,7 +68,7 @@ public final class SqlStatement {
   public LockDeferral getLockDeferral() {
     LockDeferral deferral = lockDeferral;
     if (deferral == null) {
-      deferral = new LockDeferral(getSyntaxTree());
+      deferral = new LockDeferral(getSyntaxTree(), kind);
       lockDeferral = deferral;
     }
     return deferral;

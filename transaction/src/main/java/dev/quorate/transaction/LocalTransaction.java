@@ -19,6 +19,7 @@ public interface LocalTransaction extends Transaction {
    *
    * @param accessLog the argument of {@link CoordinatedTransaction#repeatAccesses}, or null if the
    *     statement must be executed again instead, as one that scanned must
+   * @param workCount about how many rows it handled
    * @param locksStoredRow whether it would have excluded other writers from a row that exists
    * @param sequenceDemands the draws that were given placeholder values. Unless there are none, the
    *     statement must be undone.
@@ -26,6 +27,7 @@ public interface LocalTransaction extends Transaction {
    */
   record StatementEffects(
       byte @Nullable [] accessLog,
+      int workCount,
       boolean readsRows,
       boolean locksKeys,
       boolean locksStoredRow,

@@ -20,7 +20,9 @@ import dev.quorate.sql.settings.LocalExecutionMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the statements of one transaction on this node, and says what each needs next. */
@@ -52,6 +54,9 @@ final class LocalExecution {
    */
   private static final int MAX_REBUILD_COUNT = 3;
 
+  /** Executing a longer scan a second time costs more than the hop that it saved. */
+  private static final int MAX_RESCAN_ROWS = 32;
+
   /** One is the norm. More are needed only if the placeholders led the statement astray. */
   private static final int MAX_FETCH_COUNT = 3;
 
@@ -64,6 +69,9 @@ final class LocalExecution {
   private boolean isDiverged;
 
   private int rebuildCount;
+
+  /** The long scans so far, which the coordinator will execute again if the transaction writes. */
+  private final List<SqlStatement> longScans = new ArrayList<>(0);
 
   LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.session = session;
@@ -83,9 +91,7 @@ final class LocalExecution {
     }
     return statement.isDataStatement()
         && statement.getText().length() <= StatementSource.MAX_INLINE_LENGTH
-        && (statement.getKind() == StatementKind.READ
-            || statement.getLockDeferral().countExecution()
-            || mode == LocalExecutionMode.ALWAYS);
+        && (statement.getLockDeferral().countExecution() || mode == LocalExecutionMode.ALWAYS);
   }
 
   /** Makes the backend's transaction a read-only one with the same snapshot. */
@@ -251,6 +257,7 @@ final class LocalExecution {
       SessionState.Checkpoint checkpoint) {
     ReplayRecord record = link.getRecord();
     SqlStatement statement = requireNonNull(request.source().parsed());
+    avoidRescans(statement, effects);
     boolean reportsLock =
         statement.getKind() == StatementKind.WRITE
             && effects.readsRows()
@@ -268,6 +275,19 @@ final class LocalExecution {
     }
     record.addUnsent(step, effects.locksStoredRow());
     return new Answered(reply);
+  }
+
+  /**
+   * Makes later transactions hand over before a long scan that this one's replay executes again.
+   */
+  private void avoidRescans(SqlStatement statement, StatementEffects effects) {
+    if (effects.accessLog() == null && effects.workCount() > MAX_RESCAN_ROWS) {
+      longScans.add(statement);
+    }
+    if (!longScans.isEmpty() && (effects.locksKeys() || link.getRecord().hasWrites())) {
+      longScans.forEach(scan -> scan.getLockDeferral().recordMisprediction());
+      longScans.clear();
+    }
   }
 
   private ReplayStep addValues(ReplayStep step, long[] values, StatementEffects effects) {

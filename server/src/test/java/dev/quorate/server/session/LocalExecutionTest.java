@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -417,6 +418,20 @@ class LocalExecutionTest {
     assertSqlState("40001", () -> execute(session, "COMMIT"));
     assertThat(queryValue(other, "SELECT pg_xact_status('" + id + "')")).isEqualTo("aborted");
     assertThat(queryValue(other, READ)).isEqualTo("0");
+  }
+
+  @Test
+  void longScanIsForwardedOnceItHasBeenReplayed() throws SQLException {
+    String scan = "SELECT sum(balance) FROM account";
+    execute(session, "INSERT INTO account SELECT n, 0 FROM generate_series(3, 100) n");
+    for (String write : List.of("", INCREMENT)) {
+      execute(session, "BEGIN; SET LOCAL quorate.local_execution = auto; " + scan);
+      assertThat(getOpenTransactionCount()).isZero();
+      execute(session, "SET LOCAL quorate.local_execution = always; " + write + "; COMMIT");
+    }
+
+    execute(session, "BEGIN; SET LOCAL quorate.local_execution = auto; " + scan);
+    assertThat(getOpenTransactionCount()).isOne();
   }
 
   @Test

@@ -65,6 +65,11 @@ public final class StatementControl implements DiskPolicy {
     running = false;
   }
 
+  /** Returns the rows of work of the last non-blocking attempt. */
+  public int getWorkCount() {
+    return NON_BLOCKING_ROW_BUDGET - remainingRows;
+  }
+
   public void countWork(int rowCount) {
     checkInterrupt();
     remainingRows -= rowCount;

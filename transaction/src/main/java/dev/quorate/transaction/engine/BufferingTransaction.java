@@ -99,6 +99,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     isLogComplete = false;
     return new StatementEffects(
         accessLog,
+        control.getWorkCount(),
         readsRows,
         locksKeys,
         locksStoredRow,

@@ -1,5 +1,7 @@
 package dev.quorate.server.forward;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.settings.ConstraintModes;
@@ -46,6 +48,21 @@ final class SettingsCodec {
   private static final String IMMEDIATE = "-";
   private static final Pattern CONSTRAINT_MODE = Pattern.compile("<(\\d+)>([+-])");
 
+  private static final int MAX_CACHED_LENGTH = 1 << 18;
+
+  /**
+   * Most sessions have equal settings, and after a failover they all send them to the successor at
+   * once. See journal/reconnect-storm.md.
+   */
+  private static final LoadingCache<EncodedSettings, SessionSettings> DECODED =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_LENGTH)
+          .weigher((EncodedSettings encoded, SessionSettings _) -> encoded.toString().length())
+          .build(encoded -> decode(encoded.user(), encoded.maps()));
+
+  private record EncodedSettings(String user, List<Map<String, String>> maps) {}
+
   private SettingsCodec() {}
 
   static List<Map<String, String>> toMaps(SessionSettings settings) {
@@ -57,6 +74,10 @@ final class SettingsCodec {
 
   /** Is the inverse of {@link #toMaps}, for a session that has authenticated as {@code user}. */
   static SessionSettings fromMaps(String user, List<Map<String, String>> maps) {
+    return DECODED.get(new EncodedSettings(user, maps));
+  }
+
+  private static SessionSettings decode(String user, List<Map<String, String>> maps) {
     Settings initial = decodeSettings(user, maps.get(0), null);
     Settings session = decodeSettings(user, maps.get(1), initial);
     Map<String, String> current = maps.get(2);

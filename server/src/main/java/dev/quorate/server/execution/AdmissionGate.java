@@ -23,8 +23,11 @@ import java.util.concurrent.TimeUnit;
 public final class AdmissionGate {
   private static final int TICK_MILLIS = 100;
 
-  /** A refusal costs two round trips, so a shorter timeout lets retries sustain an overload. */
-  static final int QUEUE_TIMEOUT_TICKS = 50;
+  /**
+   * Of the 3 s that a client may wait in a failover, the election and the transaction need the
+   * rest. A refusal costs a retry, so a shorter timeout would let retries sustain an overload.
+   */
+  static final int QUEUE_TIMEOUT_TICKS = 20;
 
   /** How long a permit outlasts the last reply to its transaction's client. */
   static final int IDLE_LEASE_TICKS = 5;
@@ -33,7 +36,7 @@ public final class AdmissionGate {
    * How long it outlasts the start of a statement, which may wait in a long lock queue. If no
    * transaction ends during a tick, no queue is moving, and the idle lease applies.
    */
-  static final int STATEMENT_LEASE_TICKS = 40;
+  static final int STATEMENT_LEASE_TICKS = 15;
 
   /** One transaction's share of the limit. */
   final class Permit {

@@ -10,6 +10,7 @@ import java.util.Locale;
  */
 record FailoverResult(
     double longestDelayMillis,
+    double longestAttemptMillis,
     double recoveryMillis,
     WriteAttempts.Counts openAtFault,
     WriteAttempts.Counts openInOutage) {
@@ -17,8 +18,9 @@ record FailoverResult(
   String formatSummary() {
     return String.format(
         Locale.ROOT,
-        "longest_delay_ms=%.0f p99_recovery_ms=%.0f %s",
+        "longest_delay_ms=%.0f longest_attempt_ms=%.0f p99_recovery_ms=%.0f %s",
         longestDelayMillis,
+        longestAttemptMillis,
         recoveryMillis,
         formatOpenTransactions());
   }

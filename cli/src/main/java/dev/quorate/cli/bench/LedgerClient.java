@@ -102,9 +102,13 @@ final class LedgerClient implements AutoCloseable {
           current.commit();
           measurements.recordWriteAttempt(startNanos, false);
         }
+        measurements.recordAttemptDuration(System.nanoTime() - startNanos);
         attempt.recorder().accept(history);
         return true;
       } catch (SQLException e) {
+        if (current != null) {
+          measurements.recordAttemptDuration(System.nanoTime() - startNanos);
+        }
         measurements.recordError(e, current != null);
         if (isWrite && getState(e).equals(SERIALIZATION_FAILURE)) {
           measurements.recordWriteAttempt(startNanos, true);

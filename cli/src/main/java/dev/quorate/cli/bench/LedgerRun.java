@@ -88,6 +88,7 @@ final class LedgerRun {
     long faultNanos = outage.startNanos() - originNanos;
     return new FailoverResult(
         result.getLongestDelayMillis(),
+        measurements.takeLongestAttemptNanos() / 1e6,
         result.timeline().measureRecoveryMillis(faultNanos),
         writeAttempts.countOpen(outage.startNanos(), outage.startNanos()),
         writeAttempts.countOpen(outage.startNanos(), outage.endNanos()));
@@ -126,8 +127,12 @@ final class LedgerRun {
           _ -> mix.drawBatch(() -> batchListener.run()));
     }
     try {
+      // On the clients' kind of thread, or the first reconnection would deoptimize the login code.
       ParallelTasks.runAll(
-          workers, CONNECT_PARALLELISM, worker -> worker.client().connectInitially());
+          workers,
+          CONNECT_PARALLELISM,
+          createThreadBuilder().factory(),
+          worker -> worker.client().connectInitially());
       if (startFile != null) {
         progress.printf("Connected %d clients. Waiting for %s.%n", workers.size(), startFile);
       }
@@ -151,11 +156,14 @@ final class LedgerRun {
     }
   }
 
+  private Thread.Builder createThreadBuilder() {
+    return workers.size() > MAX_PLATFORM_THREADS && !workload.usesPlatformThreads
+        ? Thread.ofVirtual()
+        : Thread.ofPlatform().daemon();
+  }
+
   private CompletableFuture<Void> startWorkers() {
-    Thread.Builder threads =
-        workers.size() > MAX_PLATFORM_THREADS && !workload.usesPlatformThreads
-            ? Thread.ofVirtual()
-            : Thread.ofPlatform().daemon();
+    Thread.Builder threads = createThreadBuilder();
     CompletableFuture<Void> started = new CompletableFuture<>();
     CompletableFuture<?>[] futures =
         workers.stream()
@@ -226,6 +234,7 @@ final class LedgerRun {
     for (long tickNanos = 0; !finished; ) {
       if (tickNanos == warmupNanos) {
         startTimes = CpuTimes.read();
+        measurements.takeLongestAttemptNanos();
         onWarmedUp.run();
       }
       tickNanos += INTERVAL_NANOS;

@@ -62,6 +62,7 @@ final class Measurements {
   private final AtomicLong lastWriteNanos = new AtomicLong();
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator longestAttemptNanos = new LongAccumulator(Math::max, 0);
   private final Map<String, ErrorGroup> errors = new ConcurrentSkipListMap<>();
   private @Nullable WriteAttempts writeAttempts;
 
@@ -98,6 +99,16 @@ final class Measurements {
     if (writeAttempts != null) {
       writeAttempts.add(startNanos, System.nanoTime(), isSerializationFailure);
     }
+  }
+
+  /** Records the time from the first statement of an attempt to its commit or its error. */
+  void recordAttemptDuration(long durationNanos) {
+    longestAttemptNanos.accumulate(durationNanos);
+  }
+
+  /** Returns the longest attempt since the previous call. */
+  long takeLongestAttemptNanos() {
+    return longestAttemptNanos.getThenReset();
   }
 
   void recordWait(long waitNanos) {

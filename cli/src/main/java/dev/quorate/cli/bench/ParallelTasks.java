@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 
 /** Runs a database task for each item of a list, on a bounded number of threads. */
 final class ParallelTasks {
@@ -19,7 +20,12 @@ final class ParallelTasks {
   /** Throws the failure of the earliest item that fails, after cancelling the later ones. */
   static <T> void runAll(List<T> items, int threadCount, Task<T> task)
       throws SQLException, InterruptedException {
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+    runAll(items, threadCount, Executors.defaultThreadFactory(), task);
+  }
+
+  static <T> void runAll(List<T> items, int threadCount, ThreadFactory threads, Task<T> task)
+      throws SQLException, InterruptedException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount, threads)) {
       List<Future<?>> futures = new ArrayList<>();
       for (T item : items) {
         futures.add(

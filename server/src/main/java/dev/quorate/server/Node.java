@@ -5,6 +5,7 @@ import dev.quorate.server.http.StatusServer;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.ElectionWarmUp;
+import dev.quorate.server.warmup.WriteWarmUp;
 import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -100,8 +101,18 @@ public final class Node implements AutoCloseable {
 
   private void warmUp() {
     try {
+      long startNanos = System.nanoTime();
       ElectionWarmUp.run();
-      WriteWarmUp.runIn(directory.createTemporaryPath("warm-up"));
+      int committedCount =
+          WriteWarmUp.runIn(
+              directory.createTemporaryPath("warm-up"),
+              config,
+              WriteWarmUp.getDefaultTransactionCount(),
+              () -> closed || runtime == null);
+      LOGGER.info(
+          "the warm-up committed {} scratch transactions in {} ms",
+          committedCount,
+          (System.nanoTime() - startNanos) / 1_000_000);
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("the warm-up failed, so a takeover by this node is slower: {}", e.toString());
     }

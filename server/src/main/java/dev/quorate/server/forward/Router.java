@@ -1,7 +1,7 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.server.NodeContext;
+import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -29,7 +29,7 @@ public final class Router implements Routes {
   /** Bounds the wait where a coordinator is known but its forwarding channel cannot be opened. */
   private static final long ROUTE_TIMEOUT_SECONDS = 10;
 
-  private final NodeContext node;
+  private final RoutingContext node;
   private final ExecutionServices services;
   private final EventLoop eventLoop;
   private final Set<ForwardingServer> servers = new LinkedHashSet<>();
@@ -47,7 +47,7 @@ public final class Router implements Routes {
   private boolean isAvailable;
   private long unavailableSinceNanos;
 
-  public Router(NodeContext node, ExecutionServices services, EventLoop eventLoop) {
+  public Router(RoutingContext node, ExecutionServices services, EventLoop eventLoop) {
     this.node = node;
     this.services = services;
     this.eventLoop = eventLoop;
@@ -110,7 +110,7 @@ public final class Router implements Routes {
     return isAvailable ? 0 : readNanos() - unavailableSinceNanos;
   }
 
-  /** See {@link NodeContext#isDiskStalled}. */
+  /** See {@link RoutingContext#isDiskStalled}. */
   public boolean isDiskStalled() {
     return node.isDiskStalled();
   }

@@ -4,6 +4,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class StatementNormalizer {
     boolean isTopLevel = parts.isEmpty();
     Lexer lexer = new Lexer(sql.substring(0, Math.min(sql.length(), MAX_SCANNED_LENGTH)));
     int previousEnd = -1;
+    boolean isTruncated = sql.length() > MAX_SCANNED_LENGTH;
     try {
       for (Token token = lexer.readToken(); token.kind() != Kind.END; token = lexer.readToken()) {
         boolean isString = token.kind() == Kind.STRING;
@@ -103,7 +105,20 @@ public final class StatementNormalizer {
       }
     } catch (SqlException _) {
       // The text was truncated inside a token, which may be a constant and so is left out.
+      isTruncated = true;
+    }
+    if (isTruncated) {
+      removeIncompleteList(parts);
       parts.add(createMarker("..."));
+    }
+  }
+
+  /** Makes the result independent of the position in a list of values at which the text ended. */
+  private static void removeIncompleteList(List<Part> parts) {
+    while (!parts.isEmpty()
+        && (parts.getLast().isValue()
+            || Set.of(",", "(", "-").contains(parts.getLast().source()))) {
+      parts.removeLast();
     }
   }
 

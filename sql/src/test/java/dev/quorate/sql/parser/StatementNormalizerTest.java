@@ -2,6 +2,7 @@ package dev.quorate.sql.parser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,19 @@ class StatementNormalizerTest {
                     "SELECT \"A\" FROM t WHERE b IN (1) AND c = 'x'")
                 .map(StatementNormalizer::computeQueryId))
         .doesNotContain(queryId);
+  }
+
+  @Test
+  void longListsOfValuesHaveOneText() {
+    for (String value : List.of("1", "-22", "'text'")) {
+      assertThat(
+              StatementNormalizer.normalize("SELECT a IN (" + (value + ", ").repeat(9_000) + "0)"))
+          .isEqualTo("SELECT a IN ...");
+      assertThat(
+              StatementNormalizer.normalize(
+                  "VALUES " + ("(" + value + ", 1), ").repeat(9_000) + "(0, 0)"))
+          .isEqualTo("VALUES ($1, $2) ...");
+    }
   }
 
   @Test

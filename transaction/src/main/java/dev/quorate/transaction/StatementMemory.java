@@ -93,27 +93,31 @@ public final class StatementMemory implements AutoCloseable {
     memory.uncheckedBytes += sizeBytes;
     if (memory.uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
       memory.uncheckedBytes = 0;
-      checkHeap();
+      checkHeap(true);
     }
   }
 
   /**
-   * Unless this thread's statement is too small to be the cause, waits while the heap's pressure is
-   * high, and throws 53200 if it is critical.
+   * Makes a long statement wait while the heap's pressure is high, and throws 53200 if it is
+   * critical and the statement is large enough to be the cause.
+   *
+   * @param mayHoldLocks whether others may be waiting for it, so that it waits only if it is large
    */
-  public static void checkHeap() {
+  public static void checkHeap(boolean mayHoldLocks) {
     long startBytes = CURRENT.get().startAllocatedBytes;
     boolean mayWait = startBytes != NOT_LONG;
-    if (mayWait
-        && HeapMonitor.getAllocatedBytes() - startBytes
-            < ALLOCATED_BYTES_PER_RETAINED_BYTE * BUDGET.getSmallBytes()) {
+    boolean isSmall =
+        mayWait
+            && HeapMonitor.getAllocatedBytes() - startBytes
+                < ALLOCATED_BYTES_PER_RETAINED_BYTE * BUDGET.getSmallBytes();
+    if (isSmall && mayHoldLocks) {
       return;
     }
     HeapMonitor.Pressure pressure;
     while ((pressure = HeapMonitor.getPressure()) == HeapMonitor.Pressure.HIGH && mayWait) {
       LockSupport.parkNanos(HEAP_POLL_NANOS);
     }
-    if (pressure == HeapMonitor.Pressure.CRITICAL) {
+    if (pressure == HeapMonitor.Pressure.CRITICAL && !isSmall) {
       throw new TransactionException(
           Reason.OUT_OF_MEMORY, "out of memory: the heap of this node is nearly full");
     }

@@ -274,7 +274,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void pauseIfOverloaded() {
-    StatementMemory.checkHeap();
+    StatementMemory.checkHeap(transaction.hasEffects());
     long now = System.nanoTime();
     long pauseNanos = workers.getThrottle().chargeTime(now - sliceStartNanos, now);
     if (pauseNanos > 0 && interruptReason == null) {

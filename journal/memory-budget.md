@@ -80,8 +80,17 @@ changed OIDs to a ring of 4,096 keys, and a node walks back to a catalog that it
 needed no new keys, but a migration of a hundred statements would have overflowed it. With 6,000 tables and two DDL transactions a second,
 a follower's read p99 was 42 ms, against 17 without DDL. `DROP` still looks at every table's defaults and checks, in memory.
 
+## Cost
+
+Two single nodes, without and with the budget, ran the ledger side by side at 2,500 transactions a second and `--memory 8g`.
+In four intervals of 20 s, the SQL threads used 2,053, 1,789, 1,832 and 2,049 clock ticks without it, and 2,024, 1,932,
+1,791 and 2,042 with it: 0.9% more. The whole process used 3.8% more, and more in each interval. The fixed mmap
+threshold is the first suspect. Peak throughput was not measured.
+
 ## Left
 
+- 600 concurrent `SELECT DISTINCT` on the coordinator caused an election in each of three runs, and in one run of the previous
+  build. In the run with a safepoint log no pause exceeded 205 ms, so the likely cause is CPU and not memory.
 - A follower's buffers of undecided transactions, and requests that are queued on the coordinator for forwarded
   pipelines, are not in the budget. Neither is the direct memory of forwarding channels.
 - The parser has no point at which it waits for the collector.

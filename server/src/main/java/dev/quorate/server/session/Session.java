@@ -295,12 +295,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       if (step == null) {
         isBusy = false;
         clearCancel();
+        reserveSettings();
         output.flushIfRequested();
         timer.startIdle();
         if (terminationReason != null) {
           terminate(terminationReason);
         }
-        reserveSettings();
         return;
       }
       if (!step.isDone()) {

@@ -169,6 +169,15 @@ class LocalExecutionTest {
   }
 
   @Test
+  void readAfterALockSeesTheRealResultOfAnEarlierWrite() throws SQLException {
+    execute(session, "BEGIN; " + INCREMENT);
+    execute(other, INCREMENT);
+    execute(session, "SELECT FROM account WHERE id = 2 FOR UPDATE");
+    assertThat(queryValue(session, READ)).isEqualTo("2");
+    execute(session, "COMMIT");
+  }
+
+  @Test
   void updateFindsARowThatItsSnapshotLacks() throws SQLException {
     execute(session, "BEGIN; " + READ);
     execute(other, "INSERT INTO account VALUES (3, 0)");

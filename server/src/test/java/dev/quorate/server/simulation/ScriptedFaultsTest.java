@@ -35,6 +35,10 @@ class ScriptedFaultsTest {
     cluster.close();
   }
 
+  private String queryInOtherSession(String sql) {
+    return new ClientConnection(cluster, cluster.getNode(2)).query(sql);
+  }
+
   /** Nodes 1 and 2 take turns. The session's node does not know of the successor yet. */
   private void crashCoordinator(boolean keepsTail) {
     cluster.depose();
@@ -119,7 +123,7 @@ class ScriptedFaultsTest {
     }
     assertThat(session.query("SELECT pg_sleep(0)")).isEqualTo("E(57014)");
     cluster.getCoordinator().resume();
-    new ClientConnection(cluster, cluster.getNode(1)).query(INCREMENT);
+    queryInOtherSession(INCREMENT);
     assertThat(session.query("ROLLBACK TO a; " + READ)).startsWith("D(3)");
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
   }
@@ -132,6 +136,30 @@ class ScriptedFaultsTest {
     cluster.announceTerm();
     assertThat(session.query(insert.formatted(2) + "; COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(session.query("SELECT tag FROM entry ORDER BY id")).startsWith("D(1) D(2)");
+  }
+
+  @Test
+  void sequenceValueWaitsUntilItsBlockIsDurable() {
+    CompletableFuture<Response> draw = session.sendQuery("BEGIN; SELECT nextval('stamp')");
+    runUntilRequestWaits(true);
+    assertThat(draw).isNotDone();
+    crashCoordinator(false);
+    cluster.announceTerm();
+    assertThat(session.awaitLastReply(draw)).startsWith("D(1)");
+    assertThat(queryInOtherSession("SELECT nextval('stamp')")).startsWith("D(2)");
+  }
+
+  @Test
+  void currvalIsUndefinedIfTheReplyThatReplacedItIsLost() {
+    session.query("BEGIN; " + INCREMENT + "; INSERT INTO entry (tag) VALUES (1)");
+    queryInOtherSession(INCREMENT);
+    CompletableFuture<Response> commit = session.sendQuery("COMMIT");
+    runUntilRequestWaits(true);
+    crashCoordinator(true);
+    cluster.announceTerm();
+    assertThat(session.awaitLastReply(commit)).isEqualTo("C(COMMIT)");
+    assertThat(session.query("SELECT id FROM entry")).startsWith("D(2)");
+    assertThat(session.query("SELECT currval('entry_id_seq')")).isEqualTo("E(55000)");
   }
 
   @Test

@@ -122,6 +122,17 @@ class LocalExecutionTest {
   }
 
   @Test
+  void commitWaitsForAnIndexThatIsBeingBuilt() throws Exception {
+    execute(session, "BEGIN; INSERT INTO account VALUES (3, 0, 'new')");
+    execute(other, "BEGIN; CREATE UNIQUE INDEX ON account (note)");
+    Future<?> commit = startInBackground(() -> execute(session, "COMMIT"));
+    waitUntilLockIsAwaited();
+    execute(other, "COMMIT");
+    commit.get();
+    assertSqlState("23505", () -> execute(other, "INSERT INTO account VALUES (4, 0, 'new')"));
+  }
+
+  @Test
   void lockingReadHoldsItsLockAndLaterWritesAreDeferred() throws SQLException {
     execute(session, "BEGIN; " + READ + " FOR UPDATE; UPDATE account SET balance = 5 WHERE id = 2");
 

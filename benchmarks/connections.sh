@@ -6,8 +6,8 @@
 #
 # Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 30) before the
 # measurement, and rises to its full rate over RAMP_SECONDS (20). With "kill", the coordinator gets SIGKILL in the first
-# batch of the measurement, and all its clients reconnect at once. BENCH_OPTIONS go to the clients, QUORATE_JAVA_OPTIONS
-# to all. MEMORY is that of each node, and SHIPMENTS (1000000) the size of the ledger.
+# batch of the measurement, and all its clients reconnect at once. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
+# clients, and QUORATE_JAVA_OPTIONS to the nodes. MEMORY is that of each node, and SHIPMENTS (1000000) the ledger's size.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
 # shellcheck source=scripts/find-jdk.sh
@@ -15,6 +15,7 @@ source "$root/scripts/find-jdk.sh"
 connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
 first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-30}
 read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-20} ${BENCH_OPTIONS:-}"
+client_java_options=${CLIENT_JAVA_OPTIONS:-}
 nodes=(1 2 3 4 5)
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((5 * connection_count + 16999) / 17000))
@@ -59,7 +60,8 @@ clients_per_process=$((5 * ((connection_count + process_count - 1) / process_cou
 for ((process = 1; process <= process_count; process++)); do
     process_options=(--batch-rate 0)
     ((process > 1)) || process_options=("${first_process_options[@]}")
-    "$root/bin/quorate" bench run --hosts "$hosts" --shared --skip-invariants --reconnect-idle \
+    QUORATE_JAVA_OPTIONS=$client_java_options "$root/bin/quorate" bench run \
+        --hosts "$hosts" --shared --skip-invariants --reconnect-idle \
         --clients "$clients_per_process" --rate $((rate / process_count)) "${process_options[@]}" \
         --start-file "$directory/start" --warmup "$warmup_seconds" --seconds "$seconds" "${bench_options[@]}" \
         >"$directory/client$process.log" 2>"$directory/progress$process.log" &

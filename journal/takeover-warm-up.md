@@ -80,3 +80,8 @@ So "gains nothing" was wrong at this load: the first backlog is about half as lo
 and a warm-up with its own statements may leave the compiler a profile that slows the real ones. It stays out until that
 is measured. A cold successor carries a third of the load after 0.3 s, and all of it after about 1.2 s. The backlog then
 drains only as fast as the host has cores to spare, and this load already keeps 70% of them busy.
+
+## After local execution
+
+A long warm-up through forwarding and replay is now the default on large nodes. [reconnect-storm.md](reconnect-storm.md) has
+its figures, and explains why the JVM discarded the compiled code of the earlier ones.

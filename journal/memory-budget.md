@@ -85,7 +85,16 @@ a follower's read p99 was 42 ms, against 17 without DDL. `DROP` still looks at e
 Two single nodes, without and with the budget, ran the ledger side by side at 2,500 transactions a second and `--memory 8g`.
 In four intervals of 20 s, the SQL threads used 2,053, 1,789, 1,832 and 2,049 clock ticks without it, and 2,024, 1,932,
 1,791 and 2,042 with it: 0.9% more. The whole process used 3.8% more, and more in each interval. The fixed mmap
-threshold is the first suspect. Peak throughput was not measured.
+threshold was the suspect, so a second run of 60 s added a node with a threshold of 32 MiB:
+
+| Clock ticks | SQL threads | RocksDB's threads | All threads |
+|---|---|---|---|
+| Without the budget | 7,457 | 32 | 10,029 |
+| With it | 7,463 | 185 | 10,178 |
+| With it, and the high threshold | 7,281 | 198 | 10,016 |
+
+There the difference was RocksDB's background work, which depends on when a memtable of random size fills. The threshold may cost
+2%, which one run cannot tell from noise. Peak throughput was not measured.
 
 ## Left
 

@@ -9,7 +9,7 @@ import dev.quorate.cli.admin.SwitchoverCommand;
 import dev.quorate.cli.admin.VerifyCommand;
 import dev.quorate.cli.bench.BenchCommand;
 import dev.quorate.cli.bench.DemoCommand;
-import dev.quorate.server.Version;
+import dev.quorate.server.BuildVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
@@ -62,7 +62,7 @@ public final class QuorateCommand implements IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    return new String[] {"quorate " + Version.CURRENT};
+    return new String[] {"quorate " + BuildVersion.CURRENT};
   }
 
   /** Lists the subcommands, if there are any, but not the options, which would hide the message. */

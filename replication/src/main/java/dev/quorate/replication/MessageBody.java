@@ -58,7 +58,7 @@ public sealed interface MessageBody {
       long round, long matchedLsn, long durableLsn, long appliedLsn, boolean proven)
       implements MessageBody {}
 
-  /** Ends the sender's term as coordinator; {@code successorId}, if any, stands at once. */
+  /** Ends the sender's term as coordinator; {@code successorId}, if any, starts an election. */
   record Resignation(int successorId) implements MessageBody {}
 
   /** Asks for a read LSN. {@code processId} differs after each restart of the sender. */
@@ -86,7 +86,7 @@ public sealed interface MessageBody {
 
   /** How well a node could take over, in ascending order. The ordinal is in the peer format. */
   enum Readiness {
-    /** It does not stand. */
+    /** It does not become a candidate. */
     INELIGIBLE,
     /** It has just had to resign, so the fault may be its own. */
     SUSPECT,

@@ -8,11 +8,15 @@ import java.nio.ByteBuffer;
  * @param clusterId {@link Configuration#NO_CLUSTER} until a configuration is known to be committed
  * @param votedFor the node that received this node's vote in {@code term}, or {@link
  *     Member#NO_NODE}
- * @param founder whether this disk voted in a bootstrap and has held no event since, so that its
- *     empty log is no sign of loss
+ * @param bootstrapVoter whether this disk voted in a bootstrap and has held no event since, so that
+ *     its empty log is no sign of loss
  */
 public record Metadata(
-    long clusterId, long term, int votedFor, IncarnationVector incarnations, boolean founder) {
+    long clusterId,
+    long term,
+    int votedFor,
+    IncarnationVector incarnations,
+    boolean bootstrapVoter) {
   /** The metadata of an empty data directory. */
   public static final Metadata EMPTY =
       new Metadata(Configuration.NO_CLUSTER, 0, Member.NO_NODE, IncarnationVector.EMPTY, false);

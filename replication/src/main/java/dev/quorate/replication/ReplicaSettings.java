@@ -3,8 +3,8 @@ package dev.quorate.replication;
 /**
  * The timeouts and size limits of the protocol. Safety depends on none of them.
  *
- * @param electionTimeoutMillis the silence after which a follower stands and a coordinator resigns;
- *     heartbeats are ten times as frequent
+ * @param electionTimeoutMillis the silence after which a follower campaigns and a coordinator
+ *     resigns; heartbeats are ten times as frequent
  * @param stallTimeoutMillis how long a live coordinator may make no progress before it resigns
  * @param maxBatchBytes the limit of one message, log read or delivery; one event may exceed it
  * @param maxInFlightBytes per follower, the events sent but not yet durable there; also the events

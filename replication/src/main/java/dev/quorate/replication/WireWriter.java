@@ -94,7 +94,7 @@ final class WireWriter {
         .putLong(metadata.term())
         .putInt(metadata.votedFor())
         .putIncarnations(metadata.incarnations())
-        .putBoolean(metadata.founder());
+        .putBoolean(metadata.bootstrapVoter());
   }
 
   WireWriter putTransaction(TransactionEntry entry) {

@@ -61,7 +61,7 @@ public final class Node implements AutoCloseable {
     LOGGER.info(
         "starting node {} of Quorate {} in {}",
         config.nodeId(),
-        Version.CURRENT,
+        BuildVersion.CURRENT,
         config.dataDirectory().toAbsolutePath());
     Node node = new Node(config);
     try {

@@ -60,7 +60,7 @@ public record NodeStatus(
         0,
         List.of(),
         null,
-        Version.CURRENT,
+        BuildVersion.CURRENT,
         null,
         null);
   }

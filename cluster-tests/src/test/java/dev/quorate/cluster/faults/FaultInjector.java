@@ -229,7 +229,7 @@ final class FaultInjector {
   private int waitForSuccessor(Predicate<NodeStatus> condition) {
     List<Integer> successorIds = new ArrayList<>();
     Timing.waitUntil(
-        "a follower stands for election or takes over",
+        "a follower starts an election or takes over",
         () -> {
           followerIds.stream()
               .flatMap(nodeId -> cluster.getStatus(nodeId).stream())

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and all but the best defer, so that one election is the norm. An election that times out stays
  * open beside the next pre-vote, so slow disks delay it but do not defeat it.
  */
-final class Candidate implements Role {
+final class Candidate implements ReplicaRole {
   private record Rank(Readiness readiness, LogPosition logEnd, int nodeId) {
     static final Comparator<Rank> ORDER =
         Comparator.comparing(Rank::readiness)
@@ -33,7 +33,7 @@ final class Candidate implements Role {
   /** An election in the current term; {@code voteVersion} is the metadata with the own vote. */
   private record Election(Electorate electorate, Map<Integer, Vote> votes, long voteVersion) {}
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final String reason;
 
   /** The node whose failure caused the candidacy, whose reply is not worth waiting for. */
@@ -46,7 +46,7 @@ final class Candidate implements Role {
   private long deferenceMillis;
   private long nextRequestMillis;
 
-  Candidate(NodeContext node, String reason, int suspectId) {
+  Candidate(ReplicaContext node, String reason, int suspectId) {
     this.node = node;
     this.reason = reason;
     this.suspectId = suspectId;
@@ -169,7 +169,7 @@ final class Candidate implements Role {
         && node.nowMillis - preVoteStartMillis < node.settings.getHeartbeatIntervalMillis() / 2;
   }
 
-  /** Waits briefly for the remaining replies, and longer for a better node to stand. */
+  /** Waits briefly for the remaining replies, and longer for a better node to campaign. */
   private boolean shouldDefer() {
     if (isAwaitingReplies()) {
       return true;
@@ -178,13 +178,13 @@ final class Candidate implements Role {
     return node.nowMillis - preVoteStartMillis < deferenceMillis
         && responses.values().stream()
             .map(Response::rank)
-            .filter(rank -> !node.failover.isSuspect(rank.nodeId()))
+            .filter(rank -> !node.failover.isSuspected(rank.nodeId()))
             .anyMatch(rank -> Rank.ORDER.compare(rank, ownRank) > 0 && canWin(rank.logEnd()));
   }
 
   /** Returns true if {@code candidateId} has just failed, and the others have yet to try. */
   boolean prefersOthersTo(int candidateId) {
-    return node.failover.isSuspect(candidateId)
+    return node.failover.isSuspected(candidateId)
         && node.nowMillis - preVoteStartMillis < node.settings.electionTimeoutMillis() / 2;
   }
 
@@ -204,7 +204,7 @@ final class Candidate implements Role {
     node.state.advanceTerm(node.state.getTerm() + 1);
     node.state.setVote(node.nodeId);
     if (node.log.getLastLsn() == 0) {
-      node.state.setFounder(true);
+      node.state.setBootstrapVoter(true);
     }
     election = new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion());
     responses.clear();

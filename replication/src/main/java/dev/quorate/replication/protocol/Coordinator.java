@@ -23,13 +23,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Appends, ships and commits the events of one term. It is always a voter. */
-final class Coordinator implements Role {
+final class Coordinator implements ReplicaRole {
   private record Handover(int successorId, long deadlineMillis) {}
 
   final FollowerGroup followers;
   final ReplicaMargin margin;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final long term;
   private final Takeover takeover;
   private final ReadConfirmer readConfirmer;
@@ -48,7 +48,7 @@ final class Coordinator implements Role {
   private @Nullable Handover handover;
 
   /** Takes over: compares the voters' tables and logs, and appends the opening event. */
-  Coordinator(NodeContext node, Map<Integer, Vote> votes, boolean unanimous) {
+  Coordinator(ReplicaContext node, Map<Integer, Vote> votes, boolean unanimous) {
     this.node = node;
     term = node.state.getTerm();
     applyWindow = new ByteWindow(node.settings.maxInFlightBytes());

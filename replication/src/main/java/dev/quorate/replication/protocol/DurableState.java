@@ -84,17 +84,19 @@ final class DurableState {
     }
   }
 
-  boolean isFounder() {
-    return metadata.founder();
+  boolean isBootstrapVoter() {
+    return metadata.bootstrapVoter();
   }
 
   /** Set by a vote for an empty log, which only a bootstrap has, and cleared by the first sync. */
-  void setFounder(boolean founder) {
-    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), getIncarnations(), founder));
+  void setBootstrapVoter(boolean bootstrapVoter) {
+    update(
+        new Metadata(getClusterId(), getTerm(), getVotedFor(), getIncarnations(), bootstrapVoter));
   }
 
   void setClusterId(long clusterId) {
-    update(new Metadata(clusterId, getTerm(), getVotedFor(), getIncarnations(), isFounder()));
+    update(
+        new Metadata(clusterId, getTerm(), getVotedFor(), getIncarnations(), isBootstrapVoter()));
   }
 
   /** Returns true if {@code term} is new, which clears the vote. */
@@ -102,16 +104,20 @@ final class DurableState {
     if (term <= getTerm()) {
       return false;
     }
-    update(new Metadata(getClusterId(), term, Member.NO_NODE, getIncarnations(), isFounder()));
+    update(
+        new Metadata(getClusterId(), term, Member.NO_NODE, getIncarnations(), isBootstrapVoter()));
     return true;
   }
 
   void setVote(int candidateId) {
-    update(new Metadata(getClusterId(), getTerm(), candidateId, getIncarnations(), isFounder()));
+    update(
+        new Metadata(
+            getClusterId(), getTerm(), candidateId, getIncarnations(), isBootstrapVoter()));
   }
 
   void setIncarnations(IncarnationVector incarnations) {
-    update(new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations, isFounder()));
+    update(
+        new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations, isBootstrapVoter()));
   }
 
   /** Must precede the acknowledgment of a higher end, and the cut to a lower one. */
@@ -119,8 +125,8 @@ final class DurableState {
     if (!position.equals(durableEnd)) {
       durableEnd = position;
       writeMark();
-      if (isFounder() && position.lsn() > 0) {
-        setFounder(false);
+      if (isBootstrapVoter() && position.lsn() > 0) {
+        setBootstrapVoter(false);
       }
     }
   }

@@ -12,10 +12,10 @@ import java.util.function.Predicate;
 final class Electorate {
   private record Support(Ballot ballot, IncarnationVector incarnations) {}
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final Map<Integer, Support> supporters = new TreeMap<>();
 
-  Electorate(NodeContext node) {
+  Electorate(ReplicaContext node) {
     this.node = node;
   }
 

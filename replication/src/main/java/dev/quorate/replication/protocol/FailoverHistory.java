@@ -11,7 +11,7 @@ import java.util.Set;
  * not know of its own failure. See journal/outage-bound.md.
  */
 final class FailoverHistory {
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
   private final Set<Integer> failedCoordinatorIds = new HashSet<>();
 
@@ -20,7 +20,7 @@ final class FailoverHistory {
 
   private long lastWriteMillis;
 
-  FailoverHistory(NodeContext node) {
+  FailoverHistory(ReplicaContext node) {
     this.node = node;
   }
 
@@ -42,7 +42,7 @@ final class FailoverHistory {
     }
   }
 
-  boolean isSuspect(int nodeId) {
+  boolean isSuspected(int nodeId) {
     Long failureMillis = failureMillisByNode.get(nodeId);
     return failureMillis != null && isRecent(failureMillis);
   }

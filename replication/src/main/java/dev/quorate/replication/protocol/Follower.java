@@ -14,11 +14,11 @@ import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.PeerMessage;
 
 /** Copies a coordinator's log, or waits for one to be elected. Learners have this role too. */
-final class Follower implements Role {
+final class Follower implements ReplicaRole {
   /** The apply lag at which a follower is not ready, as a multiple of a majority's limit. */
   private static final int CATCH_UP_LAG_FACTOR = 5;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final int coordinatorId;
 
   /** The coordinator, or the candidate that received this node's vote, or none. */
@@ -38,11 +38,11 @@ final class Follower implements Role {
   private long reportedAppliedLsn;
 
   /** Creates a follower that supports no one. */
-  Follower(NodeContext node) {
+  Follower(ReplicaContext node) {
     this(node, Member.NO_NODE, Member.NO_NODE, "no coordinator is known");
   }
 
-  private Follower(NodeContext node, int coordinatorId, int supportedId, String timeoutReason) {
+  private Follower(ReplicaContext node, int coordinatorId, int supportedId, String timeoutReason) {
     this.node = node;
     this.coordinatorId = coordinatorId;
     this.supportedId = supportedId;
@@ -50,12 +50,12 @@ final class Follower implements Role {
     deadlineMillis = node.drawElectionDeadline();
   }
 
-  static Follower ofCoordinator(NodeContext node, int coordinatorId) {
+  static Follower ofCoordinator(ReplicaContext node, int coordinatorId) {
     String reason = "coordinator " + coordinatorId + " was silent or stalled for too long";
     return new Follower(node, coordinatorId, coordinatorId, reason);
   }
 
-  static Follower ofCandidate(NodeContext node, int candidateId) {
+  static Follower ofCandidate(ReplicaContext node, int candidateId) {
     return new Follower(
         node, Member.NO_NODE, candidateId, "candidate " + candidateId + " did not win");
   }
@@ -91,14 +91,14 @@ final class Follower implements Role {
       deadlineMillis = node.drawElectionDeadline();
     }
     if (node.nowMillis >= deadlineMillis) {
-      stand(timeoutReason, supportedId);
+      startElection(timeoutReason, supportedId);
     }
   }
 
   @Override
   public void onConnectionClosed(int peerId) {
     if (peerId == supportedId) {
-      stand("the connection to node " + peerId + " closed", peerId);
+      startElection("the connection to node " + peerId + " closed", peerId);
     }
   }
 
@@ -110,7 +110,7 @@ final class Follower implements Role {
   }
 
   /** Becomes a candidate if eligible, and in any case stops supporting {@code suspectId}. */
-  void stand(String reason, int suspectId) {
+  void startElection(String reason, int suspectId) {
     if (node.getReadiness() != Readiness.INELIGIBLE) {
       node.transitionTo(new Candidate(node, reason, suspectId));
     } else if (isEngaged()) {
@@ -190,11 +190,11 @@ final class Follower implements Role {
     handedOver = resignation.successorId() != Member.NO_NODE;
     String reason = "coordinator " + coordinatorId + " resigned";
     if (resignation.successorId() == Member.NO_NODE) {
-      stand(reason, coordinatorId);
+      startElection(reason, coordinatorId);
     } else if (resignation.successorId() != node.nodeId) {
       node.transitionTo(ofCandidate(node, resignation.successorId()));
     } else {
-      stand(reason + " in favor of this node", coordinatorId);
+      startElection(reason + " in favor of this node", coordinatorId);
       if (node.getRole() instanceof Candidate candidate) {
         candidate.startElection();
       }

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's streams to the other members, and the quorum arithmetic over them. */
 final class FollowerGroup {
-  private final NodeContext node;
+  private final ReplicaContext node;
   private List<FollowerStream> streams = new ArrayList<>();
   private List<FollowerStream> voterStreams = new ArrayList<>();
   private long[] values = new long[0];
 
-  FollowerGroup(NodeContext node, boolean unanimous) {
+  FollowerGroup(ReplicaContext node, boolean unanimous) {
     this.node = node;
     rebuild(unanimous);
   }

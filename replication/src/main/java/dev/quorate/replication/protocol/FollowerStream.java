@@ -21,7 +21,7 @@ final class FollowerStream {
   /** Whether this incarnation took part in a unanimous election of the coordinator. */
   final boolean unanimous;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final LogCursor cursor;
 
   /** What was held when this stream began. It applies until the follower's log is located. */
@@ -39,7 +39,7 @@ final class FollowerStream {
   private long lastProgressMillis;
   private long nextSnapshotMillis;
 
-  FollowerStream(NodeContext node, int followerId, boolean unanimous) {
+  FollowerStream(ReplicaContext node, int followerId, boolean unanimous) {
     this.node = node;
     this.followerId = followerId;
     this.unanimous = unanimous;
@@ -184,7 +184,7 @@ final class FollowerStream {
 
   /**
    * Sends what is due. A learner gets only committed events: with an uncommitted one it could
-   * outrank, and so refuse, a candidate that needs its vote, while being unable to stand itself.
+   * outrank, and so refuse, a candidate that needs its vote, while being unable to campaign.
    */
   void flush() {
     if (isStreaming()) {

@@ -17,13 +17,13 @@ final class HeartbeatMonitor {
 
   private static final long MICROS_PER_MILLI = 1_000;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
 
   private long term;
   private long round;
   private long deadlineMicros;
 
-  HeartbeatMonitor(NodeContext node) {
+  HeartbeatMonitor(ReplicaContext node) {
     this.node = node;
   }
 

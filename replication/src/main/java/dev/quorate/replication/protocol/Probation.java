@@ -8,7 +8,7 @@ package dev.quorate.replication.protocol;
 final class Probation {
   private static final int DURATION_IN_ELECTION_TIMEOUTS = 3;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final boolean isFirstSuccessor;
   private boolean hasStarted;
   private long endMillis;
@@ -19,7 +19,7 @@ final class Probation {
   private long timedSinceMillis;
   private long commitLatencyMillis;
 
-  Probation(NodeContext node) {
+  Probation(ReplicaContext node) {
     this.node = node;
     isFirstSuccessor = node.failover.isFirstSuccession();
   }

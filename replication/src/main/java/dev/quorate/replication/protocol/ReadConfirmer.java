@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 final class ReadConfirmer {
   private record PendingRead(int requesterId, long round, ReadReply reply) {}
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final FollowerGroup followers;
   private final long openingLsn;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
@@ -19,7 +19,7 @@ final class ReadConfirmer {
   private long startedRound;
   private long confirmedRound;
 
-  ReadConfirmer(NodeContext node, FollowerGroup followers, long openingLsn) {
+  ReadConfirmer(ReplicaContext node, FollowerGroup followers, long openingLsn) {
     this.node = node;
     this.followers = followers;
     this.openingLsn = openingLsn;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
 
-  private final NodeContext node;
+  private final ReplicaContext node;
 
   /** The incarnation of each proven node that has replied. */
   private final Map<Integer, Long> registrations = new TreeMap<>();
@@ -35,7 +35,7 @@ final class Recovery {
   private long targetTerm;
   private long targetLsn;
 
-  Recovery(NodeContext node) {
+  Recovery(ReplicaContext node) {
     this.node = node;
   }
 

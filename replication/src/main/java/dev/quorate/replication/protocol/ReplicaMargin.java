@@ -2,7 +2,7 @@ package dev.quorate.replication.protocol;
 
 /** Tracks which replicas are current: those that hold what was committed a moment ago. */
 final class ReplicaMargin {
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final FollowerGroup followers;
 
   /** The commit LSN of one to two sample intervals ago. */
@@ -13,7 +13,7 @@ final class ReplicaMargin {
   private int currentCount;
   private boolean catchUpUrgent;
 
-  ReplicaMargin(NodeContext node, FollowerGroup followers, long openingLsn) {
+  ReplicaMargin(ReplicaContext node, FollowerGroup followers, long openingLsn) {
     this.node = node;
     this.followers = followers;
     referenceLsn = openingLsn;

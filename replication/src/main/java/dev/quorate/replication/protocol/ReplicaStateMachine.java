@@ -28,7 +28,7 @@ import java.util.List;
 
 /** Fences each input by term and incarnation, and routes it to the role or a collaborator. */
 public final class ReplicaStateMachine implements Replica {
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final Voter voter;
 
   private boolean clockStarted;
@@ -38,7 +38,7 @@ public final class ReplicaStateMachine implements Replica {
 
   /** Starts a node. It may already issue effects. */
   public ReplicaStateMachine(Startup startup, RecoveredLog log, Effects effects) {
-    node = new NodeContext(startup, log, effects);
+    node = new ReplicaContext(startup, log, effects);
     voter = new Voter(node);
     node.adoptClusterId();
     if (!node.state.isProven()) {
@@ -72,7 +72,7 @@ public final class ReplicaStateMachine implements Replica {
 
   @Override
   public void flush() {
-    Role role;
+    ReplicaRole role;
     do {
       role = node.getRole();
       node.log.flush(node.nowMillis);
@@ -152,7 +152,7 @@ public final class ReplicaStateMachine implements Replica {
     if (node.getRole() instanceof Coordinator coordinator) {
       coordinator.followers.refresh();
     } else if (coordinatorRestarted && node.getRole() instanceof Follower follower) {
-      follower.stand("coordinator " + coordinatorId + " restarted", coordinatorId);
+      follower.startElection("coordinator " + coordinatorId + " restarted", coordinatorId);
     }
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class StatusReporter {
   private StatusReporter() {}
 
-  static ReplicaStatus getStatus(NodeContext node) {
+  static ReplicaStatus getStatus(ReplicaContext node) {
     int currentReplicaCount = 0;
     List<FollowerStatus> followers = List.of();
     if (node.getRole() instanceof Coordinator coordinator) {
@@ -38,7 +38,7 @@ final class StatusReporter {
         describeWait(node));
   }
 
-  private static ReplicaStatus.Role getRole(NodeContext node) {
+  private static ReplicaStatus.Role getRole(ReplicaContext node) {
     boolean proven = node.state.isProven();
     return switch (node.getRole()) {
       case Coordinator _ -> ReplicaStatus.Role.COORDINATOR;
@@ -47,7 +47,7 @@ final class StatusReporter {
     };
   }
 
-  private static @Nullable String describeWait(NodeContext node) {
+  private static @Nullable String describeWait(ReplicaContext node) {
     if (node.getRole() instanceof Coordinator coordinator) {
       return coordinator.isReady() ? null : "the opening event is not yet committed and applied";
     }

@@ -18,23 +18,23 @@ final class Voter {
   /** Bounds a control message. The winner's log decides, so a partial list loses only detail. */
   static final int MAX_REPORTED_TRANSACTIONS = 10_000;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
 
-  Voter(NodeContext node) {
+  Voter(ReplicaContext node) {
     this.node = node;
   }
 
   void onPreVoteRequest(int candidateId, PreVoteRequest request) {
     if (node.getRole() instanceof Follower follower && follower.getCoordinatorId() == candidateId) {
-      follower.stand("coordinator " + candidateId + " resigned or restarted", candidateId);
+      follower.startElection("coordinator " + candidateId + " resigned or restarted", candidateId);
     }
     if (node.getRole().isEngaged()) {
       node.send(candidateId, new PreVoteReply(false, node.getBallot(), Readiness.INELIGIBLE));
       return;
     }
     if (node.getRole() instanceof Follower follower) {
-      // The candidate may defer to this node, which therefore has to stand now.
-      follower.stand("node " + candidateId + " has no coordinator either", Member.NO_NODE);
+      // The candidate may defer to this node, which therefore has to campaign now.
+      follower.startElection("node " + candidateId + " has no coordinator either", Member.NO_NODE);
     }
     boolean granted = isAtLeastAsComplete(request.logEnd());
     if (node.getRole() instanceof Candidate candidate && candidate.prefersOthersTo(candidateId)) {
@@ -53,7 +53,7 @@ final class Voter {
     if (votedFor == Member.NO_NODE) {
       node.state.setVote(candidateId);
       if (request.logEnd().lsn() == 0) {
-        node.state.setFounder(true);
+        node.state.setBootstrapVoter(true);
       }
       node.transitionTo(Follower.ofCandidate(node, candidateId));
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Watchdog {
   private static final long MIN_TRANSFER_BYTES_PER_MILLI = 10_000;
 
-  private final NodeContext node;
+  private final ReplicaContext node;
   private final FollowerGroup followers;
   private final long openingLsn;
   private final long startMillis;
@@ -37,7 +37,7 @@ final class Watchdog {
   /** Keeps the commit timer running between the end of a backlog and the next write. */
   private long backlogGraceEndMillis;
 
-  Watchdog(NodeContext node, FollowerGroup followers, long openingLsn) {
+  Watchdog(ReplicaContext node, FollowerGroup followers, long openingLsn) {
     this.node = node;
     this.followers = followers;
     this.openingLsn = openingLsn;
@@ -112,7 +112,7 @@ final class Watchdog {
 
   /**
    * Returns the time, held back during a stall so that the followers' deadline is one heartbeat
-   * after the resignation. They then stand on time even if this node dies silently before it.
+   * after the resignation. They then campaign on time even if this node dies silently before it.
    */
   long getHeartbeatTimestampMillis() {
     ReplicaSettings settings = node.settings;

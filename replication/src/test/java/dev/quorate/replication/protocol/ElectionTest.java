@@ -129,7 +129,7 @@ class ElectionTest {
     List<Intercepted> requests =
         scenario.network.intercept((_, message) -> message.body() instanceof VoteRequest);
     scenario.getNode(1).kill();
-    // Two candidates stand for term 2, and neither hears of the other's term.
+    // Two candidates campaign in term 2, and neither hears of the other's term.
     scenario.network.addCut((from, to, _) -> from + to == 5);
     scenario.waitUntil(
         () -> scenario.getStatus(2).term() == 2 && scenario.getStatus(3).term() == 2);

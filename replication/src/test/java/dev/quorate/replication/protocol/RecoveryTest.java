@@ -142,7 +142,7 @@ class RecoveryTest {
 
   @Test
   void unanimityDoesNotCountVoteFromBeforeAnotherVotersRestart() {
-    // Node 1, unproven, stands for term 2 and collects the votes of nodes 4 and 5.
+    // Node 1, unproven, campaigns in term 2 and collects the votes of nodes 4 and 5.
     scenario.network.intercept((_, message) -> message.body() instanceof RecoveryReply);
     List<Intercepted> requests =
         scenario.network.intercept(

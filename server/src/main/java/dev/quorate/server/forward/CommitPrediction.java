@@ -52,12 +52,12 @@ record CommitPrediction(long transactionId, String tag, byte[] output) {
 
   static CommitPrediction read(ByteBuf input) {
     return new CommitPrediction(
-        input.readLong(), MessageCodec.readString(input), MessageCodec.readBytes(input));
+        input.readLong(), ForwardingCodec.readString(input), ForwardingCodec.readBytes(input));
   }
 
   void write(ByteBuf frames) {
-    MessageCodec.writeString(frames.writeLong(transactionId), tag);
-    MessageCodec.writeBytes(frames, output);
+    ForwardingCodec.writeString(frames.writeLong(transactionId), tag);
+    ForwardingCodec.writeBytes(frames, output);
   }
 
   boolean matches(Reply reply) {

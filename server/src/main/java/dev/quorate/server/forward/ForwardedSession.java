@@ -58,7 +58,7 @@ final class ForwardedSession {
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
     state.readModes(body, beginsTransaction);
     state.readChanges(body);
-    Request request = MessageCodec.readRequest(body, state);
+    Request request = ForwardingCodec.readRequest(body, state);
     if (beginsTransaction) {
       backend.beginTransaction();
       isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
@@ -68,7 +68,7 @@ final class ForwardedSession {
   }
 
   void handlePrefetch(ByteBuf body) {
-    Request request = MessageCodec.readRequest(body, state);
+    Request request = ForwardingCodec.readRequest(body, state);
     if (isRunning) {
       prefetchedRequests.add(request);
     } else if (isPrefetchAllowed) {
@@ -146,10 +146,10 @@ final class ForwardedSession {
       state.writeChanges(frames);
     }
     boolean dropsDetail = reply.detail() instanceof Reply.Recording && !routes.supportsReplay();
-    MessageCodec.writeReply(frames, dropsDetail ? reply.withDetail(null) : reply);
+    ForwardingCodec.writeReply(frames, dropsDetail ? reply.withDetail(null) : reply);
     frames.writeBoolean(commitReply != null);
     if (commitReply != null) {
-      MessageCodec.writeReply(frames, commitReply);
+      ForwardingCodec.writeReply(frames, commitReply);
     }
     channel.endFrame(frames);
   }

@@ -66,7 +66,7 @@ final class ForwardingServer extends FrameChannel {
       }
       case INTERRUPT -> {
         if (session != null) {
-          session.interrupt(MessageCodec.readError(body));
+          session.interrupt(ForwardingCodec.readError(body));
         }
       }
       case CLOSE_SESSION -> {

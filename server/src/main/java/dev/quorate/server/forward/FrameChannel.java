@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 // A failed write closes the channel, which is all the handling that it needs.
 @SuppressWarnings("FutureReturnValueIgnored")
 abstract class FrameChannel extends ByteToMessageDecoder {
-  /** The version of the frames and of {@link MessageCodec}. */
+  /** The version of the frames and of {@link ForwardingCodec}. */
   static final int FORMAT_VERSION = 1;
 
   /** The ordinal is part of the forwarding format. */

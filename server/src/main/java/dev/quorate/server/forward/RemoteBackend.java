@@ -107,7 +107,7 @@ final class RemoteBackend implements Backend {
     for (Request.Execute request : pipeline.requests()) {
       boolean mayCommit = --remainingCount == 0 && replies != null;
       ByteBuf frames = channel.beginFrame(FrameType.PREFETCH, streamId);
-      MessageCodec.writeRequest(
+      ForwardingCodec.writeRequest(
           frames,
           mayCommit ? request.withFlag(Request.Execute.COMMIT_IF_PREDICTED) : request,
           state);
@@ -125,7 +125,7 @@ final class RemoteBackend implements Backend {
   public void interrupt(SqlException reason) {
     if (!channel.isLost()) {
       ByteBuf frames = channel.beginFrame(FrameType.INTERRUPT, streamId);
-      MessageCodec.writeError(frames, reason);
+      ForwardingCodec.writeError(frames, reason);
       channel.endFrame(frames);
     }
   }
@@ -145,12 +145,12 @@ final class RemoteBackend implements Backend {
     boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
     state.readChanges(body);
-    Reply reply = MessageCodec.readReply(body);
+    Reply reply = ForwardingCodec.readReply(body);
     // The coordinator cannot inspect the locks while a worker runs the statement.
     if (!reply.isIntermediate()) {
       holdsSessionLocks = reportsSessionLocks;
     }
-    commitReply = body.readBoolean() ? MessageCodec.readReply(body) : null;
+    commitReply = body.readBoolean() ? ForwardingCodec.readReply(body) : null;
     deliverReply(reply);
   }
 
@@ -234,7 +234,7 @@ final class RemoteBackend implements Backend {
     }
     state.writeModes(frames, isFirst);
     state.writeChanges(frames);
-    MessageCodec.writeRequest(frames, request, state);
+    ForwardingCodec.writeRequest(frames, request, state);
     if (prediction != null) {
       prediction.write(frames);
     }

@@ -74,32 +74,32 @@ final class ReplayCodec {
             | (expectedReply == null ? 0 : HAS_EXPECTED_REPLY)
             | (step.writesRows() ? WRITES_ROWS : 0)
             | (step.hasProvisionalValues() ? HAS_PROVISIONAL_VALUES : 0));
-    MessageCodec.writeRequest(output, step.request(), state);
+    ForwardingCodec.writeRequest(output, step.request(), state);
     if (hasOwnSettings) {
       StateSynchronizer.writeSettings(output, step.settings());
     }
-    MessageCodec.writeLongs(output.writeLong(step.statementTimestamp()), step.volatileValues());
+    ForwardingCodec.writeLongs(output.writeLong(step.statementTimestamp()), step.volatileValues());
     if (accessLog != null) {
-      MessageCodec.writeBytes(output, accessLog);
+      ForwardingCodec.writeBytes(output, accessLog);
     }
     if (expectedReply != null) {
-      MessageCodec.writeString(output, expectedReply.tag());
-      MessageCodec.writeBytes(output, expectedReply.output());
+      ForwardingCodec.writeString(output, expectedReply.tag());
+      ForwardingCodec.writeBytes(output, expectedReply.output());
     }
   }
 
   private static ReplayStep readStep(ByteBuf input, StateSynchronizer state) {
     int flags = input.readByte();
     return new ReplayStep(
-        MessageCodec.readRequest(input, state),
+        ForwardingCodec.readRequest(input, state),
         (flags & HAS_OWN_SETTINGS) != 0
             ? state.readSettings(input)
             : state.getState().getSessionSettings(),
         input.readLong(),
-        MessageCodec.readLongs(input),
-        (flags & HAS_ACCESS_LOG) != 0 ? MessageCodec.readBytes(input) : null,
+        ForwardingCodec.readLongs(input),
+        (flags & HAS_ACCESS_LOG) != 0 ? ForwardingCodec.readBytes(input) : null,
         (flags & HAS_EXPECTED_REPLY) != 0
-            ? new ReplyDigest(MessageCodec.readString(input), MessageCodec.readBytes(input))
+            ? new ReplyDigest(ForwardingCodec.readString(input), ForwardingCodec.readBytes(input))
             : null,
         (flags & WRITES_ROWS) != 0,
         (flags & HAS_PROVISIONAL_VALUES) != 0);

@@ -1,7 +1,7 @@
 package dev.quorate.server.forward;
 
-import static dev.quorate.server.forward.MessageCodec.readString;
-import static dev.quorate.server.forward.MessageCodec.writeString;
+import static dev.quorate.server.forward.ForwardingCodec.readString;
+import static dev.quorate.server.forward.ForwardingCodec.writeString;
 
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
@@ -68,7 +68,7 @@ final class StateSynchronizer {
     }
     if (hasNewSequences) {
       sharedSequences = state.getSequenceValues();
-      MessageCodec.writeLongs(output, sharedSequences.toArray());
+      ForwardingCodec.writeLongs(output, sharedSequences.toArray());
     }
   }
 
@@ -84,7 +84,7 @@ final class StateSynchronizer {
       state.setSessionSettings(sharedSettings);
     }
     if ((changes & SEQUENCES_CHANGED) != 0) {
-      sharedSequences = SequenceValues.fromArray(MessageCodec.readLongs(input));
+      sharedSequences = SequenceValues.fromArray(ForwardingCodec.readLongs(input));
       state.setSequenceValues(sharedSequences);
     }
     if ((changes & IRREVERSIBLE_EFFECT) != 0) {

@@ -1,7 +1,7 @@
 package dev.quorate.server.http;
 
+import dev.quorate.server.BuildVersion;
 import dev.quorate.server.NodeStatus;
-import dev.quorate.server.Version;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MultiGauge;
@@ -103,7 +103,8 @@ public final class NodeMetrics implements AutoCloseable {
       }
     }
     lagGauge.register(lagRows, true);
-    buildGauge.register(List.of(MultiGauge.Row.of(Tags.of("version", Version.CURRENT), 1)), true);
+    buildGauge.register(
+        List.of(MultiGauge.Row.of(Tags.of("version", BuildVersion.CURRENT), 1)), true);
     return registry.scrape();
   }
 

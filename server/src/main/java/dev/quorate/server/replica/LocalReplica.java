@@ -11,11 +11,11 @@ import dev.quorate.replication.Startup;
 import dev.quorate.replication.TransactionEntry;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
+import dev.quorate.server.BuildVersion;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeStatus;
-import dev.quorate.server.Version;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerStreams;
@@ -64,7 +64,7 @@ public final class LocalReplica {
       throws IOException {
     this.config = config;
     protocolThread = resources.add(new ProtocolThread(failureHandler));
-    ReadRounds readRounds = new ReadRounds(protocolThread);
+    ReadBatcher readRounds = new ReadBatcher(protocolThread);
     storage = ReplicaStorage.open(config, directory, readRounds, resources);
     Database database = storage.database();
     ApplyThread applyThread = resources.add(new ApplyThread(database, protocolThread));
@@ -255,7 +255,7 @@ public final class LocalReplica {
             .map(member -> describeMember(member, status))
             .toList(),
         takeover == null ? null : takeover.describe(),
-        Version.CURRENT,
+        BuildVersion.CURRENT,
         getClusterVersion().getNumber(),
         upgradeNotices);
   }

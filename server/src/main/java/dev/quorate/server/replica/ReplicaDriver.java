@@ -48,7 +48,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private final int nodeId;
   private final ReplicaStorage storage;
   private final ProtocolThread protocolThread;
-  private final ReadRounds readRounds;
+  private final ReadBatcher readRounds;
   private final PeerDirectory peerDirectory;
   private final PeerLinks links;
   private final LogWriter logWriter;
@@ -73,7 +73,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       NodeConfig config,
       ReplicaStorage storage,
       ProtocolThread protocolThread,
-      ReadRounds readRounds,
+      ReadBatcher readRounds,
       ApplyThread applyThread,
       SnapshotTransfers snapshots,
       PeerEndpoint endpoint,

@@ -59,7 +59,7 @@ final class ReplicatedTermLog implements TermLog {
 
   private final long term;
   private final ProtocolThread protocolThread;
-  private final ReadRounds confirmations;
+  private final ReadBatcher confirmations;
   private final Queue<Append> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
   private final Gate allWorkGate = new Gate();
@@ -71,7 +71,7 @@ final class ReplicatedTermLog implements TermLog {
   ReplicatedTermLog(long term, ProtocolThread protocolThread) {
     this.term = term;
     this.protocolThread = protocolThread;
-    confirmations = new ReadRounds(protocolThread);
+    confirmations = new ReadBatcher(protocolThread);
   }
 
   @Override

@@ -49,7 +49,7 @@ public record Acl(
     return switch (object) {
       case Relation relation -> relation.acl();
       case Schema schema -> schema.acl();
-      case Database database -> database.acl();
+      case DatabaseDefinition database -> database.acl();
       case DefaultPrivileges defaults -> defaults.acl();
       case EnumType type -> ownedBy(type.ownerOid());
       default -> null;

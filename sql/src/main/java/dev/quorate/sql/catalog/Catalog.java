@@ -63,7 +63,8 @@ public final class Catalog {
                 READ_ALL_DATA_ROLE_OID, "pg_read_all_data", false, false, false, null, List.of()),
             new Role(
                 WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data", false, false, false, null, List.of()),
-            new Database(DATABASE_OID, Identifiers.DATABASE_NAME, Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
+            new DatabaseDefinition(
+                DATABASE_OID, Identifiers.DATABASE_NAME, Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
             new Schema(PG_CATALOG_OID, "pg_catalog", usable),
             new Schema(PUBLIC_SCHEMA_OID, "public", usable),
             new Schema(INFORMATION_SCHEMA_OID, "information_schema", usable))) {
@@ -118,8 +119,8 @@ public final class Catalog {
     return object;
   }
 
-  public Database getDatabase() {
-    return get(Database.class, DATABASE_OID);
+  public DatabaseDefinition getDatabase() {
+    return get(DatabaseDefinition.class, DATABASE_OID);
   }
 
   public UpgradeState getUpgradeState() {

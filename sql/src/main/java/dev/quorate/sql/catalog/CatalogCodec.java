@@ -51,7 +51,7 @@ final class CatalogCodec {
           View.class,
           Sequence.class,
           Comment[].class,
-          Database.class,
+          DatabaseDefinition.class,
           DefaultPrivileges.class,
           UpgradeState.class,
           SettingDefaults.class);

@@ -6,7 +6,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Privilege;
@@ -40,14 +40,14 @@ final class Grants {
     for (CatalogObject target : resolveTargets(context, statement)) {
       if (statement.revoke()
           && (target instanceof EnumType
-              || (target instanceof Database
+              || (target instanceof DatabaseDefinition
                   && !statement.privileges().equals(List.of("create"))))) {
         throw SqlException.unsupported("revoking CONNECT, TEMPORARY or the USAGE of a type");
       }
       if (!(target instanceof EnumType)) {
         ObjectKind kind =
             switch (target) {
-              case Database _ -> ObjectKind.DATABASE;
+              case DatabaseDefinition _ -> ObjectKind.DATABASE;
               case Schema _ -> ObjectKind.SCHEMA;
               case Sequence _ -> ObjectKind.SEQUENCE;
               default -> ObjectKind.TABLE;

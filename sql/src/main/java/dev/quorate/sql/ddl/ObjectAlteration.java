@@ -8,7 +8,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
@@ -86,8 +86,8 @@ final class ObjectAlteration {
           case View view -> view.withAcl(change.apply(view.acl()));
           case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
           case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
-          case Database database ->
-              new Database(database.oid(), database.name(), change.apply(database.acl()));
+          case DatabaseDefinition database ->
+              new DatabaseDefinition(database.oid(), database.name(), change.apply(database.acl()));
           default -> throw createWrongKindError(object);
         });
   }

@@ -4,7 +4,7 @@ import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -32,7 +32,7 @@ final class ObjectLookup {
       case null -> {}
       case Relation relation -> context.requireOwner(relation);
       case Schema schema -> context.requireOwner(schema.acl().ownerOid(), "schema", schema);
-      case Database database ->
+      case DatabaseDefinition database ->
           context.requireOwner(database.acl().ownerOid(), "database", database);
       case EnumType type -> context.requireOwner(type.ownerOid(), "type", type);
       default -> RoleDdl.requireAdministrator(context, (Role) object);

@@ -3,7 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Database;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.ddl.Dependencies.Item;
@@ -39,7 +39,7 @@ final class OwnedObjects {
       if (acl == null) {
         continue;
       }
-      if (roleOids.contains(acl.ownerOid()) && !(object instanceof Database)) {
+      if (roleOids.contains(acl.ownerOid()) && !(object instanceof DatabaseDefinition)) {
         targets.add(Item.of(object));
       } else if (!Collections.disjoint(roleOids, acl.grants().keySet())) {
         replaceAcl(context, object, acl.withoutGrantees(roleOids));

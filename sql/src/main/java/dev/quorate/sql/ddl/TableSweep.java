@@ -2,10 +2,10 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.Gather;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.RowLayout;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.executor.TableScan;
@@ -126,7 +126,7 @@ final class TableSweep {
             null,
             false,
             keySlot + 2,
-            () -> Description.of("Seq Scan on " + table.name()));
+            () -> OperatorDescription.of("Seq Scan on " + table.name()));
     long partitionCount =
         context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey())
             / PARTITION_KEY_COUNT;

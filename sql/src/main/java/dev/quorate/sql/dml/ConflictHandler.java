@@ -2,7 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.executor.Description;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
@@ -140,7 +140,7 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
     return false;
   }
 
-  Description addDetails(Description description) {
+  OperatorDescription addDetails(OperatorDescription description) {
     return description
         .withDetail("Conflict Resolution", update == null ? "NOTHING" : "UPDATE")
         .withDetail(

@@ -33,8 +33,8 @@ public final class DeferredChecks implements SessionState.Resource {
    * @param childRow the only child to check, or null for all. A NOT VALID foreign key tolerates the
    *     others
    */
-  record Suspect(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
-    Suspect(Object[] values, boolean isFromChild) {
+  record PendingCheck(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
+    PendingCheck(Object[] values, boolean isFromChild) {
       this(values, isFromChild, null);
     }
   }
@@ -42,17 +42,17 @@ public final class DeferredChecks implements SessionState.Resource {
   /** A row that moved from {@code previousKey} needs a check only if it needed one there. */
   record ChildRow(byte[] key, byte @Nullable [] previousKey) {}
 
-  private static final int SUSPECT_OVERHEAD_BYTES = 24;
+  private static final int CHECK_OVERHEAD_BYTES = 24;
 
   private record NamedConstraint(Table table, Constraint constraint) {}
 
   private record ConstraintId(int tableOid, int constraintOid) {}
 
-  private final Map<ConstraintId, List<Suspect>> suspectsByConstraint = new LinkedHashMap<>();
+  private final Map<ConstraintId, List<PendingCheck>> checksByConstraint = new LinkedHashMap<>();
 
   public static boolean hasPendingChecks(SessionState session) {
     DeferredChecks checks = session.findResource(DeferredChecks.class);
-    return checks != null && !checks.suspectsByConstraint.isEmpty();
+    return checks != null && !checks.checksByConstraint.isEmpty();
   }
 
   /** Runs every pending check, as a commit does. */
@@ -87,7 +87,7 @@ public final class DeferredChecks implements SessionState.Resource {
   public static void requireNone(ExecutionContext context, Table table) {
     DeferredChecks checks = context.getSession().findResource(DeferredChecks.class);
     if (checks != null
-        && checks.suspectsByConstraint.keySet().stream()
+        && checks.checksByConstraint.keySet().stream()
             .anyMatch(id -> id.tableOid() == table.oid())) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,
@@ -99,18 +99,18 @@ public final class DeferredChecks implements SessionState.Resource {
 
   /** Returns what a check of {@code values} counts toward its transaction's size limit. */
   static long estimateBytes(Object[] values) {
-    return SUSPECT_OVERHEAD_BYTES + Values.estimateRowBytes(values);
+    return CHECK_OVERHEAD_BYTES + Values.estimateRowBytes(values);
   }
 
-  static long estimateBytes(Suspect suspect) {
-    ChildRow row = suspect.childRow();
-    return estimateBytes(suspect.values())
-        + (row == null ? 0 : 2L * (SUSPECT_OVERHEAD_BYTES + row.key().length));
+  static long estimateBytes(PendingCheck check) {
+    ChildRow row = check.childRow();
+    return estimateBytes(check.values())
+        + (row == null ? 0 : 2L * (CHECK_OVERHEAD_BYTES + row.key().length));
   }
 
-  /** Keeps {@code suspects} for later if {@code constraint} is deferred; returns whether it is. */
+  /** Keeps {@code checks} for later if {@code constraint} is deferred; returns whether it is. */
   static boolean tryDefer(
-      SessionState session, Table table, Constraint constraint, List<Suspect> suspects) {
+      SessionState session, Table table, Constraint constraint, List<PendingCheck> checks) {
     if (table.getTiming(constraint) == Constraint.Timing.NOT_DEFERRABLE
         || !session.isInTransactionBlock()) {
       return false;
@@ -119,23 +119,23 @@ public final class DeferredChecks implements SessionState.Resource {
       return false;
     }
     getInstance(session)
-        .addSuspects(session, new ConstraintId(table.oid(), constraint.oid()), suspects);
+        .addChecks(session, new ConstraintId(table.oid(), constraint.oid()), checks);
     return true;
   }
 
   @Override
   public void resetTransactionState() {
-    suspectsByConstraint.clear();
+    checksByConstraint.clear();
   }
 
-  private void addSuspects(SessionState session, ConstraintId id, List<Suspect> suspects) {
-    List<Suspect> pending = suspectsByConstraint.computeIfAbsent(id, _ -> new ArrayList<>());
+  private void addChecks(SessionState session, ConstraintId id, List<PendingCheck> checks) {
+    List<PendingCheck> pending = checksByConstraint.computeIfAbsent(id, _ -> new ArrayList<>());
     int oldCount = pending.size();
-    pending.addAll(suspects);
+    pending.addAll(checks);
     session.addUndoAction(() -> {
       pending.subList(oldCount, pending.size()).clear();
       if (oldCount == 0) {
-        suspectsByConstraint.remove(id);
+        checksByConstraint.remove(id);
       }
     });
   }
@@ -153,27 +153,27 @@ public final class DeferredChecks implements SessionState.Resource {
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {
-    suspectsByConstraint.forEach((id, suspects) -> {
+    checksByConstraint.forEach((id, checks) -> {
       Table table = context.getCatalog().find(Table.class, id.tableOid());
       if (table != null) {
         for (Constraint constraint : table.constraints()) {
           if (constraint.oid() == id.constraintOid()
               && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
-            checkSuspects(context, table, constraint, suspects);
+            runChecks(context, table, constraint, checks);
           }
         }
       }
     });
   }
 
-  private static void checkSuspects(
-      ExecutionContext context, Table table, Constraint constraint, List<Suspect> suspects) {
+  private static void runChecks(
+      ExecutionContext context, Table table, Constraint constraint, List<PendingCheck> checks) {
     if (constraint instanceof Constraint.ForeignKey key) {
-      new ForeignKeyEnforcer(context.getCatalog(), table, key).checkSuspects(context, suspects);
+      new ForeignKeyEnforcer(context.getCatalog(), table, key).runChecks(context, checks);
     } else {
       Index index = table.getIndex(((Constraint.Unique) constraint).indexOid());
       new IndexWriter(new TableExpressions(context, table), index)
-          .checkDuplicates(context, suspects.stream().map(Suspect::values).toList());
+          .checkDuplicates(context, checks.stream().map(PendingCheck::values).toList());
     }
   }
 

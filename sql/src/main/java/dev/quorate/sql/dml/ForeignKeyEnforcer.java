@@ -8,7 +8,7 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DeferredChecks.ChildRow;
-import dev.quorate.sql.dml.DeferredChecks.Suspect;
+import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -37,15 +37,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces one foreign key. A write that may break it leaves a {@link Removal} or a {@link Suspect}
- * for the end of the statement, when each kind is settled in one batch.
+ * Enforces one foreign key. A write that may break it leaves a {@link Removal} or a {@link
+ * PendingCheck} for the end of the statement, when each kind is settled in one batch.
  */
 final class ForeignKeyEnforcer {
   /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
   private record Removal(Reference reference, Object @Nullable [] newParentRow) {}
 
   private final ForeignKeyMapping mapping;
-  private final EndAction<Suspect> suspectAction = this::checkOrDeferSuspects;
+  private final EndAction<PendingCheck> checkAction = this::runOrDeferChecks;
   private final EndAction<Removal> removalAction = this::applyActions;
 
   // Compiled on first use, because foreign keys may form cycles.
@@ -65,7 +65,7 @@ final class ForeignKeyEnforcer {
       mapping.checkNulls(context, childRow);
     } else if (!lockParent(context, reference)) {
       ChildRow row = mapping.constraint.validated() ? null : new ChildRow(key, null);
-      context.addEndAction(suspectAction, new Suspect(reference.values(), true, row));
+      context.addEndAction(checkAction, new PendingCheck(reference.values(), true, row));
     }
   }
 
@@ -78,7 +78,7 @@ final class ForeignKeyEnforcer {
         && !mapping.constraint.validated()
         && !Arrays.equals(oldKey, newKey)) {
       context.addEndAction(
-          suspectAction, new Suspect(reference.values(), true, new ChildRow(newKey, oldKey)));
+          checkAction, new PendingCheck(reference.values(), true, new ChildRow(newKey, oldKey)));
     }
   }
 
@@ -95,23 +95,23 @@ final class ForeignKeyEnforcer {
       return;
     }
     if (getAction(newRow) == Action.NO_ACTION) {
-      context.addEndAction(suspectAction, new Suspect(reference.values(), false));
+      context.addEndAction(checkAction, new PendingCheck(reference.values(), false));
     } else {
       context.addEndAction(removalAction, new Removal(reference, newRow));
     }
   }
 
-  /** Throws 23503 if one of {@code suspects} has children and no parent. */
-  void checkSuspects(ExecutionContext context, List<Suspect> suspects) {
-    Map<Key, SuspectedReference> orphaned = new LinkedHashMap<>();
-    for (Suspect suspect : suspects) {
-      Reference reference = mapping.fromValues(suspect.values());
+  /** Throws 23503 if one of {@code checks} has children and no parent. */
+  void runChecks(ExecutionContext context, List<PendingCheck> checks) {
+    Map<Key, PendingReference> orphaned = new LinkedHashMap<>();
+    for (PendingCheck check : checks) {
+      Reference reference = mapping.fromValues(check.values());
       Key key = new Key(reference.key());
-      boolean isMove = suspect.childRow() != null && suspect.childRow().previousKey() != null;
+      boolean isMove = check.childRow() != null && check.childRow().previousKey() != null;
       if (orphaned.containsKey(key) || (!isMove && !lockParent(context, reference))) {
         orphaned
-            .computeIfAbsent(key, _ -> new SuspectedReference(reference, suspect.isFromChild()))
-            .addSuspect(suspect, mapping.child.storageId());
+            .computeIfAbsent(key, _ -> new PendingReference(reference, check.isFromChild()))
+            .addCheck(check, mapping.child.storageId());
       }
     }
     if (orphaned.isEmpty()) {
@@ -120,27 +120,26 @@ final class ForeignKeyEnforcer {
     prepareChildScan(context.getTransaction());
     mapping.visitChildren(
         context,
-        orphaned.values().stream().map(suspected -> suspected.reference).toList(),
+        orphaned.values().stream().map(pendingReference -> pendingReference.reference).toList(),
         (reference, childKey) -> {
-          SuspectedReference suspected =
+          PendingReference pendingReference =
               Objects.requireNonNull(orphaned.get(new Key(reference.key())));
-          if (suspected.coversChild(childKey)
+          if (pendingReference.coversChild(childKey)
               && lockChild(context, childKey, LockMode.KEY_SHARE, reference) != null) {
-            throw suspected.isFromChild
+            throw pendingReference.isFromChild
                 ? mapping.createMissingParentError(context, reference)
                 : mapping.createStillReferencedError(context, reference);
           }
         });
   }
 
-  private void checkOrDeferSuspects(ExecutionContext context, List<Suspect> suspects) {
-    if (DeferredChecks.tryDefer(
-        context.getSession(), mapping.child, mapping.constraint, suspects)) {
+  private void runOrDeferChecks(ExecutionContext context, List<PendingCheck> checks) {
+    if (DeferredChecks.tryDefer(context.getSession(), mapping.child, mapping.constraint, checks)) {
       context
           .getTransaction()
-          .reserveMemory(suspects.stream().mapToLong(DeferredChecks::estimateBytes).sum());
+          .reserveMemory(checks.stream().mapToLong(DeferredChecks::estimateBytes).sum());
     } else {
-      checkSuspects(context, suspects);
+      runChecks(context, checks);
     }
   }
 
@@ -187,7 +186,7 @@ final class ForeignKeyEnforcer {
             .update(context, childKey, childValue, frame);
     if (isSameKey(removal.reference(), mapping.fromChildRow(context, childRow))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
-      context.addEndAction(suspectAction, new Suspect(removal.reference().values(), false));
+      context.addEndAction(checkAction, new PendingCheck(removal.reference().values(), false));
     }
   }
 

@@ -5,7 +5,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
-import dev.quorate.sql.dml.DeferredChecks.Suspect;
+import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -167,8 +167,8 @@ public final class IndexWriter {
 
   private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
     Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
-    List<Suspect> suspects = rows.stream().map(row -> new Suspect(row, false)).toList();
-    if (!DeferredChecks.tryDefer(context.getSession(), table, constraint, suspects)) {
+    List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
+    if (!DeferredChecks.tryDefer(context.getSession(), table, constraint, checks)) {
       checkDuplicates(context, rows);
     }
   }

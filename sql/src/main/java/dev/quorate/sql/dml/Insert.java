@@ -2,8 +2,8 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -57,10 +57,10 @@ record Insert(
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     String title = "Insert on " + table.name();
-    Description description =
-        source == null ? Description.of(title) : Description.of(title, source);
+    OperatorDescription description =
+        source == null ? OperatorDescription.of(title) : OperatorDescription.of(title, source);
     return conflictHandler == null ? description : conflictHandler.addDetails(description);
   }
 

@@ -4,9 +4,9 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Cursor;
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -71,8 +71,8 @@ record Merge(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Merge on " + table.name(), joinedRows);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Merge on " + table.name(), joinedRows);
   }
 
   private boolean mergeRow(Object[] frame, ExecutionContext context) {

@@ -1,8 +1,8 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.executor.Cursor;
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.runtime.ExecutionContext;
 
@@ -48,7 +48,7 @@ record Modify(
   }
 
   @Override
-  public Description describe() {
-    return Description.of(title, lockedRows);
+  public OperatorDescription describe() {
+    return OperatorDescription.of(title, lockedRows);
   }
 }

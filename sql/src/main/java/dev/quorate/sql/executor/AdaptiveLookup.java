@@ -80,11 +80,11 @@ public record AdaptiveLookup(
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     boolean hasSwitched =
         hashed instanceof Measured measured && measured.getTotals().loopCount() > 0;
     return hasSwitched || policy.prefersHash
-        ? Description.of("Adaptive Lookup", indexed, hashed)
+        ? OperatorDescription.of("Adaptive Lookup", indexed, hashed)
         : indexed.describe();
   }
 }

@@ -65,9 +65,10 @@ public final class Aggregate implements Operator {
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     String strategy = grouping.isInputSorted() ? "GroupAggregate" : "HashAggregate";
-    return Description.of(grouping.keys().getKeyCount() == 0 ? "Aggregate" : strategy, input)
+    return OperatorDescription.of(
+            grouping.keys().getKeyCount() == 0 ? "Aggregate" : strategy, input)
         .withDetail("Group Key", grouping.keys().getKeys());
   }
 

@@ -32,7 +32,7 @@ public record Append(List<Operator> inputs) implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return new Description("Append", Map.of(), inputs);
+  public OperatorDescription describe() {
+    return new OperatorDescription("Append", Map.of(), inputs);
   }
 }

@@ -43,7 +43,7 @@ public record ComputedScan(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Seq Scan on " + name);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Seq Scan on " + name);
   }
 }

@@ -10,7 +10,7 @@ public record CteScan(
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     SharedRows shared = getSharedRows(frame, context);
-    RowStore.Reader reader = shared.rows.createReader();
+    SpillingRowList.Reader reader = shared.rows.createReader();
     return new Cursor() {
       private long rowIndex;
 
@@ -37,22 +37,22 @@ public record CteScan(
         new SharedRows(
             body.open(frame, context),
             bodyLayout,
-            new RowStore(bodyLayout, context.getWorkspace()));
+            new SpillingRowList(bodyLayout, context.getWorkspace()));
     cache.putValue(frame, shared);
     return shared;
   }
 
   @Override
-  public Description describe() {
-    return Description.of("CTE Scan on " + name, body);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("CTE Scan on " + name, body);
   }
 
   private static final class SharedRows implements Spillable {
-    final RowStore rows;
+    final SpillingRowList rows;
     private final RowLayout layout;
     private Cursor source;
 
-    SharedRows(Cursor source, RowLayout layout, RowStore rows) {
+    SharedRows(Cursor source, RowLayout layout, SpillingRowList rows) {
       this.source = source;
       this.layout = layout;
       this.rows = rows;

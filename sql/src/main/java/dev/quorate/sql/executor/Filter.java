@@ -20,7 +20,7 @@ public record Filter(Operator input, Scalar condition) implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Filter", input).withDetail("Filter", condition);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Filter", input).withDetail("Filter", condition);
   }
 }

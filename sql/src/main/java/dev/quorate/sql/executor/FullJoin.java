@@ -20,8 +20,8 @@ public record FullJoin(Operator input, HashLookup inner, int bitmapSlot) impleme
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Hash Full Join", input);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Hash Full Join", input);
   }
 
   private static boolean isMatched(AtomicLongArray bitmap, int rowNumber) {
@@ -51,7 +51,7 @@ public record FullJoin(Operator input, HashLookup inner, int bitmapSlot) impleme
     }
 
     @Override
-    public Description describe() {
+    public OperatorDescription describe() {
       return inner.describe().withDetail("Join Filter", Junction.getConjuncts(condition));
     }
   }
@@ -85,8 +85,8 @@ public record FullJoin(Operator input, HashLookup inner, int bitmapSlot) impleme
     }
 
     @Override
-    public Description describe() {
-      return Description.of("Unmatched Rows");
+    public OperatorDescription describe() {
+      return OperatorDescription.of("Unmatched Rows");
     }
   }
 }

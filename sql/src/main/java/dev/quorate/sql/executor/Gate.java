@@ -10,7 +10,7 @@ public record Gate(Operator input, Scalar condition) implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Result", input).withDetail("One-Time Filter", condition);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Result", input).withDetail("One-Time Filter", condition);
   }
 }

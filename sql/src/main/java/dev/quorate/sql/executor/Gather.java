@@ -40,8 +40,8 @@ public record Gather(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Gather", input).withDetail("Workers Planned", helperCount);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Gather", input).withDetail("Workers Planned", helperCount);
   }
 
   private static final class GatherCursor implements Cursor {

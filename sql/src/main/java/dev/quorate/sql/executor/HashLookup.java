@@ -88,12 +88,12 @@ public final class HashLookup implements Operator {
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     List<String> conditions = new ArrayList<>();
     for (int i = 0; i < probeKeys.length; i++) {
       conditions.add("(" + keys.getKeys().get(i) + " = " + probeKeys[i] + ")");
     }
-    return Description.of(probeKeys.length == 0 ? "Materialize" : "Hash", input)
+    return OperatorDescription.of(probeKeys.length == 0 ? "Materialize" : "Hash", input)
         .withDetail("Hash Cond", conditions);
   }
 

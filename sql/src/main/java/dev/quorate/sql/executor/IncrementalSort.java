@@ -56,8 +56,8 @@ public record IncrementalSort(Sort sort, RowOrder presortedKeys) implements Oper
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Incremental Sort", sort.input())
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Incremental Sort", sort.input())
         .withDetail("Sort Key", sort.order().getKeys())
         .withDetail("Presorted Key", presortedKeys.getKeys());
   }

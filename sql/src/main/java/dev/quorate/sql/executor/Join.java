@@ -51,11 +51,11 @@ public record Join(Operator outer, Operator inner, int @Nullable [] nullSlots, b
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     String title =
         nullSlots == null
             ? (isHashed ? "Hash Join" : "Nested Loop")
             : (isHashed ? "Hash Left Join" : "Nested Loop Left Join");
-    return Description.of(title, outer, inner);
+    return OperatorDescription.of(title, outer, inner);
   }
 }

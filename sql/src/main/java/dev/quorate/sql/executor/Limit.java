@@ -69,7 +69,7 @@ public record Limit(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Limit", input);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Limit", input);
   }
 }

@@ -131,7 +131,7 @@ public record LockRows(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("LockRows", input);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("LockRows", input);
   }
 }

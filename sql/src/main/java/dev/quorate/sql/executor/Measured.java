@@ -63,7 +63,7 @@ public final class Measured implements Operator {
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     return operator.describe();
   }
 }

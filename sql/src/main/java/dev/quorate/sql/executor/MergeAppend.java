@@ -58,8 +58,8 @@ public record MergeAppend(List<Operator> inputs, RowLayout layout, RowOrder orde
   }
 
   @Override
-  public Description describe() {
-    return new Description("Merge Append", Map.of(), inputs)
+  public OperatorDescription describe() {
+    return new OperatorDescription("Merge Append", Map.of(), inputs)
         .withDetail("Sort Key", order.getKeys());
   }
 }

@@ -5,5 +5,5 @@ public interface Operator {
   /** Starts an execution. Slots that the operator reads but does not produce are already set. */
   Cursor open(Object[] frame, QueryContext context);
 
-  Description describe();
+  OperatorDescription describe();
 }

@@ -16,7 +16,7 @@ public record PointLookup(
     KeyBounds bounds,
     @Nullable Scalar filter,
     LockRows.@Nullable Lock lock,
-    Supplier<Description> description)
+    Supplier<OperatorDescription> description)
     implements Operator {
   /** Returns a lookup that locks the key, and decodes the columns of {@code lockedReader}. */
   public PointLookup withLock(LockRows.Lock newLock, TableReader lockedReader) {
@@ -65,7 +65,7 @@ public record PointLookup(
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     return description.get();
   }
 }

@@ -41,7 +41,7 @@ public final class Project implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Project", input).withDetail("Output", List.of(values));
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Project", input).withDetail("Output", List.of(values));
   }
 }

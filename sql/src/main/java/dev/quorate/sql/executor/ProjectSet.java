@@ -47,7 +47,7 @@ public record ProjectSet(Operator input, List<SetCall> calls, int[] slots, int o
   }
 
   @Override
-  public Description describe() {
-    return Description.of("ProjectSet", input).withDetail("Function Call", calls);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("ProjectSet", input).withDetail("Function Call", calls);
   }
 }

@@ -23,8 +23,8 @@ public record RecursiveUnion(
     Workspace.Reservation memory = workspace.createReservation();
     return new Cursor() {
       private Cursor source = anchor.open(frame, context);
-      private RowStore workTable = new RowStore(layout, workspace);
-      private RowStore newRows = new RowStore(layout, workspace);
+      private SpillingRowList workTable = new SpillingRowList(layout, workspace);
+      private SpillingRowList newRows = new SpillingRowList(layout, workspace);
 
       @Override
       public boolean next() {
@@ -42,7 +42,7 @@ public record RecursiveUnion(
           source.close();
           workTable.close();
           workTable = newRows;
-          newRows = new RowStore(layout, workspace);
+          newRows = new SpillingRowList(layout, workspace);
           frame[workTableSlot] = workTable;
           source = step.open(frame, context);
         }
@@ -69,7 +69,7 @@ public record RecursiveUnion(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Recursive Union", anchor, step);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Recursive Union", anchor, step);
   }
 }

@@ -26,7 +26,7 @@ public record Repeat(Operator input, Scalar count) implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Repeat", input).withDetail("Count", count);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Repeat", input).withDetail("Count", count);
   }
 }

@@ -33,9 +33,9 @@ public record RunModifications(List<Operator> modifications, Operator input) imp
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     List<Operator> inputs = new ArrayList<>(modifications);
     inputs.add(input);
-    return new Description("With", Map.of(), inputs);
+    return new OperatorDescription("With", Map.of(), inputs);
   }
 }

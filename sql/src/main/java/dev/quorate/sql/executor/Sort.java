@@ -28,7 +28,7 @@ public record Sort(Operator input, RowLayout layout, RowOrder order, int rowLimi
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Sort", input).withDetail("Sort Key", order.getKeys());
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Sort", input).withDetail("Sort Key", order.getKeys());
   }
 }

@@ -19,7 +19,7 @@ public final class Sorter implements AutoCloseable {
   private static final int MIN_TRUNCATED_ROWS = 64;
 
   /** A sorted run; one of {@code level} n holds {@code MERGE_WIDTH ^ n} buffers. */
-  private record Run(RowStore rows, int level, long maxRowBytes) {}
+  private record Run(SpillingRowList rows, int level, long maxRowBytes) {}
 
   private final RowLayout layout;
   private final RowOrder order;
@@ -127,7 +127,7 @@ public final class Sorter implements AutoCloseable {
 
   private void writeRun() {
     PrefixSort.sortRows(buffer, order);
-    RowStore rows = createRunStore(0);
+    SpillingRowList rows = createRunStore(0);
     buffer.forEach(rows::add);
     rows.flush();
     buffer.clear();
@@ -156,11 +156,11 @@ public final class Sorter implements AutoCloseable {
     runs.add(merged);
   }
 
-  private RowStore createRunStore(int level) {
+  private SpillingRowList createRunStore(int level) {
     if (level == filesByLevel.size()) {
       filesByLevel.add(context.getWorkspace().createFile());
     }
-    return RowStore.createOnDisk(layout, context.getWorkspace(), filesByLevel.get(level));
+    return SpillingRowList.createOnDisk(layout, context.getWorkspace(), filesByLevel.get(level));
   }
 
   @Override
@@ -172,12 +172,12 @@ public final class Sorter implements AutoCloseable {
 
   private static final class RunPosition {
     final int runIndex;
-    final RowStore.Reader reader;
+    final SpillingRowList.Reader reader;
     final long rowCount;
     long rowIndex;
     Object[] row;
 
-    RunPosition(int runIndex, RowStore rows) {
+    RunPosition(int runIndex, SpillingRowList rows) {
       this.runIndex = runIndex;
       this.reader = rows.createReader();
       this.rowCount = rows.getRowCount();
@@ -190,7 +190,9 @@ public final class Sorter implements AutoCloseable {
 
     Merge(List<Run> inputs) {
       mergeMemory.require(
-          inputs.stream().mapToLong(run -> RowStore.MAX_BLOCK_BYTES + run.maxRowBytes()).sum());
+          inputs.stream()
+              .mapToLong(run -> SpillingRowList.MAX_BLOCK_BYTES + run.maxRowBytes())
+              .sum());
       for (Run run : inputs) {
         if (run.rows().getRowCount() > 0) {
           heap.add(new RunPosition(heap.size(), run.rows()));

@@ -34,7 +34,7 @@ public record TableScan(
     @Nullable Scalar validationFilter,
     boolean isValidated,
     int partitionSlot,
-    Supplier<Description> description)
+    Supplier<OperatorDescription> description)
     implements Operator {
   /**
    * How index entries become rows.
@@ -116,7 +116,7 @@ public record TableScan(
   }
 
   @Override
-  public Description describe() {
+  public OperatorDescription describe() {
     return description.get();
   }
 

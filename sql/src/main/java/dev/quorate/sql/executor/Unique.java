@@ -23,7 +23,7 @@ public record Unique(Operator input, RowOrder keys) implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of("Unique", input);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("Unique", input);
   }
 }

@@ -37,7 +37,7 @@ public final class ValuesScan implements Operator {
   }
 
   @Override
-  public Description describe() {
-    return Description.of(slots.length == 0 ? "Result" : "Values Scan");
+  public OperatorDescription describe() {
+    return OperatorDescription.of(slots.length == 0 ? "Result" : "Values Scan");
   }
 }

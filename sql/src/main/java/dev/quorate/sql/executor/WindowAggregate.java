@@ -45,7 +45,7 @@ public record WindowAggregate(
 
       private WindowPartition startPartition(Object[] firstRow) {
         closePartition();
-        RowStore rows = new RowStore(layout, context.getWorkspace());
+        SpillingRowList rows = new SpillingRowList(layout, context.getWorkspace());
         WindowPartition result = new WindowPartition(rows, order, () -> takeRow(firstRow));
         Arrays.setAll(
             evaluators, i -> new WindowEvaluator(calls.get(i), result, layout, frame, context));
@@ -78,7 +78,7 @@ public record WindowAggregate(
   }
 
   @Override
-  public Description describe() {
-    return Description.of("WindowAgg", input);
+  public OperatorDescription describe() {
+    return OperatorDescription.of("WindowAgg", input);
   }
 }

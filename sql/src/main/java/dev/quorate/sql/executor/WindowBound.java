@@ -14,7 +14,7 @@ final class WindowBound {
   private final WindowCall.Bound bound;
   private final boolean isEnd;
   private final WindowPartition partition;
-  private final RowStore.Reader reader;
+  private final SpillingRowList.Reader reader;
 
   /** The ROWS or GROUPS offset, negative for PRECEDING. */
   private long signedOffset;

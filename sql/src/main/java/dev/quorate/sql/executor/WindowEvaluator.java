@@ -13,8 +13,8 @@ final class WindowEvaluator {
   private final WindowCall call;
   private final WindowPartition partition;
   private final QueryContext context;
-  private final RowStore.Reader reader;
-  private final RowStore.Reader removalReader;
+  private final SpillingRowList.Reader reader;
+  private final SpillingRowList.Reader removalReader;
   private final int[] argumentColumns;
   private final Object[] arguments;
   private final int filterColumn;

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * far as some call looks ahead, so {@code row_number()} under a LIMIT reads little.
  */
 final class WindowPartition {
-  final RowStore rows;
+  final SpillingRowList rows;
   final RowOrder order;
-  private final RowStore.Reader currentReader;
-  private final RowStore.Reader peerReader;
+  private final SpillingRowList.Reader currentReader;
+  private final SpillingRowList.Reader peerReader;
 
   /** Gives the next row of the partition, or null after the last. */
   private final Supplier<Object @Nullable []> source;
@@ -26,7 +26,7 @@ final class WindowPartition {
   long peerGroupIndex = -1;
   private long peerEnd;
 
-  WindowPartition(RowStore rows, RowOrder order, Supplier<Object @Nullable []> source) {
+  WindowPartition(SpillingRowList rows, RowOrder order, Supplier<Object @Nullable []> source) {
     this.rows = rows;
     this.order = order;
     this.source = source;
@@ -77,7 +77,7 @@ final class WindowPartition {
   }
 
   /** Returns the index after the last peer of the row at {@code start}. */
-  long findPeerEnd(long start, RowStore.Reader reader) {
+  long findPeerEnd(long start, SpillingRowList.Reader reader) {
     Object[] first = reader.getRow(start);
     long end = start + 1;
     while (hasRow(end) && order.compare(first, reader.getRow(end)) == 0) {

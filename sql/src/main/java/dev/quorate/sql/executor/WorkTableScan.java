@@ -4,8 +4,8 @@ package dev.quorate.sql.executor;
 public record WorkTableScan(int workTableSlot, RowLayout layout) implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
-    RowStore rows = (RowStore) frame[workTableSlot];
-    RowStore.Reader reader = rows.createReader();
+    SpillingRowList rows = (SpillingRowList) frame[workTableSlot];
+    SpillingRowList.Reader reader = rows.createReader();
     return new Cursor() {
       private long rowIndex;
 
@@ -22,7 +22,7 @@ public record WorkTableScan(int workTableSlot, RowLayout layout) implements Oper
   }
 
   @Override
-  public Description describe() {
-    return Description.of("WorkTable Scan");
+  public OperatorDescription describe() {
+    return OperatorDescription.of("WorkTable Scan");
   }
 }

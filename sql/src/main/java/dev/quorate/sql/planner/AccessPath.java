@@ -3,9 +3,9 @@ package dev.quorate.sql.planner;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.executor.Append;
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.PointLookup;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.executor.TableScan;
@@ -42,7 +42,7 @@ final class AccessPath {
   private final BoundTable table;
   private final BoundIndex index;
   private final List<IndexMatch> ranges;
-  private final Request request;
+  private final PlanRequirements request;
   private final List<Scalar> residual;
   private final BitSet readSlots;
   private final boolean isValidated;
@@ -54,7 +54,7 @@ final class AccessPath {
   AccessPath(
       BoundTable table,
       List<IndexMatch> ranges,
-      Request request,
+      PlanRequirements request,
       double tableRowCount,
       ToDoubleFunction<List<Scalar>> selectivity,
       boolean isValidated) {
@@ -107,7 +107,7 @@ final class AccessPath {
     List<KeyBounds> bounds =
         ranges.stream().map(range -> range.toBounds(compiler::compileSimplified)).toList();
     Scalar filter = residual.isEmpty() ? null : compiler.compileConjuncts(residual);
-    Supplier<Description> description = createDescription(filter);
+    Supplier<OperatorDescription> description = createDescription(filter);
     if (index.isTable() && isSingleRow() && isValidated) {
       return createPlan(new PointLookup(reader, bounds.getFirst(), filter, null, description));
     }
@@ -237,7 +237,7 @@ final class AccessPath {
   }
 
   /** The supplier holds only what it prints, so that a cached plan does not retain the planner. */
-  private Supplier<Description> createDescription(@Nullable Scalar filter) {
+  private Supplier<OperatorDescription> createDescription(@Nullable Scalar filter) {
     String tableName = table.getTable().name();
     String target =
         " on " + tableName + (table.getName().equals(tableName) ? "" : " " + table.getName());
@@ -257,7 +257,7 @@ final class AccessPath {
     Scalar condition =
         Junction.or(ranges.stream().map(range -> Junction.and(range.usedConjuncts)).toList());
     return () ->
-        Description.of(title)
+        OperatorDescription.of(title)
             .withDetail("Index Cond", condition.equals(Constant.TRUE) ? null : condition)
             .withDetail("Filter", filter);
   }

@@ -71,7 +71,7 @@ final class AccessPlanner {
     return hasScans;
   }
 
-  Plan planScan(BoundTable table, Request request) {
+  Plan planScan(BoundTable table, PlanRequirements request) {
     List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
     List<IndexMatch> matches = matchIndexes(table, conjuncts);
@@ -164,7 +164,8 @@ final class AccessPlanner {
     return selectivity * Costs.estimateSelectivity(unmeasured);
   }
 
-  private AccessPath createPath(BoundTable table, List<IndexMatch> ranges, Request request) {
+  private AccessPath createPath(
+      BoundTable table, List<IndexMatch> ranges, PlanRequirements request) {
     return new AccessPath(
         table,
         ranges,
@@ -201,7 +202,7 @@ final class AccessPlanner {
    * alternative needs a full scan.
    */
   private List<AccessPath> matchAlternatives(
-      BoundTable table, List<Scalar> alternatives, Request request) {
+      BoundTable table, List<Scalar> alternatives, PlanRequirements request) {
     double rowCount = estimateRowCount(table);
     Map<BoundIndex, List<IndexMatch>> rangesByIndex = new LinkedHashMap<>();
     Map<BoundIndex, List<Scalar>> alternativesByIndex = new HashMap<>();
@@ -233,7 +234,7 @@ final class AccessPlanner {
       if (rangesByIndex.size() > 1) {
         pathConjuncts.add(own);
       }
-      Request pathRequest = rangesByIndex.size() > 1 ? request.withoutOrder() : request;
+      PlanRequirements pathRequest = rangesByIndex.size() > 1 ? request.withoutOrder() : request;
       paths.add(createPath(table, ranges, pathRequest.withConjuncts(pathConjuncts)));
       conjuncts.add(new Not(new Coalesce(Types.BOOL, List.of(own, Constant.FALSE))));
     });

@@ -34,7 +34,7 @@ final class AggregatePlanner {
     this.planner = planner;
   }
 
-  Plan plan(LogicalNode.Aggregate node, Request request) {
+  Plan plan(LogicalNode.Aggregate node, PlanRequirements request) {
     return planner.planBelowFilter(
         request,
         conjunct -> Planner.readsOnlyKeys(conjunct, node, node.keys()),
@@ -54,14 +54,14 @@ final class AggregatePlanner {
         });
   }
 
-  private Plan planGrouping(LogicalNode.Aggregate node, Request request) {
+  private Plan planGrouping(LogicalNode.Aggregate node, PlanRequirements request) {
     boolean canSplit = planner.getCustomOptions() != null && AggregateSplit.canSplit(node.calls());
     Scalar distinctArgument = AggregateSplit.findDistinctArgument(node.calls());
     if (canSplit && distinctArgument != null) {
       return planner.planNode(groupByDistinctArgument(node, distinctArgument), request);
     }
     List<OrderKey> order = chooseOrder(node.keys(), request);
-    Request inputRequest =
+    PlanRequirements inputRequest =
         request
             .withRequiredSlots(Scalars.getSlots(node.keys()))
             .requiring(node.dependents())
@@ -70,7 +70,7 @@ final class AggregatePlanner {
                 order,
                 !order.isEmpty() && request.isSatisfiedBy(order)
                     ? request.rowGoal() * Costs.MAX_DUPLICATES
-                    : Request.ALL_ROWS);
+                    : PlanRequirements.ALL_ROWS);
     boolean needsSort =
         !order.isEmpty()
             && node.calls().stream().anyMatch(call -> call.needsSort() || hasGrowingState(call));
@@ -171,7 +171,7 @@ final class AggregatePlanner {
   }
 
   /** Returns whether a conjunct equates each key with a value from outside the node. */
-  private static boolean areKeysFixed(LogicalNode.Aggregate node, Request request) {
+  private static boolean areKeysFixed(LogicalNode.Aggregate node, PlanRequirements request) {
     Set<Scalar> freeKeys = new HashSet<>(node.keys());
     for (Scalar conjunct : request.conjuncts()) {
       Compare equality = LookupPlanner.orientEquality(conjunct, Scalars.getSlots(node.keys()));
@@ -183,7 +183,7 @@ final class AggregatePlanner {
   }
 
   /** Any order of the keys groups the rows, so the parent's order is used where it can be. */
-  private static List<OrderKey> chooseOrder(List<Slot> keys, Request request) {
+  private static List<OrderKey> chooseOrder(List<Slot> keys, PlanRequirements request) {
     List<Scalar> remainingKeys = new ArrayList<>(keys);
     List<OrderKey> order = new ArrayList<>();
     for (OrderKey key : request.order()) {
@@ -197,7 +197,7 @@ final class AggregatePlanner {
   }
 
   /** Reads each min or max as the first row of an ordered scan, if all the calls allow that. */
-  private @Nullable Plan tryPlanExtremes(LogicalNode.Aggregate node, Request request) {
+  private @Nullable Plan tryPlanExtremes(LogicalNode.Aggregate node, PlanRequirements request) {
     LogicalNode source =
         node.input() instanceof LogicalNode.Filter filter ? filter.input() : node.input();
     if (!node.keys().isEmpty()
@@ -215,7 +215,7 @@ final class AggregatePlanner {
         return null;
       }
       Scalar argument = Simplifier.simplify(call.arguments().getFirst());
-      Request scanRequest =
+      PlanRequirements scanRequest =
           request
               .withRequiredSlots(Scalars.getSlots(argument))
               .withConjuncts(List.of(new NullTest(argument, true)))

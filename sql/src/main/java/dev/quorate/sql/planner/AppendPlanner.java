@@ -19,7 +19,7 @@ final class AppendPlanner {
     this.planner = planner;
   }
 
-  Plan plan(LogicalNode.Append append, Request request) {
+  Plan plan(LogicalNode.Append append, PlanRequirements request) {
     return planner.planBelowFilter(
         request,
         _ -> true,
@@ -29,14 +29,14 @@ final class AppendPlanner {
         });
   }
 
-  private Plan planConcatenation(LogicalNode.Append append, Request request) {
-    Request inputRequest = request.order().isEmpty() ? request : request.withoutOrder();
+  private Plan planConcatenation(LogicalNode.Append append, PlanRequirements request) {
+    PlanRequirements inputRequest = request.order().isEmpty() ? request : request.withoutOrder();
     List<Plan> inputs =
         append.inputs().stream().map(node -> planner.planInParallel(node, inputRequest)).toList();
     return combinePlans(new Append(getOperators(inputs)), inputs, 0, false);
   }
 
-  private @Nullable Plan tryPlanMerge(LogicalNode.Append append, Request request) {
+  private @Nullable Plan tryPlanMerge(LogicalNode.Append append, PlanRequirements request) {
     List<Scalar> keys = OrderKey.getValues(request.order());
     if (keys.isEmpty()
         || planner.isOverBudget()
@@ -44,7 +44,7 @@ final class AppendPlanner {
         || !keys.stream().allMatch(Slot.class::isInstance)) {
       return null;
     }
-    Request inputRequest = request.requiring(keys);
+    PlanRequirements inputRequest = request.requiring(keys);
     List<Plan> inputs = new ArrayList<>();
     for (LogicalNode node : append.inputs()) {
       inputs.add(planner.planInParallel(node, inputRequest));

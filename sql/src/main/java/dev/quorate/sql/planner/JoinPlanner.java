@@ -42,14 +42,14 @@ final class JoinPlanner {
 
   private final Planner planner;
   private final JoinGraph graph;
-  private final Request request;
+  private final PlanRequirements request;
   private final List<Edge> edges = new ArrayList<>();
   private final List<Scalar> gates = new ArrayList<>();
   private final List<BitSet> prerequisites = new ArrayList<>();
   private final BitSet requiredSlots;
   private final Map<MemberKey, LookupPlanner.Choice> memberPlans = new HashMap<>();
 
-  JoinPlanner(Planner planner, LogicalNode root, Request request) {
+  JoinPlanner(Planner planner, LogicalNode root, PlanRequirements request) {
     this.planner = planner;
     this.graph = new JoinGraph(root, request.conjuncts(), planner.slots);
     this.request = request;
@@ -170,7 +170,7 @@ final class JoinPlanner {
       }
     }
     List<Scalar> outerConjuncts = member.outerConjuncts();
-    Request memberRequest =
+    PlanRequirements memberRequest =
         createRequest(prefix, member)
             .withConjuncts(outerConjuncts == null ? conjuncts : outerConjuncts);
     LookupPlanner.Choice choice = planMember(memberIndex, memberRequest, prefix);
@@ -208,8 +208,8 @@ final class JoinPlanner {
         .toList();
   }
 
-  private Request createRequest(@Nullable Prefix prefix, JoinGraph.Member member) {
-    Request result = request.withRequiredSlots(requiredSlots);
+  private PlanRequirements createRequest(@Nullable Prefix prefix, JoinGraph.Member member) {
+    PlanRequirements result = request.withRequiredSlots(requiredSlots);
     result =
         providesOrder(prefix, member)
             ? result.withOrder(getRemainingOrder(prefix), request.rowGoal())
@@ -228,7 +228,7 @@ final class JoinPlanner {
   }
 
   private LookupPlanner.Choice planMember(
-      int memberIndex, Request memberRequest, @Nullable Prefix prefix) {
+      int memberIndex, PlanRequirements memberRequest, @Nullable Prefix prefix) {
     JoinGraph.Member member = graph.members.get(memberIndex);
     boolean isLateral =
         member.freeSlots().intersects(prefix == null ? request.varyingSlots() : prefix.slots());
@@ -252,7 +252,7 @@ final class JoinPlanner {
   }
 
   private LookupPlanner.Choice planMember(
-      LogicalNode node, Request memberRequest, boolean isDirect) {
+      LogicalNode node, PlanRequirements memberRequest, boolean isDirect) {
     return isDirect
         ? new LookupPlanner.Choice(planner.planNode(node, memberRequest), false)
         : new LookupPlanner(planner).planRepeated(node, memberRequest);

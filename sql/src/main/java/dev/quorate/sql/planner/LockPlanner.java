@@ -31,7 +31,7 @@ final class LockPlanner {
     this.planner = planner;
   }
 
-  Plan plan(LogicalNode.Lock node, Request request) {
+  Plan plan(LogicalNode.Lock node, PlanRequirements request) {
     RowLock rowLock = node.lock();
     BoundTable table = rowLock.table();
     List<Scalar> conditions = new ArrayList<>(request.conjuncts());
@@ -49,7 +49,7 @@ final class LockPlanner {
     if (skipping != null) {
       planner.access.skipValidation(table);
     }
-    Request inputRequest = request.withRequiredSlots(inputSlots);
+    PlanRequirements inputRequest = request.withRequiredSlots(inputSlots);
     Plan input = planner.planNode(node.input(), inputRequest);
     // Locks are taken by one thread, so only a scan that discards rows gains from several.
     if (rowLock.waitPolicy() == Query.WaitPolicy.WAIT

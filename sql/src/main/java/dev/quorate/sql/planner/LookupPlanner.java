@@ -47,7 +47,7 @@ final class LookupPlanner {
    * Chooses between running {@code node} each time with the conditions pushed into it, and running
    * it once into a transient index, which is probed by the equalities with the varying slots.
    */
-  Choice planRepeated(LogicalNode node, Request request) {
+  Choice planRepeated(LogicalNode node, PlanRequirements request) {
     boolean mustRunOnce = node.hasSideEffects();
     Plan direct =
         mustRunOnce || (planner.isOverBudget() && !(node instanceof LogicalNode.TableScan))
@@ -72,11 +72,15 @@ final class LookupPlanner {
         planLookup(
             node,
             equalities,
-            Request.of(request.requiredSlots()).withConjuncts(constant).requiring(residual));
+            PlanRequirements.of(request.requiredSlots())
+                .withConjuncts(constant)
+                .requiring(residual));
     Plan hashed = planner.addFilter(estimateProbe(lookup, equalities, direct, request), residual);
     // A row goal assumes that a match comes early. If there is none, each run scans everything.
-    Request comparison =
-        equalities.isEmpty() ? request : request.withOrder(request.order(), Request.ALL_ROWS);
+    PlanRequirements comparison =
+        equalities.isEmpty()
+            ? request
+            : request.withOrder(request.order(), PlanRequirements.ALL_ROWS);
     if (direct == null) {
       return new Choice(hashed, !equalities.isEmpty());
     }
@@ -124,7 +128,7 @@ final class LookupPlanner {
   }
 
   private Plan estimateProbe(
-      Lookup lookup, List<Compare> equalities, @Nullable Plan direct, Request request) {
+      Lookup lookup, List<Compare> equalities, @Nullable Plan direct, PlanRequirements request) {
     Plan build = lookup.build();
     double rowCount = build.rowCount();
     if (!equalities.isEmpty()) {
@@ -140,12 +144,12 @@ final class LookupPlanner {
   }
 
   /** Plans a transient index on {@code node}; with no equality, it only materializes the rows. */
-  HashLookup planIndex(LogicalNode node, List<Compare> equalities, Request request) {
+  HashLookup planIndex(LogicalNode node, List<Compare> equalities, PlanRequirements request) {
     return planLookup(node, equalities, request).operator();
   }
 
   /** A custom plan hashes the smaller side. */
-  Plan planFullJoin(LogicalNode.Join join, Request request) {
+  Plan planFullJoin(LogicalNode.Join join, PlanRequirements request) {
     Plan written = planFullJoinAsWritten(join, request);
     if (planner.getCustomOptions() == null || planner.isOverBudget()) {
       return written;
@@ -158,7 +162,7 @@ final class LookupPlanner {
     return swapped.startupCost() < written.startupCost() / 2 ? swapped : written;
   }
 
-  private Plan planFullJoinAsWritten(LogicalNode.Join join, Request request) {
+  private Plan planFullJoinAsWritten(LogicalNode.Join join, PlanRequirements request) {
     BitSet rightSlots = join.right().getProducedSlots();
     List<Compare> equalities = new ArrayList<>();
     List<Scalar> residual = new ArrayList<>();
@@ -170,7 +174,7 @@ final class LookupPlanner {
         residual.add(conjunct);
       }
     }
-    Request inputRequest = request.withoutOrder().requiring(List.of(join.condition()));
+    PlanRequirements inputRequest = request.withoutOrder().requiring(List.of(join.condition()));
     Plan outer = planner.planNode(join.left(), inputRequest);
     Lookup inner = planLookup(join.right(), equalities, inputRequest);
     int bitmapSlot = planner.slots.allocate(Types.VOID, "matched rows").index();
@@ -197,11 +201,11 @@ final class LookupPlanner {
     return leftJoin.extend(new FullJoin(both, inner.operator(), bitmapSlot), 1);
   }
 
-  private static int[] getRequiredSlots(LogicalNode node, Request request) {
+  private static int[] getRequiredSlots(LogicalNode node, PlanRequirements request) {
     return SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()).stream().toArray();
   }
 
-  private Lookup planLookup(LogicalNode node, List<Compare> equalities, Request request) {
+  private Lookup planLookup(LogicalNode node, List<Compare> equalities, PlanRequirements request) {
     List<Slot> keys = new ArrayList<>();
     List<Scalar> probeKeys = new ArrayList<>();
     LogicalNode keyed = projectKeys(node, equalities, keys, planner.slots);

@@ -38,7 +38,7 @@ final class ParallelPlanner {
   /**
    * Returns {@code plan} under a Gather, if it is a long pipeline that runs once and to its end.
    */
-  Plan parallelize(Plan plan, LogicalNode node, Request request) {
+  Plan parallelize(Plan plan, LogicalNode node, PlanRequirements request) {
     CustomPlanOptions options = planner.getCustomOptions();
     if (options == null
         || options.maxHelperCount() == 0

@@ -30,12 +30,12 @@ record Plan(
     return new Plan(operator, rowCount, startupCost, totalCost, newIsOrdered, isSingleRow);
   }
 
-  boolean satisfiesOrder(Request request) {
+  boolean satisfiesOrder(PlanRequirements request) {
     return isOrdered || isSingleRow || request.order().isEmpty();
   }
 
   /** Returns the cost of the rows that the parent reads, with the sort that it may need. */
-  double getCost(Request request) {
+  double getCost(PlanRequirements request) {
     return satisfiesOrder(request)
         ? Costs.interpolate(startupCost, totalCost, rowCount, request.rowGoal())
         : totalCost + Costs.estimateSort(rowCount, request.rowGoal());

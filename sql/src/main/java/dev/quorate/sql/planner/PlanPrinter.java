@@ -1,8 +1,8 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.executor.Description;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.Subplan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,7 +52,7 @@ public final class PlanPrinter {
 
   private Map<String, Object> describeNode(
       Operator operator, List<Map<String, Object>> extraChildren) {
-    Description description = operator.describe();
+    OperatorDescription description = operator.describe();
     Map<String, Object> node = new LinkedHashMap<>();
     node.put("Node Type", description.title());
     if (operator instanceof Measured measured && showsCosts) {
@@ -78,7 +78,7 @@ public final class PlanPrinter {
   }
 
   private void printNode(Operator operator, String indent, String arrow, List<String> lines) {
-    Description description = operator.describe();
+    OperatorDescription description = operator.describe();
     lines.add(
         indent
             + arrow
@@ -89,7 +89,7 @@ public final class PlanPrinter {
     listNewInputs(description).forEach(input -> printNode(input, childIndent, "->  ", lines));
   }
 
-  private List<Operator> listNewInputs(Description description) {
+  private List<Operator> listNewInputs(OperatorDescription description) {
     List<Operator> inputs = new ArrayList<>(description.inputs());
     inputs.removeIf(input -> !printed.add(input));
     return inputs;

@@ -89,7 +89,7 @@ public final class Planner {
 
   /** Plans {@code node} to produce the slots that {@code consumers} read. */
   public Operator plan(LogicalNode node, List<Scalar> consumers) {
-    return planInParallel(node, Request.of(Scalars.getSlots(consumers))).operator();
+    return planInParallel(node, PlanRequirements.of(Scalars.getSlots(consumers))).operator();
   }
 
   public Result planOutputs(LogicalNode node, List<Scalar> outputs) {
@@ -142,7 +142,7 @@ public final class Planner {
     return plannedNodeCount > SEARCH_BUDGET;
   }
 
-  Plan planNode(LogicalNode node, Request request) {
+  Plan planNode(LogicalNode node, PlanRequirements request) {
     context.chargeWork(WORK_PER_NODE + request.conjuncts().size());
     plannedNodeCount += node instanceof LogicalNode.TableScan ? 0 : 1;
     return measure(
@@ -175,7 +175,7 @@ public final class Planner {
   }
 
   /** Is {@link #planNode} for a parent that cannot itself be a part of a parallel pipeline. */
-  Plan planInParallel(LogicalNode node, Request request) {
+  Plan planInParallel(LogicalNode node, PlanRequirements request) {
     return parallel.parallelize(planNode(node, request), node, request);
   }
 
@@ -196,7 +196,9 @@ public final class Planner {
 
   /** Plans with the conjuncts that are {@code isPushable}, and filters the result by the others. */
   Plan planBelowFilter(
-      Request request, Predicate<Scalar> isPushable, Function<Request, Plan> planInput) {
+      PlanRequirements request,
+      Predicate<Scalar> isPushable,
+      Function<PlanRequirements, Plan> planInput) {
     List<Scalar> pushed = new ArrayList<>();
     List<Scalar> retained = new ArrayList<>();
     for (Scalar conjunct : request.conjuncts()) {
@@ -237,7 +239,7 @@ public final class Planner {
   }
 
   /** Gives {@code scan} a key, if {@code request} has one that is the same for all rows. */
-  private Plan planComputedScan(ComputedScan scan, Request request) {
+  private Plan planComputedScan(ComputedScan scan, PlanRequirements request) {
     Slot keySlot = scan.keySlot();
     ComputedScan result = scan;
     if (keySlot != null) {
@@ -255,7 +257,7 @@ public final class Planner {
     return createLeaf(result, PLANNED_ROW_COUNT, Costs.SCANNED_ROW);
   }
 
-  private Plan planOther(LogicalNode node, Request request) {
+  private Plan planOther(LogicalNode node, PlanRequirements request) {
     return switch (node) {
       case LogicalNode.Planned planned ->
           createLeaf(planned.operator(), PLANNED_ROW_COUNT, Costs.SCANNED_ROW);
@@ -294,7 +296,7 @@ public final class Planner {
     return new Plan(scan, rows.size(), 0, rows.size() * Costs.EXPRESSION, false, rows.size() == 1);
   }
 
-  private Plan planProject(LogicalNode.Project project, Request request) {
+  private Plan planProject(LogicalNode.Project project, PlanRequirements request) {
     Map<Scalar, Scalar> definitions = new HashMap<>();
     for (int i = 0; i < project.slots().size(); i++) {
       Scalar value = project.values().get(i);
@@ -319,7 +321,7 @@ public final class Planner {
           List<Scalar> conjuncts = new ArrayList<>();
           rest.conjuncts()
               .forEach(item -> conjuncts.addAll(Junction.getConjuncts(expand.apply(item))));
-          Request below = rest.withConjuncts(conjuncts);
+          PlanRequirements below = rest.withConjuncts(conjuncts);
           return OrderKey.getValues(rest.order()).stream().allMatch(isExpandable)
               ? planComputation(
                   project,
@@ -329,7 +331,7 @@ public final class Planner {
   }
 
   /** Computes the slots of {@code project} that are required, or whose values are volatile. */
-  private Plan planComputation(LogicalNode.Project project, Request request) {
+  private Plan planComputation(LogicalNode.Project project, PlanRequirements request) {
     List<Slot> computedSlots = new ArrayList<>();
     List<Scalar> values = new ArrayList<>();
     for (int i = 0; i < project.slots().size(); i++) {
@@ -349,12 +351,12 @@ public final class Planner {
   }
 
   /** Returns the layout of {@code keys} and of the other required slots of {@code node}. */
-  RowLayout createLayout(List<? extends Scalar> keys, LogicalNode node, Request request) {
+  RowLayout createLayout(List<? extends Scalar> keys, LogicalNode node, PlanRequirements request) {
     return slots.createLayout(
         keys, SlotSets.intersect(request.requiredSlots(), node.getProducedSlots()));
   }
 
-  private Plan planProjectSet(LogicalNode.ProjectSet node, Request request) {
+  private Plan planProjectSet(LogicalNode.ProjectSet node, PlanRequirements request) {
     Plan input = planNode(node.input(), request.withoutOrder().requiring(node.getExpressions()));
     List<SetCall> calls =
         node.calls().stream().map(call -> call.mapArguments(compiler::compile)).toList();
@@ -365,13 +367,13 @@ public final class Planner {
     return input.extend(operator, fanOut).withOrdered(false);
   }
 
-  private Plan planWindow(LogicalNode.WindowAggregate window, Request request) {
+  private Plan planWindow(LogicalNode.WindowAggregate window, PlanRequirements request) {
     List<Scalar> keys = OrderKey.getValues(window.order());
-    Request inputRequest =
+    PlanRequirements inputRequest =
         request.withoutOrder().requiring(keys).requiring(window.getExpressions());
     // Under a LIMIT, a window over an index may read only a few rows.
     Plan input =
-        request.rowGoal() == Request.ALL_ROWS
+        request.rowGoal() == PlanRequirements.ALL_ROWS
             ? planInParallel(window.input(), inputRequest)
             : planNode(window.input(), inputRequest);
     Operator operator =
@@ -395,7 +397,8 @@ public final class Planner {
     CommonTable table = scan.table();
     SharedBody body = sharedBodies.get(table);
     if (body == null) {
-      Plan plan = planNode(table.getBody(), Request.of(Scalars.getSlots(table.getColumns())));
+      Plan plan =
+          planNode(table.getBody(), PlanRequirements.of(Scalars.getSlots(table.getColumns())));
       body = new SharedBody(plan, slots.allocateCache(table.getFreeSlots()));
       sharedBodies.put(table, body);
     }
@@ -411,8 +414,8 @@ public final class Planner {
         operator, rowCount, 0, rowCount * Costs.HASH_PROBE, false, body.plan().isSingleRow());
   }
 
-  private Plan planRecursiveUnion(LogicalNode.RecursiveUnion union, Request request) {
-    Request inputRequest = request.withoutOrder().requiring(union.slots());
+  private Plan planRecursiveUnion(LogicalNode.RecursiveUnion union, PlanRequirements request) {
+    PlanRequirements inputRequest = request.withoutOrder().requiring(union.slots());
     Plan anchor = planNode(union.anchor(), inputRequest);
     BitSet varyingSlots =
         SlotSets.unite(request.varyingSlots(), Scalars.getSlots(union.workTable()));

@@ -111,9 +111,9 @@ final class ScalarCompiler {
     LogicalNode node = subquery.getNode();
     Subplan.Kind kind = subquery.getKind();
     Scalar value = Simplifier.simplify(subquery.getValue());
-    Request request =
-        Request.of(Scalars.getSlots(value))
-            .withOrder(List.of(), kind == Subplan.Kind.EXISTS ? 1 : Request.ALL_ROWS);
+    PlanRequirements request =
+        PlanRequirements.of(Scalars.getSlots(value))
+            .withOrder(List.of(), kind == Subplan.Kind.EXISTS ? 1 : PlanRequirements.ALL_ROWS);
     Operator input;
     if (freeSlots.isEmpty()) {
       input = planner.planNode(node, request).operator();

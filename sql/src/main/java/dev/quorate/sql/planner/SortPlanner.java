@@ -27,13 +27,14 @@ final class SortPlanner {
   }
 
   /** Plans {@code node} in {@code order}, sorting it unless it has a plan that is in that order. */
-  Plan planSort(LogicalNode node, List<OrderKey> order, Request request) {
+  Plan planSort(LogicalNode node, List<OrderKey> order, PlanRequirements request) {
     return planSort(node, order, request, Slot.NO_INDEX);
   }
 
-  private Plan planSort(LogicalNode node, List<OrderKey> order, Request request, int rowLimitSlot) {
+  private Plan planSort(
+      LogicalNode node, List<OrderKey> order, PlanRequirements request, int rowLimitSlot) {
     List<Scalar> keys = OrderKey.getValues(order);
-    Request inputRequest = request.requiring(keys).withOrder(order, request.rowGoal());
+    PlanRequirements inputRequest = request.requiring(keys).withOrder(order, request.rowGoal());
     Plan input = planner.planNode(node, inputRequest);
     boolean isOrdered = request.isSatisfiedBy(order);
     if (input.satisfiesOrder(inputRequest)) {
@@ -47,7 +48,7 @@ final class SortPlanner {
     for (int count = Math.min(order.size() - 1, MAX_PRESORTED_KEYS);
         triesPrefixes && count > 0;
         count--) {
-      Request prefixRequest =
+      PlanRequirements prefixRequest =
           inputRequest.withOrder(order.subList(0, count), request.rowGoal() + Costs.MAX_DUPLICATES);
       Plan presorted = planner.planNode(node, prefixRequest);
       if (presorted.isOrdered() && presorted.getCost(prefixRequest) < cost) {
@@ -68,10 +69,11 @@ final class SortPlanner {
         new Plan(createSort.apply(rows), input.rowCount(), cost, cost, isOrdered, false));
   }
 
-  Plan planLimit(LogicalNode.Limit limit, Request request) {
-    double count = limit.count() == null ? Request.ALL_ROWS : Costs.estimateCount(limit.count());
+  Plan planLimit(LogicalNode.Limit limit, PlanRequirements request) {
+    double count =
+        limit.count() == null ? PlanRequirements.ALL_ROWS : Costs.estimateCount(limit.count());
     double rowGoal = count + (limit.offset() == null ? 0 : Costs.estimateCount(limit.offset()));
-    Request inputRequest = request.requiring(OrderKey.getValues(limit.ties()));
+    PlanRequirements inputRequest = request.requiring(OrderKey.getValues(limit.ties()));
     int rowLimitSlot = Slot.NO_INDEX;
     Plan input;
     if (limit.input() instanceof LogicalNode.Sort sort) {

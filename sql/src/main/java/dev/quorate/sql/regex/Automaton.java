@@ -17,7 +17,7 @@ final class Automaton {
    *
    * @param parts those of a sequence, the branches of a choice, or the copies of a repeated body
    */
-  record Fragment(Node node, int begin, int end, List<Fragment> parts) {}
+  record Fragment(RegexNode node, int begin, int end, List<Fragment> parts) {}
 
   final Fragment root;
 
@@ -31,39 +31,40 @@ final class Automaton {
   private final List<List<Edge>> incoming = new ArrayList<>();
   private int edgeCount;
 
-  Automaton(Node node) {
+  Automaton(RegexNode node) {
     root = addFragment(node, addState(), addState());
     forward = toArrays(outgoing);
     backward = toArrays(incoming);
   }
 
-  private Fragment addFragment(Node node, int begin, int end) {
+  private Fragment addFragment(RegexNode node, int begin, int end) {
     List<Fragment> parts = new ArrayList<>();
     switch (node) {
-      case Node.Characters(CharacterSet set) -> addEdge(begin, end, set, null);
-      case Node.Constraint(Anchor anchor) -> addEdge(begin, end, null, anchor);
-      case Node.Group group -> parts.add(addFragment(group.body(), begin, end));
-      case Node.Choice choice -> {
-        for (Node branch : choice.branches()) {
+      case RegexNode.Characters(CharacterSet set) -> addEdge(begin, end, set, null);
+      case RegexNode.Constraint(Anchor anchor) -> addEdge(begin, end, null, anchor);
+      case RegexNode.Group group -> parts.add(addFragment(group.body(), begin, end));
+      case RegexNode.Choice choice -> {
+        for (RegexNode branch : choice.branches()) {
           parts.add(addEnclosed(branch, begin, end));
         }
       }
-      case Node.Sequence sequence when sequence.parts().isEmpty() -> addEmptyEdge(begin, end);
-      case Node.Sequence sequence -> {
-        for (Node part : sequence.parts()) {
+      case RegexNode.Sequence sequence when sequence.parts().isEmpty() -> addEmptyEdge(begin, end);
+      case RegexNode.Sequence sequence -> {
+        for (RegexNode part : sequence.parts()) {
           int previous = parts.isEmpty() ? begin : parts.getLast().end();
           boolean isLast = parts.size() + 1 == sequence.parts().size();
           parts.add(addFragment(part, previous, isLast ? end : addState()));
         }
       }
-      case Node.Repetition repetition -> addCopies(repetition, begin, end, parts);
+      case RegexNode.Repetition repetition -> addCopies(repetition, begin, end, parts);
     }
     return new Fragment(node, begin, end, node.traits().hasGroups() ? parts : List.of());
   }
 
   /** Chains copies of the body. The last one loops if there is no maximum. */
-  private void addCopies(Node.Repetition repetition, int begin, int end, List<Fragment> copies) {
-    boolean isUnbounded = repetition.maximum() == Node.Repetition.UNBOUNDED;
+  private void addCopies(
+      RegexNode.Repetition repetition, int begin, int end, List<Fragment> copies) {
+    boolean isUnbounded = repetition.maximum() == RegexNode.Repetition.UNBOUNDED;
     int copyCount = isUnbounded ? Math.max(repetition.minimum(), 1) : repetition.maximum();
     int previous = begin;
     for (int index = 0; index < copyCount; index++) {
@@ -80,7 +81,7 @@ final class Automaton {
     addEmptyEdge(previous, end);
   }
 
-  private Fragment addEnclosed(Node node, int from, int to) {
+  private Fragment addEnclosed(RegexNode node, int from, int to) {
     Fragment fragment = addFragment(node, addState(), addState());
     addEmptyEdge(from, fragment.begin());
     addEmptyEdge(fragment.end(), to);

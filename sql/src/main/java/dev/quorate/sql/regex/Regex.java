@@ -28,7 +28,7 @@ public final class Regex {
   /** The text with which every match starts. */
   private final String prefix;
 
-  private Regex(Node root, int groupCount, Collation collation) {
+  private Regex(RegexNode root, int groupCount, Collation collation) {
     this.collation = collation;
     this.automaton = new Automaton(root);
     this.groupCount = groupCount;
@@ -39,7 +39,7 @@ public final class Regex {
   /** Compiles {@code source} with PostgreSQL's option letters, such as "i". */
   public static Regex compile(String source, String options, Collation collation) {
     RegexParser parser = new RegexParser(source, collation);
-    Node root = parser.parse(options);
+    RegexNode root = parser.parse(options);
     return new Regex(root, parser.getGroupCount(), collation);
   }
 

@@ -1,7 +1,7 @@
 package dev.quorate.sql.regex;
 
 import dev.quorate.sql.regex.Automaton.Fragment;
-import dev.quorate.sql.regex.Node.Preference;
+import dev.quorate.sql.regex.RegexNode.Preference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -98,12 +98,12 @@ public final class RegexMatcher {
       return;
     }
     switch (fragment.node()) {
-      case Node.Group group -> {
+      case RegexNode.Group group -> {
         bounds[2 * group.number()] = start;
         bounds[2 * group.number() + 1] = end;
         findGroups(fragment.parts().getFirst(), start, end);
       }
-      case Node.Choice _ -> {
+      case RegexNode.Choice _ -> {
         Fragment branch =
             fragment.parts().stream()
                 .filter(part -> findLengths(part, start, end).get(end - start))
@@ -111,7 +111,7 @@ public final class RegexMatcher {
                 .orElseThrow();
         findGroups(branch, start, end);
       }
-      case Node.Repetition repetition -> splitRepetition(fragment, repetition, start, end);
+      case RegexNode.Repetition repetition -> splitRepetition(fragment, repetition, start, end);
       default -> splitSequence(fragment, start, end);
     }
   }
@@ -131,12 +131,13 @@ public final class RegexMatcher {
   }
 
   /** Only a repetition with a minimum of 0 has groups. They are those of its last iteration. */
-  private void splitRepetition(Fragment fragment, Node.Repetition repetition, int start, int end) {
+  private void splitRepetition(
+      Fragment fragment, RegexNode.Repetition repetition, int start, int end) {
     Fragment body = fragment.parts().getFirst();
     if (start == end && (prefersShortest(body) || findLengths(body, start, end).isEmpty())) {
       return;
     }
-    boolean isUnbounded = repetition.maximum() == Node.Repetition.UNBOUNDED;
+    boolean isUnbounded = repetition.maximum() == RegexNode.Repetition.UNBOUNDED;
     BitSet restLengths = new BitSet();
     int lastStart = start;
     for (int index = 0, position = start; position < end; index++) {

@@ -2,8 +2,8 @@ package dev.quorate.sql.regex;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.regex.Node.Preference;
-import dev.quorate.sql.regex.Node.Traits;
+import dev.quorate.sql.regex.RegexNode.Preference;
+import dev.quorate.sql.regex.RegexNode.Traits;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class RegexParser {
     this.source = source;
   }
 
-  Node parse(String options) {
+  RegexNode parse(String options) {
     require(source.length() + options.length() <= MAX_LENGTH, "regular expression is too complex");
     applyOptions(options);
     isLiteral = isLiteral || accept("***=");
@@ -49,11 +49,11 @@ final class RegexParser {
       }
     }
     if (isLiteral) {
-      return new Node.Sequence(
+      return new RegexNode.Sequence(
           source.substring(position).codePoints().mapToObj(this::createLiteral).toList(),
           Traits.NONE);
     }
-    Node root = parseChoice(0);
+    RegexNode root = parseChoice(0);
     require(position == source.length(), "parentheses () not balanced");
     return root;
   }
@@ -83,27 +83,28 @@ final class RegexParser {
     }
   }
 
-  private Node parseChoice(int depth) {
+  private RegexNode parseChoice(int depth) {
     require(depth <= MAX_NESTING, "regular expression is too complex");
-    List<Node> branches = new ArrayList<>();
+    List<RegexNode> branches = new ArrayList<>();
     Traits traits = Traits.of(Preference.LONGEST);
     do {
       branches.add(parseBranch(depth));
       traits = traits.combine(branches.getLast().traits());
     } while (accept("|"));
-    return branches.size() == 1 ? branches.getFirst() : new Node.Choice(branches, traits);
+    return branches.size() == 1 ? branches.getFirst() : new RegexNode.Choice(branches, traits);
   }
 
   /** Each run of atoms that is plain as a whole becomes one part of the sequence. */
-  private Node parseBranch(int depth) {
-    List<Node> parts = new ArrayList<>();
-    List<Node> run = new ArrayList<>();
+  private RegexNode parseBranch(int depth) {
+    List<RegexNode> parts = new ArrayList<>();
+    List<RegexNode> run = new ArrayList<>();
     Traits runTraits = Traits.NONE;
     for (skipComments();
         position < source.length() && peek(0) != '|' && peek(0) != ')';
         skipComments()) {
       Anchor anchor = acceptAnchor();
-      Node atom = anchor != null ? new Node.Constraint(anchor) : parseQuantifier(parseAtom(depth));
+      RegexNode atom =
+          anchor != null ? new RegexNode.Constraint(anchor) : parseQuantifier(parseAtom(depth));
       if (runTraits.combine(atom.traits()).isPlain()) {
         run.add(atom);
         runTraits = runTraits.combine(atom.traits());
@@ -122,9 +123,9 @@ final class RegexParser {
     return createSequence(parts);
   }
 
-  private static Node createSequence(List<Node> parts) {
-    return new Node.Sequence(
-        parts, parts.stream().map(Node::traits).reduce(Traits.NONE, Traits::combine));
+  private static RegexNode createSequence(List<RegexNode> parts) {
+    return new RegexNode.Sequence(
+        parts, parts.stream().map(RegexNode::traits).reduce(Traits.NONE, Traits::combine));
   }
 
   private @Nullable Anchor acceptAnchor() {
@@ -146,7 +147,7 @@ final class RegexParser {
     return accept("\\Y") ? Anchor.NOT_WORD_BOUNDARY : null;
   }
 
-  private Node parseAtom(int depth) {
+  private RegexNode parseAtom(int depth) {
     require("*+?".indexOf(peek(0)) < 0 && !isAtBounds(), "quantifier operand invalid");
     if (accept("(")) {
       return parseGroup(depth);
@@ -157,31 +158,32 @@ final class RegexParser {
     }
     IntPredicate shorthand = acceptShorthand();
     return shorthand != null
-        ? new Node.Characters(new CharacterSet(shorthand))
+        ? new RegexNode.Characters(new CharacterSet(shorthand))
         : createLiteral(readLiteral());
   }
 
-  private Node parseGroup(int depth) {
+  private RegexNode parseGroup(int depth) {
     if (accept("?=") || accept("?!") || accept("?<=") || accept("?<!")) {
       throw SqlException.unsupported("lookahead or lookbehind in a regular expression");
     }
     int number = accept("?:") ? 0 : ++groupCount;
-    Node body = parseChoice(depth + 1);
+    RegexNode body = parseChoice(depth + 1);
     require(accept(")"), "parentheses () not balanced");
     return number == 0
         ? body
-        : new Node.Group(
+        : new RegexNode.Group(
             number, body, body.traits().combine(new Traits(Preference.NONE, false, true)));
   }
 
-  private Node parseQuantifier(Node atom) {
+  private RegexNode parseQuantifier(RegexNode atom) {
     skipComments();
     if (isAtBounds()) {
       position++;
       int minimum = readCount();
       boolean isRange = accept(",");
       skipSpace();
-      int maximum = !isRange ? minimum : peek(0) == '}' ? Node.Repetition.UNBOUNDED : readCount();
+      int maximum =
+          !isRange ? minimum : peek(0) == '}' ? RegexNode.Repetition.UNBOUNDED : readCount();
       require(accept("}") && minimum <= maximum, "invalid repetition count(s)");
       Preference preference = readPreference();
       return createRepetition(atom, minimum, maximum, isRange ? preference : Preference.NONE);
@@ -193,26 +195,27 @@ final class RegexParser {
     return createRepetition(
         atom,
         symbol == '+' ? 1 : 0,
-        symbol == '?' ? 1 : Node.Repetition.UNBOUNDED,
+        symbol == '?' ? 1 : RegexNode.Repetition.UNBOUNDED,
         readPreference());
   }
 
   /** With groups, x{m,n} becomes x{m-1,n-1}x, so that only the last copy records them. */
-  private static Node createRepetition(Node atom, int minimum, int maximum, Preference preference) {
+  private static RegexNode createRepetition(
+      RegexNode atom, int minimum, int maximum, Preference preference) {
     if (maximum == 0) {
       return createSequence(List.of());
     }
     Traits traits = Traits.of(preference).combine(atom.traits());
     if (minimum == 0 || !traits.hasGroups()) {
-      return new Node.Repetition(atom, minimum, maximum, traits);
+      return new RegexNode.Repetition(atom, minimum, maximum, traits);
     }
-    Node prefix =
-        new Node.Repetition(
+    RegexNode prefix =
+        new RegexNode.Repetition(
             atom,
             minimum - 1,
-            maximum == Node.Repetition.UNBOUNDED ? maximum : maximum - 1,
+            maximum == RegexNode.Repetition.UNBOUNDED ? maximum : maximum - 1,
             Traits.of(traits.preference()));
-    return new Node.Sequence(List.of(prefix, atom), traits);
+    return new RegexNode.Sequence(List.of(prefix, atom), traits);
   }
 
   private boolean isAtBounds() {
@@ -240,7 +243,7 @@ final class RegexParser {
     return accept("?") ? Preference.SHORTEST : Preference.LONGEST;
   }
 
-  private Node parseBracket() {
+  private RegexNode parseBracket() {
     boolean isNegated = accept("^");
     List<IntPredicate> items = new ArrayList<>();
     do {
@@ -250,7 +253,7 @@ final class RegexParser {
     } while (!accept("]"));
     return isNegated
         ? createNegation(items)
-        : new Node.Characters(CharacterSet.unite(items, false));
+        : new RegexNode.Characters(CharacterSet.unite(items, false));
   }
 
   private IntPredicate parseBracketItem() {
@@ -295,15 +298,16 @@ final class RegexParser {
     return readLiteral();
   }
 
-  private Node createNegation(List<IntPredicate> items) {
+  private RegexNode createNegation(List<IntPredicate> items) {
     if (stopsAtNewline) {
       items.add(code -> code == '\n');
     }
-    return new Node.Characters(CharacterSet.unite(items, true));
+    return new RegexNode.Characters(CharacterSet.unite(items, true));
   }
 
-  private Node createLiteral(int literal) {
-    return new Node.Characters(new CharacterSet(matchLiteral(literal), ignoresCase ? -1 : literal));
+  private RegexNode createLiteral(int literal) {
+    return new RegexNode.Characters(
+        new CharacterSet(matchLiteral(literal), ignoresCase ? -1 : literal));
   }
 
   private IntPredicate matchClass(CharacterClass members) {

@@ -15,7 +15,7 @@ final class ConstraintRows {
 
   private ConstraintRows() {}
 
-  static void writeIndexes(Catalog catalog, RowWriter rows) {
+  static void writeIndexes(Catalog catalog, CatalogRowBuilder rows) {
     for (Table table : catalog.list(Table.class)) {
       for (Index index : table.indexes()) {
         List<Index.Key> keys = index.keys();
@@ -57,7 +57,7 @@ final class ConstraintRows {
     }
   }
 
-  static void writeConstraints(Catalog catalog, RowWriter rows) {
+  static void writeConstraints(Catalog catalog, CatalogRowBuilder rows) {
     for (Table table : catalog.list(Table.class)) {
       for (Constraint constraint : table.constraints()) {
         rows.addRow()

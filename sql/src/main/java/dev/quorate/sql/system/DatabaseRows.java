@@ -24,7 +24,7 @@ final class DatabaseRows {
   private DatabaseRows() {}
 
   /** Lists the privileges of built-in objects, which cannot change, so that a dump omits them. */
-  static void writeInitialPrivileges(Catalog catalog, RowWriter rows) {
+  static void writeInitialPrivileges(Catalog catalog, CatalogRowBuilder rows) {
     for (Schema schema : catalog.list(Schema.class)) {
       if (schema.isSystem()) {
         rows.addRow()
@@ -46,7 +46,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeNamespaces(Catalog catalog, RowWriter rows) {
+  static void writeNamespaces(Catalog catalog, CatalogRowBuilder rows) {
     for (Schema schema : catalog.list(Schema.class)) {
       rows.addRow()
           .set("oid", schema.oid())
@@ -56,7 +56,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeDefaultPrivileges(Catalog catalog, RowWriter rows) {
+  static void writeDefaultPrivileges(Catalog catalog, CatalogRowBuilder rows) {
     for (DefaultPrivileges defaults : catalog.list(DefaultPrivileges.class)) {
       String ownerPrivileges =
           switch (defaults.target()) {
@@ -83,7 +83,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeRoles(Catalog catalog, RowWriter rows) {
+  static void writeRoles(Catalog catalog, CatalogRowBuilder rows) {
     for (Role role : catalog.list(Role.class)) {
       rows.addRow()
           .set("oid", role.oid())
@@ -95,7 +95,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeSettingDefaults(Catalog catalog, RowWriter rows) {
+  static void writeSettingDefaults(Catalog catalog, CatalogRowBuilder rows) {
     for (SettingDefaults defaults : catalog.list(SettingDefaults.class)) {
       rows.addRow()
           .set("setdatabase", defaults.databaseOid())
@@ -109,7 +109,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeMemberships(Catalog catalog, RowWriter rows) {
+  static void writeMemberships(Catalog catalog, CatalogRowBuilder rows) {
     for (Role member : catalog.list(Role.class)) {
       for (int roleOid : member.memberOf()) {
         rows.addRow().set("roleid", roleOid).set("member", member.oid());
@@ -117,7 +117,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeAccessMethods(RowWriter rows) {
+  static void writeAccessMethods(CatalogRowBuilder rows) {
     rows.addRow()
         .set("oid", SystemOids.HEAP_ACCESS_METHOD)
         .set("amname", "heap")
@@ -128,7 +128,7 @@ final class DatabaseRows {
         .set("amtype", "i");
   }
 
-  static void writeCollations(RowWriter rows) {
+  static void writeCollations(CatalogRowBuilder rows) {
     rows.addRow()
         .set("oid", SystemOids.DEFAULT_COLLATION)
         .set("collname", "default")
@@ -147,21 +147,21 @@ final class DatabaseRows {
         .set("collctype", "POSIX");
   }
 
-  static void writeLanguages(RowWriter rows) {
+  static void writeLanguages(CatalogRowBuilder rows) {
     rows.addRow().set("oid", SystemOids.INTERNAL_LANGUAGE).set("lanname", "internal");
   }
 
-  static void writeTablespaces(RowWriter rows) {
+  static void writeTablespaces(CatalogRowBuilder rows) {
     rows.addRow().set("oid", SystemOids.DEFAULT_TABLESPACE).set("spcname", "pg_default");
   }
 
-  static void writeDatabase(ExecutionContext context, RowWriter rows) {
+  static void writeDatabase(ExecutionContext context, CatalogRowBuilder rows) {
     rows.addRow()
         .set("oid", Catalog.DATABASE_OID)
         .set("datname", context.getSession().getDatabaseName());
   }
 
-  static void writeSettings(ExecutionContext context, RowWriter rows) {
+  static void writeSettings(ExecutionContext context, CatalogRowBuilder rows) {
     SessionState session = context.getSession();
     for (SettingDefinition definition : SettingDefinitions.listAll()) {
       String value = session.findSetting(definition.name());
@@ -176,7 +176,7 @@ final class DatabaseRows {
     }
   }
 
-  static void writeTimeZones(ExecutionContext context, RowWriter rows) {
+  static void writeTimeZones(ExecutionContext context, CatalogRowBuilder rows) {
     Instant now = DateTimes.toInstant(context.getTransactionTimestamp());
 
     for (String name : TimeZones.listNames()) {

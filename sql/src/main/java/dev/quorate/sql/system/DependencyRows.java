@@ -33,15 +33,15 @@ final class DependencyRows {
 
   private final ExecutionContext context;
   private final NameResolver storedNames;
-  private final RowWriter rows;
+  private final CatalogRowBuilder rows;
 
-  private DependencyRows(ExecutionContext context, RowWriter rows) {
+  private DependencyRows(ExecutionContext context, CatalogRowBuilder rows) {
     this.context = context;
     this.storedNames = NameResolver.forStoredExpressions(context.getCatalog());
     this.rows = rows;
   }
 
-  static void writeDependencies(ExecutionContext context, RowWriter rows) {
+  static void writeDependencies(ExecutionContext context, CatalogRowBuilder rows) {
     Catalog catalog = context.getCatalog();
     DependencyRows writer = new DependencyRows(context, rows);
     for (EnumType type : catalog.list(EnumType.class)) {
@@ -153,7 +153,7 @@ final class DependencyRows {
     }
   }
 
-  private RowWriter addDependency(
+  private CatalogRowBuilder addDependency(
       int classOid, int objectOid, char kind, int referencedClassOid, int referencedOid) {
     return rows.addRow()
         .set("classid", classOid)

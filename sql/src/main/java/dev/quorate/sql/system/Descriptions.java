@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Descriptions {
   private Descriptions() {}
 
-  static void writeDescriptions(Catalog catalog, RowWriter rows) {
+  static void writeDescriptions(Catalog catalog, CatalogRowBuilder rows) {
     for (Comment comment : catalog.listComments()) {
       rows.addRow()
           .set("objoid", comment.objectOid())

@@ -17,7 +17,7 @@ final class OperatorClasses {
     return BASE_OID + getInputType(keyType).getOid();
   }
 
-  static void writeClasses(RowWriter rows) {
+  static void writeClasses(CatalogRowBuilder rows) {
     Stream<DataType> keyTypes = Types.listTypes().stream().filter(DataType::isComparable);
     Stream.concat(keyTypes.map(OperatorClasses::getInputType), Stream.of(Types.ANYENUM))
         .distinct()

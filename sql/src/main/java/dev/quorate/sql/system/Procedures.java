@@ -31,7 +31,7 @@ final class Procedures {
 
   private Procedures() {}
 
-  static void writeProcedures(ExecutionContext context, RowWriter rows) {
+  static void writeProcedures(ExecutionContext context, CatalogRowBuilder rows) {
     INPUT_FUNCTIONS.forEach((oid, name) ->
         rows.addRow()
             .set("oid", oid.longValue())

@@ -19,7 +19,7 @@ import java.util.List;
 final class RelationRows {
   private RelationRows() {}
 
-  static void writeClasses(Catalog catalog, RowWriter rows) {
+  static void writeClasses(Catalog catalog, CatalogRowBuilder rows) {
     for (Relation relation : listRelations(catalog)) {
       Acl acl = getAcl(catalog, relation);
       rows.addRow()
@@ -68,7 +68,7 @@ final class RelationRows {
     }
   }
 
-  static void writeAttributes(Catalog catalog, RowWriter rows) {
+  static void writeAttributes(Catalog catalog, CatalogRowBuilder rows) {
     for (Relation relation : listRelations(catalog)) {
       int number = 0;
       for (Column column : listColumns(catalog, relation)) {
@@ -102,7 +102,7 @@ final class RelationRows {
     }
   }
 
-  static void writeDefaults(Catalog catalog, RowWriter rows) {
+  static void writeDefaults(Catalog catalog, CatalogRowBuilder rows) {
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       DataType type = value.table().columns().get(value.position()).type();
       boolean isUntyped =
@@ -119,7 +119,7 @@ final class RelationRows {
     }
   }
 
-  static void writeSequences(Catalog catalog, RowWriter rows) {
+  static void writeSequences(Catalog catalog, CatalogRowBuilder rows) {
     for (Sequence sequence : catalog.list(Sequence.class)) {
       rows.addRow()
           .set("seqrelid", sequence.oid())
@@ -134,7 +134,7 @@ final class RelationRows {
   }
 
   /** A view's rule has the OID of the view. */
-  static void writeViewRules(Catalog catalog, RowWriter rows) {
+  static void writeViewRules(Catalog catalog, CatalogRowBuilder rows) {
     for (View view : catalog.list(View.class)) {
       rows.addRow()
           .set("oid", view.oid())

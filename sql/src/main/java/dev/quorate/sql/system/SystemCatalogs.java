@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 /** The relations and functions of {@code pg_catalog} and {@code information_schema}. */
 public final class SystemCatalogs implements Extension {
   /** The tables whose rows depend on the catalog alone, and are kept for each catalog version. */
-  private static final Map<String, BiConsumer<Catalog, RowWriter>> CATALOG_TABLES =
+  private static final Map<String, BiConsumer<Catalog, CatalogRowBuilder>> CATALOG_TABLES =
       Map.ofEntries(
           Map.entry("pg_namespace", DatabaseRows::writeNamespaces),
           Map.entry("pg_default_acl", DatabaseRows::writeDefaultPrivileges),
@@ -45,7 +45,7 @@ public final class SystemCatalogs implements Extension {
       Map.of("pg_class", "relname", "pg_namespace", "nspname");
 
   /** The tables whose rows depend on the session or on the node. */
-  private static final Map<String, BiConsumer<ExecutionContext, RowWriter>> CONTEXT_TABLES =
+  private static final Map<String, BiConsumer<ExecutionContext, CatalogRowBuilder>> CONTEXT_TABLES =
       Map.of(
           "pg_database", DatabaseRows::writeDatabase,
           "pg_settings", DatabaseRows::writeSettings,
@@ -77,8 +77,9 @@ public final class SystemCatalogs implements Extension {
     return RELATIONS;
   }
 
-  private static VirtualTable.RowSource createRowSource(String tableName, RowWriter.Layout layout) {
-    BiConsumer<Catalog, RowWriter> catalogTable = CATALOG_TABLES.get(tableName);
+  private static VirtualTable.RowSource createRowSource(
+      String tableName, CatalogRowBuilder.Layout layout) {
+    BiConsumer<Catalog, CatalogRowBuilder> catalogTable = CATALOG_TABLES.get(tableName);
     if (catalogTable != null) {
       VirtualTable.RowSource cached =
           cacheRows(layout, (context, rows) -> catalogTable.accept(context.getCatalog(), rows));
@@ -91,16 +92,19 @@ public final class SystemCatalogs implements Extension {
     if (tableName.equals("pg_depend")) {
       return recordWholeCatalog(cacheRows(layout, DependencyRows::writeDependencies));
     }
-    BiConsumer<ExecutionContext, RowWriter> contextTable = CONTEXT_TABLES.get(tableName);
+    BiConsumer<ExecutionContext, CatalogRowBuilder> contextTable = CONTEXT_TABLES.get(tableName);
     return context ->
-        contextTable == null ? List.of() : RowWriter.collectRows(layout, context, contextTable);
+        contextTable == null
+            ? List.of()
+            : CatalogRowBuilder.collectRows(layout, context, contextTable);
   }
 
   private static VirtualTable.RowSource cacheRows(
-      RowWriter.Layout layout, BiConsumer<ExecutionContext, RowWriter> table) {
+      CatalogRowBuilder.Layout layout, BiConsumer<ExecutionContext, CatalogRowBuilder> table) {
     CatalogCache<List<Object[]>> rowsByCatalog = new CatalogCache<>();
     return context ->
-        rowsByCatalog.get(context.getCatalog(), _ -> RowWriter.collectRows(layout, context, table));
+        rowsByCatalog.get(
+            context.getCatalog(), _ -> CatalogRowBuilder.collectRows(layout, context, table));
   }
 
   private static VirtualTable.RowSource recordWholeCatalog(VirtualTable.RowSource source) {

@@ -50,17 +50,17 @@ final class SystemSchemaLoader {
    */
   private static final int FIRST_ASSIGNED_OID = 13100;
 
-  private final BiFunction<String, RowWriter.Layout, VirtualTable.RowSource> rowSources;
+  private final BiFunction<String, CatalogRowBuilder.Layout, VirtualTable.RowSource> rowSources;
   private final Map<String, Relation> relationsByName = new LinkedHashMap<>();
   private int nextOid = FIRST_ASSIGNED_OID;
 
   private SystemSchemaLoader(
-      BiFunction<String, RowWriter.Layout, VirtualTable.RowSource> rowSources) {
+      BiFunction<String, CatalogRowBuilder.Layout, VirtualTable.RowSource> rowSources) {
     this.rowSources = rowSources;
   }
 
   static List<Relation> loadRelations(
-      BiFunction<String, RowWriter.Layout, VirtualTable.RowSource> rowSources) {
+      BiFunction<String, CatalogRowBuilder.Layout, VirtualTable.RowSource> rowSources) {
     SystemSchemaLoader loader = new SystemSchemaLoader(rowSources);
     for (String resource : RESOURCES) {
       for (ParsedStatement parsed :
@@ -106,7 +106,7 @@ final class SystemSchemaLoader {
         name,
         acl,
         List.copyOf(columns),
-        rowSources.apply(name, new RowWriter.Layout(positions, defaults)));
+        rowSources.apply(name, new CatalogRowBuilder.Layout(positions, defaults)));
   }
 
   private Relation createView(DdlStatement.CreateView view) {

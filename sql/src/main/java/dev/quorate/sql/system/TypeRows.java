@@ -11,7 +11,7 @@ import dev.quorate.sql.type.Types;
 final class TypeRows {
   private TypeRows() {}
 
-  static void writeTypes(Catalog catalog, RowWriter rows) {
+  static void writeTypes(Catalog catalog, CatalogRowBuilder rows) {
     for (DataType type : Types.listTypes()) {
       writeType(rows, type, Catalog.PG_CATALOG_OID, Catalog.BOOTSTRAP_ROLE_OID);
     }
@@ -22,7 +22,7 @@ final class TypeRows {
     }
   }
 
-  static void writeEnumLabels(Catalog catalog, RowWriter rows) {
+  static void writeEnumLabels(Catalog catalog, CatalogRowBuilder rows) {
     for (EnumType type : catalog.list(EnumType.class)) {
       for (EnumLabel label : type.labels()) {
         rows.addRow()
@@ -60,7 +60,8 @@ final class TypeRows {
         : SystemOids.DEFAULT_COLLATION;
   }
 
-  private static void writeType(RowWriter rows, DataType type, int schemaOid, int ownerOid) {
+  private static void writeType(
+      CatalogRowBuilder rows, DataType type, int schemaOid, int ownerOid) {
     rows.addRow()
         .set("oid", type.getOid())
         .set("typname", type.getName())

@@ -1,7 +1,7 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.dml.DeferredChecks.ChildRow;
-import dev.quorate.sql.dml.DeferredChecks.Suspect;
+import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.Key;
@@ -9,20 +9,20 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** A key that is missing from a parent table, and the children that may therefore not have it. */
-final class SuspectedReference {
+final class PendingReference {
   final Reference reference;
   final boolean isFromChild;
   private final Set<Key> childKeys = new HashSet<>();
   private boolean coversAllChildren;
 
-  SuspectedReference(Reference reference, boolean isFromChild) {
+  PendingReference(Reference reference, boolean isFromChild) {
     this.reference = reference;
     this.isFromChild = isFromChild;
   }
 
-  /** Takes the suspects in the order of their writes. */
-  void addSuspect(Suspect suspect, int childStorageId) {
-    ChildRow row = suspect.childRow();
+  /** Takes the checks in the order of their writes. */
+  void addCheck(PendingCheck check, int childStorageId) {
+    ChildRow row = check.childRow();
     // A rewrite of the table since the write has given the row another key.
     if (row == null || KeySpace.getId(row.key()) != childStorageId) {
       coversAllChildren = true;

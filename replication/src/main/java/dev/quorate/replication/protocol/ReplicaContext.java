@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The state that outlives a role, and the operations that all roles share. */
-final class NodeContext {
+final class ReplicaContext {
   /** An incarnation is a millisecond count above random bits, which make it unique. */
   private static final int INCARNATION_RANDOM_BITS = 20;
 
@@ -45,9 +45,9 @@ final class NodeContext {
 
   private Readiness readinessLimit = Readiness.READY;
   private long readinessLimitEndMillis;
-  private Role role;
+  private ReplicaRole role;
 
-  NodeContext(Startup startup, RecoveredLog recovered, Effects effects) {
+  ReplicaContext(Startup startup, RecoveredLog recovered, Effects effects) {
     this.startup = startup;
     this.effects = effects;
     nodeId = startup.nodeId();
@@ -64,12 +64,12 @@ final class NodeContext {
     role = new Follower(this);
   }
 
-  Role getRole() {
+  ReplicaRole getRole() {
     return role;
   }
 
-  void transitionTo(Role next) {
-    Role previous = role;
+  void transitionTo(ReplicaRole next) {
+    ReplicaRole previous = role;
     role = next;
     previous.exit();
     if (next.getCoordinatorId() != previous.getCoordinatorId()
@@ -131,7 +131,7 @@ final class NodeContext {
   }
 
   Ballot getBallot() {
-    boolean blank = log.getLastLsn() == 0 && !state.isFounder();
+    boolean blank = log.getLastLsn() == 0 && !state.isBootstrapVoter();
     return new Ballot(log.getEnd(), state.isProven(), state.isInitialized(), blank);
   }
 

@@ -10,39 +10,40 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of a catalog table by column name. */
-final class RowWriter {
+final class CatalogRowBuilder {
   /** The position of each column, and the values of the columns that a row does not set. */
   record Layout(Map<String, Integer> positions, Object[] defaults) {}
 
   private final Layout layout;
   private final List<Object[]> rows = new ArrayList<>();
 
-  private RowWriter(Layout layout) {
+  private CatalogRowBuilder(Layout layout) {
     this.layout = layout;
   }
 
-  static <S> List<Object[]> collectRows(Layout layout, S source, BiConsumer<S, RowWriter> table) {
-    RowWriter writer = new RowWriter(layout);
+  static <S> List<Object[]> collectRows(
+      Layout layout, S source, BiConsumer<S, CatalogRowBuilder> table) {
+    CatalogRowBuilder writer = new CatalogRowBuilder(layout);
     table.accept(source, writer);
     return writer.rows;
   }
 
-  RowWriter addRow() {
+  CatalogRowBuilder addRow() {
     rows.add(layout.defaults().clone());
     return this;
   }
 
   /** Sets a column of the last row to {@code value}, which is in the representation of its type. */
-  RowWriter set(String column, @Nullable Object value) {
+  CatalogRowBuilder set(String column, @Nullable Object value) {
     rows.getLast()[Objects.requireNonNull(layout.positions().get(column), column)] = value;
     return this;
   }
 
-  RowWriter set(String column, long value) {
+  CatalogRowBuilder set(String column, long value) {
     return set(column, Long.valueOf(value));
   }
 
-  RowWriter setCode(String column, char code) {
+  CatalogRowBuilder setCode(String column, char code) {
     return set(column, String.valueOf(code));
   }
 
@@ -50,7 +51,7 @@ final class RowWriter {
    * Sets an array of integers, or an {@code int2vector} or {@code oidvector} if {@code lowerBound}
    * is 0.
    */
-  RowWriter setIntegers(String column, IntStream values, int lowerBound) {
+  CatalogRowBuilder setIntegers(String column, IntStream values, int lowerBound) {
     return set(
         column,
         ArrayValue.of(values.mapToObj(value -> (Object) (long) value).toArray(), lowerBound));

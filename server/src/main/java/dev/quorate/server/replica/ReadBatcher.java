@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * round starts when the previous one ends or has run for {@link #PIPELINE_NANOS}. So an idle node
  * adds no delay, and a busy one runs one round per round trip, however many reads there are.
  */
-final class ReadRounds implements ReadIndex {
+final class ReadBatcher implements ReadIndex {
   private static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
 
   private record Round(long number, long startNanos, CompletableFuture<Long> result) {}
@@ -27,7 +27,7 @@ final class ReadRounds implements ReadIndex {
   private volatile long holdUntilNanos = System.nanoTime();
   private volatile @Nullable TransactionException closeReason;
 
-  ReadRounds(ProtocolThread protocolThread) {
+  ReadBatcher(ProtocolThread protocolThread) {
     this.protocolThread = protocolThread;
   }
 

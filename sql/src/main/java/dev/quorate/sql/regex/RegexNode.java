@@ -3,7 +3,7 @@ package dev.quorate.sql.regex;
 import java.util.List;
 
 /** A parsed regular expression. */
-sealed interface Node {
+sealed interface RegexNode {
   /** Which of its possible matches an expression takes. */
   enum Preference {
     NONE,
@@ -47,17 +47,17 @@ sealed interface Node {
     return Traits.NONE;
   }
 
-  record Characters(CharacterSet set) implements Node {}
+  record Characters(CharacterSet set) implements RegexNode {}
 
-  record Constraint(Anchor anchor) implements Node {}
+  record Constraint(Anchor anchor) implements RegexNode {}
 
-  record Sequence(List<Node> parts, Traits traits) implements Node {}
+  record Sequence(List<RegexNode> parts, Traits traits) implements RegexNode {}
 
-  record Choice(List<Node> branches, Traits traits) implements Node {}
+  record Choice(List<RegexNode> branches, Traits traits) implements RegexNode {}
 
-  record Group(int number, Node body, Traits traits) implements Node {}
+  record Group(int number, RegexNode body, Traits traits) implements RegexNode {}
 
-  record Repetition(Node body, int minimum, int maximum, Traits traits) implements Node {
+  record Repetition(RegexNode body, int minimum, int maximum, Traits traits) implements RegexNode {
     static final int UNBOUNDED = Integer.MAX_VALUE;
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An append-only list of rows. Rows past the memory limit go to a temporary file in blocks, and
  * each reader caches one block, so sequential access stays cheap.
  */
-final class RowStore implements Spillable {
+final class SpillingRowList implements Spillable {
 
   static final int MAX_BLOCK_BYTES = 64 << 10;
 
@@ -36,11 +36,12 @@ final class RowStore implements Spillable {
   /** The file offset of each block, and then the length of the file. */
   private long[] blockOffsets = new long[1];
 
-  RowStore(RowLayout layout, Workspace workspace) {
+  SpillingRowList(RowLayout layout, Workspace workspace) {
     this(layout, workspace, workspace.createReservation());
   }
 
-  private RowStore(RowLayout layout, Workspace workspace, Workspace.@Nullable Reservation memory) {
+  private SpillingRowList(
+      RowLayout layout, Workspace workspace, Workspace.@Nullable Reservation memory) {
     this.layout = layout;
     this.workspace = workspace;
     this.memory = memory;
@@ -49,8 +50,8 @@ final class RowStore implements Spillable {
   /**
    * Returns a store that appends to {@code file}, which nothing else may do until {@link #flush}.
    */
-  static RowStore createOnDisk(RowLayout layout, Workspace workspace, TemporaryFile file) {
-    RowStore store = new RowStore(layout, workspace, null);
+  static SpillingRowList createOnDisk(RowLayout layout, Workspace workspace, TemporaryFile file) {
+    SpillingRowList store = new SpillingRowList(layout, workspace, null);
     store.file = file;
     store.blockOffsets[0] = file.getSizeBytes();
     return store;

@@ -1,4 +1,4 @@
 package dev.quorate.sql.catalog;
 
 /** The cluster's one database. Its CREATE privilege allows creating schemas. */
-public record Database(int oid, String name, Acl acl) implements CatalogObject {}
+public record DatabaseDefinition(int oid, String name, Acl acl) implements CatalogObject {}

@@ -7,19 +7,20 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What EXPLAIN prints for one operator. */
-public record Description(String title, Map<String, String> details, List<Operator> inputs) {
-  public static Description of(String title, Operator... inputs) {
-    return new Description(title, Map.of(), List.of(inputs));
+public record OperatorDescription(
+    String title, Map<String, String> details, List<Operator> inputs) {
+  public static OperatorDescription of(String title, Operator... inputs) {
+    return new OperatorDescription(title, Map.of(), List.of(inputs));
   }
 
   /** Returns a copy with one more detail, unless {@code value} is null or an empty list. */
-  public Description withDetail(String label, @Nullable Object value) {
+  public OperatorDescription withDetail(String label, @Nullable Object value) {
     if (value == null || (value instanceof List<?> list && list.isEmpty())) {
       return this;
     }
     Map<String, String> extended = new LinkedHashMap<>(details);
     extended.put(
         label, value instanceof List<?> list ? Scalars.join(list, ", ") : value.toString());
-    return new Description(title, extended, inputs);
+    return new OperatorDescription(title, extended, inputs);
   }
 }

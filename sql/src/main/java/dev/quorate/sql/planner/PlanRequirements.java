@@ -17,7 +17,7 @@ import java.util.List;
  * @param loopCount how many times the node is expected to run
  * @param varyingSlots the outer slots that change from one run to the next
  */
-record Request(
+record PlanRequirements(
     List<Scalar> conjuncts,
     BitSet requiredSlots,
     List<OrderKey> order,
@@ -27,33 +27,36 @@ record Request(
   static final double ALL_ROWS = Double.POSITIVE_INFINITY;
 
   /** Returns a request for all rows of a node that runs once. */
-  static Request of(BitSet requiredSlots) {
-    return new Request(List.of(), requiredSlots, List.of(), ALL_ROWS, 1, new BitSet());
+  static PlanRequirements of(BitSet requiredSlots) {
+    return new PlanRequirements(List.of(), requiredSlots, List.of(), ALL_ROWS, 1, new BitSet());
   }
 
-  Request withConjuncts(List<Scalar> newConjuncts) {
-    return new Request(newConjuncts, requiredSlots, order, rowGoal, loopCount, varyingSlots);
+  PlanRequirements withConjuncts(List<Scalar> newConjuncts) {
+    return new PlanRequirements(
+        newConjuncts, requiredSlots, order, rowGoal, loopCount, varyingSlots);
   }
 
-  Request withRequiredSlots(BitSet slots) {
-    return new Request(conjuncts, slots, order, rowGoal, loopCount, varyingSlots);
+  PlanRequirements withRequiredSlots(BitSet slots) {
+    return new PlanRequirements(conjuncts, slots, order, rowGoal, loopCount, varyingSlots);
   }
 
   /** Returns a request that also requires the slots that {@code scalars} read. */
-  Request requiring(Collection<? extends Scalar> scalars) {
+  PlanRequirements requiring(Collection<? extends Scalar> scalars) {
     return withRequiredSlots(SlotSets.unite(requiredSlots, Scalars.getSlots(scalars)));
   }
 
-  Request withOrder(List<OrderKey> newOrder, double newRowGoal) {
-    return new Request(conjuncts, requiredSlots, newOrder, newRowGoal, loopCount, varyingSlots);
+  PlanRequirements withOrder(List<OrderKey> newOrder, double newRowGoal) {
+    return new PlanRequirements(
+        conjuncts, requiredSlots, newOrder, newRowGoal, loopCount, varyingSlots);
   }
 
-  Request withoutOrder() {
+  PlanRequirements withoutOrder() {
     return withOrder(List.of(), ALL_ROWS);
   }
 
-  Request withLoops(double newLoopCount, BitSet newVaryingSlots) {
-    return new Request(conjuncts, requiredSlots, order, rowGoal, newLoopCount, newVaryingSlots);
+  PlanRequirements withLoops(double newLoopCount, BitSet newVaryingSlots) {
+    return new PlanRequirements(
+        conjuncts, requiredSlots, order, rowGoal, newLoopCount, newVaryingSlots);
   }
 
   /** Returns whether rows that are sorted by {@code actualOrder} are in the requested order. */

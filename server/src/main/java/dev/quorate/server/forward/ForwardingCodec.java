@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator's plan cache, so there is no table of statement handles to keep in step. Replays,
  * draws and their replies are sent only from cluster version 2 on.
  */
-final class MessageCodec {
+final class ForwardingCodec {
   private static final int EXECUTE = 0;
   private static final int STEP = 1;
   private static final int DESCRIBE = 2;
@@ -42,7 +42,7 @@ final class MessageCodec {
   private static final Request.Step[] STEPS = Request.Step.values();
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
-  private MessageCodec() {}
+  private ForwardingCodec() {}
 
   static void writeRequest(ByteBuf output, Request request, StateSynchronizer state) {
     switch (request) {

@@ -3,10 +3,11 @@ package dev.quorate.server;
 import java.util.Objects;
 
 /** The version of this build. */
-public final class Version {
+public final class BuildVersion {
   /** From the jar's manifest, which classes that run from a build directory lack. */
   public static final String CURRENT =
-      Objects.requireNonNullElse(Version.class.getPackage().getImplementationVersion(), "unknown");
+      Objects.requireNonNullElse(
+          BuildVersion.class.getPackage().getImplementationVersion(), "unknown");
 
-  private Version() {}
+  private BuildVersion() {}
 }

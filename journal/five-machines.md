@@ -9,7 +9,7 @@ The figures are from five 8-core servers, A to E, and eight 8-core clients, over
 idle, and a busy coordinator spent about two cores outside its JVM, where the network's tunnels run. Steal moved between
 0 and 50% within minutes, and the same pipelined run on B gave 8,907 to 16,442 writes a second. Only adjacent runs
 compare. In every write run the stored count equaled the acknowledged count, and the invariants held at the end.
-[docs/performance.md](../docs/performance.md#five-machines) has the final figures.
+[The measurements of c58b583](measurements-c58b583.md#five-machines) have the final figures.
 
 ## Where pgbench should connect
 

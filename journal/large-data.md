@@ -117,7 +117,7 @@ The launcher does not preload jemalloc: it is a system library that the test sui
 
 ## The 30-minute run
 
-It kept the rate, with flat memory and log, and **missed the p99 of 25 ms**: [the figures](../docs/performance.md#data-larger-than-memory).
+It kept the rate, with flat memory and log, and **missed the p99 of 25 ms**: [the figures](measurements-c58b583.md#data-larger-than-memory).
 Two earlier starts were abandoned after about three minutes, with a p99 of 30 to 40 ms in most seconds, to try inline
 reads and then `SCHED_IDLE`. Medians of each second's percentiles, over periods of two minutes:
 

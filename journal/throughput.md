@@ -21,7 +21,7 @@ L3, and waking an idle core needs an exit to the host. Both were worse than the 
 
 The scheduler leaves 15-20% of the host idle under any load that was tried, so the roofline is near 50,000.
 The best run of 0.1.0 reached 37,405. With the [write buffer](write-buffer.md), runs of a few seconds between two
-compactions reach 41,000 to 43,800. [Performance](../docs/performance.md) has the sustained figures.
+compactions reach 41,000 to 43,800. [The measurements of c58b583](measurements-c58b583.md#ledger-throughput) have the sustained figures.
 
 ## Experiments
 

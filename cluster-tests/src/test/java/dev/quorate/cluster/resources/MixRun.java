@@ -1,0 +1,197 @@
+package dev.quorate.cluster.resources;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.server.NodeStatus;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the loads in seeded orders on a new cluster. Each runs at least once. */
+@Command(name = "scripts/resource-test", showDefaultValues = true, sortOptions = false)
+public final class MixRun implements Callable<Integer> {
+  /** The rows of the table {@code source}, which the loads read and never change. */
+  static final int SOURCE_ROW_COUNT = 10_000;
+
+  @Option(names = "--seconds", description = "Start loads for this long.")
+  int seconds = 600;
+
+  @Option(names = "--seed", description = "Fixes the order, the nodes and the sizes of the loads.")
+  long seed = 1;
+
+  @Option(names = "--loads", split = ",", description = "The kinds of load.")
+  List<Load> loads = List.of(Load.values());
+
+  @Option(names = "--concurrency", description = "The number of loads at a time.")
+  int concurrency = 3;
+
+  @Option(names = "--size-factor", description = "Multiplies the sizes, which suit 2048 MiB.")
+  double sizeFactor = 1;
+
+  @Option(names = "--hold-millis", description = "How long clients stay idle with what they hold.")
+  int holdMillis = 5_000;
+
+  @Option(names = "--nodes", description = "The number of nodes.")
+  int nodeCount = 5;
+
+  @Option(names = "--memory-mib", description = "Each node's --memory.")
+  int memoryMebibytes = 2_048;
+
+  @Option(names = "--skip-ledger", description = "Run only the short writers beside the loads.")
+  boolean skipsLedger;
+
+  @Option(names = "--sql-port", description = "The port of node 1; 0 for any.")
+  int sqlPort;
+
+  @Option(names = "--output-directory", description = "Keeps the nodes' logs and data.")
+  Path outputDirectory = Path.of("cluster-tests/target/resources");
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean helpRequested;
+
+  private final Findings findings = new Findings(System.out);
+  private volatile boolean isRunning = true;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new MixRun()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Files.createDirectories(outputDirectory);
+    execute(Files.createTempDirectory(outputDirectory, "seed-" + seed + "-"));
+    findings.getOutcomeCounts().forEach((load, counts) -> System.out.println(load + " " + counts));
+    System.out.println(findings.getViolations().size() + " violations");
+    return findings.getViolations().isEmpty() ? 0 : 1;
+  }
+
+  Findings execute(Path directory)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory).nodeCount(nodeCount).sqlPort(sqlPort).memory(memoryMebibytes + "m").start();
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      try (Connection connection = cluster.connect(1);
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE TABLE source (id int PRIMARY KEY, body text)");
+        statement.execute("INSERT INTO source " + QueryLoads.createRows(SOURCE_ROW_COUNT));
+      }
+      List<Callable<Boolean>> bystanders = createBystanders(cluster);
+      int coordinatorId = cluster.waitForCoordinator();
+      long term = cluster.getStatus(coordinatorId).orElseThrow().term();
+      List<Future<Boolean>> results = bystanders.stream().map(threads::submit).toList();
+      try {
+        runLoads(cluster, coordinatorId);
+      } finally {
+        isRunning = false;
+      }
+      for (Future<Boolean> result : results) {
+        result.get();
+      }
+      for (int nodeId : cluster.getNodeIds()) {
+        checkNode(cluster, nodeId, term);
+      }
+    }
+    return findings;
+  }
+
+  /** Prepares the clients that the loads must not disturb. */
+  private List<Callable<Boolean>> createBystanders(LocalCluster cluster)
+      throws IOException, SQLException, InterruptedException {
+    List<Callable<Boolean>> bystanders = new ArrayList<>();
+    if (!skipsLedger) {
+      Ledger ledger = new Ledger(cluster, findings);
+      ledger.loadTables();
+      bystanders.add(() -> {
+        ledger.runWorkload(Duration.ofSeconds(seconds));
+        return true;
+      });
+    }
+    for (int nodeId : cluster.getNodeIds()) {
+      ShortWriter writer = new ShortWriter(cluster, nodeId);
+      bystanders.add(() -> {
+        try (writer) {
+          writer.writeWhile(() -> isRunning, findings);
+        }
+        return true;
+      });
+    }
+    return bystanders;
+  }
+
+  private void runLoads(LocalCluster cluster, int coordinatorId) throws InterruptedException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Load> order = new ArrayList<>(loads);
+    Semaphore permits = new Semaphore(concurrency);
+    long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < order.size() || System.nanoTime() - endNanos < 0; index++) {
+        if (index % order.size() == 0) {
+          Collections.shuffle(order, random);
+        }
+        // Half of the loads go to the coordinator and a quarter to one follower, so that they meet.
+        int offset = random.nextBoolean() ? 0 : random.nextBoolean() ? 1 : random.nextInt(nodeCount);
+        int nodeId = (coordinatorId - 1 + offset) % nodeCount + 1;
+        Load load = order.get(index % order.size());
+        LoadClient.Execution execution =
+            new LoadClient.Execution(load, "load_" + index, cluster.getSqlPort(nodeId), sizeFactor, Duration.ofMillis(holdMillis), findings);
+        LoadClient client = new LoadClient(execution, random.split(), 0);
+        String name = "%s (%s) on node %d".formatted(load, execution.tableName(), nodeId);
+        permits.acquire();
+        threads.execute(() -> {
+          try {
+            double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+            findings.printEvent("start %s, load average %.0f".formatted(name, loadAverage));
+            client.runTask(load.task);
+            findings.printEvent("end " + name);
+          } finally {
+            permits.release();
+          }
+        });
+      }
+    }
+  }
+
+  private void checkNode(LocalCluster cluster, int nodeId, long initialTerm) throws IOException {
+    Process process = cluster.getProcess(nodeId);
+    if (!process.isAlive()) {
+      findings.addViolation("node %d exited with %d".formatted(nodeId, process.exitValue()));
+      return;
+    }
+    NodeStatus status = cluster.getStatus(nodeId).orElse(null);
+    if (status == null || !status.ready() || status.term() != initialTerm) {
+      findings.addViolation("node %d is not ready in term %d: %s".formatted(nodeId, initialTerm, status));
+    }
+    long peakMebibytes = readPeakResidentKibibytes(process) / 1_024;
+    String description = "node %d had a peak resident size of %d MiB".formatted(nodeId, peakMebibytes);
+    if (peakMebibytes > memoryMebibytes) {
+      findings.addViolation(description);
+    } else {
+      findings.printEvent(description);
+    }
+  }
+
+  private static long readPeakResidentKibibytes(Process process) throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+        .filter(line -> line.startsWith("VmHWM:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,15 @@ public final class History {
 
   private static final int MIN_OLD_VIEW_LIMIT = 1_024;
 
+  private static final int ALTERATION_SLOT_COUNT = 16_384;
+
   private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
 
   private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
+
+  /** By table ID modulo the length, the sequence of the last commit that altered such a table. */
+  private final AtomicLongArray alterationSequences = new AtomicLongArray(ALTERATION_SLOT_COUNT);
+
   private final RowTable rows;
   private final MemoryLimits limits;
 
@@ -68,6 +75,15 @@ public final class History {
   /** Returns whether every version after {@code snapshot} has been in its chain until now. */
   boolean isCompleteAfter(Commit snapshot) {
     return prunedSequence <= snapshot.sequence;
+  }
+
+  /** Returns false if no commit after {@code snapshot}, pruned or not, has altered the table. */
+  boolean mayBeAlteredAfter(Commit snapshot, long tableId) {
+    return alterationSequences.get(getAlterationSlot(tableId)) > snapshot.sequence;
+  }
+
+  private static int getAlterationSlot(long tableId) {
+    return Math.floorMod(tableId, ALTERATION_SLOT_COUNT);
   }
 
   /** Returns whether {@code view} holds back so much history that it risks being frozen. */
@@ -127,6 +143,11 @@ public final class History {
     commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
     commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
     commit.sequence = previous.sequence + 1;
+    if (!commit.alteredTableIds.isEmpty()) {
+      for (long tableId : commit.alteredTableIds) {
+        alterationSequences.set(getAlterationSlot(tableId), commit.sequence);
+      }
+    }
     previous.next = commit;
     last = commit;
   }

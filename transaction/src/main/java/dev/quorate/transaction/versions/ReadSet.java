@@ -106,8 +106,10 @@ final class ReadSet {
     if (from.sequence == to.sequence || isEmpty()) {
       return true;
     }
-    if (keyReads.isEmpty() && rangeReads.isEmpty() && from.schemaVersion == to.schemaVersion) {
-      // The use of a table needs no history while the schema is unchanged.
+    if (keyReads.isEmpty() && rangeReads.isEmpty()
+        && (from.schemaVersion == to.schemaVersion
+            || tableIds.stream().noneMatch(tableId -> history.mayBeAlteredAfter(from, tableId)))) {
+      // The use of a table needs no history while that table's definition is unchanged.
       return true;
     }
     for (KeyRead read : keyReads) {

@@ -130,6 +130,31 @@ class ConcurrencyTest extends TransactionFixture {
   }
 
   @Test
+  void writerWithoutHistoryFailsOnlyIfItUsedAnAlteredTable() {
+    long alteredTableId = TABLE_ID + 1;
+    Transaction unrelated = begin();
+    run(unrelated, () -> unrelated.lockTable(TABLE_ID, TableLockMode.READ));
+    put(unrelated, 1, 0);
+    Transaction dependent = begin();
+    run(dependent, () -> dependent.lockTable(alteredTableId, TableLockMode.READ));
+    put(dependent, 2, 0);
+    Transaction alter = begin();
+    run(
+        alter,
+        () -> {
+          alter.lockSchema();
+          alter.lockTable(alteredTableId, TableLockMode.EXCLUSIVE);
+          alter.markSchemaChanged();
+        });
+    alter.commit().join();
+    for (int count = 0; count < 500; count++) {
+      commitValue(3, count);
+    }
+    unrelated.commit().join();
+    assertFails(Reason.SERIALIZATION_FAILURE, () -> dependent.commit().join());
+  }
+
+  @Test
   void rerunsStatementThatLocksTableAfterCatchingUpPastSchemaChange() {
     Transaction writer = begin();
     List<Long> plannedVersions = new ArrayList<>();

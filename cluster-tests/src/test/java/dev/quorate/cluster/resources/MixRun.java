@@ -84,8 +84,7 @@ public final class MixRun implements Callable<Integer> {
 
   Findings execute(Path directory)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    try (LocalCluster cluster =
-            LocalCluster.builder(directory).nodeCount(nodeCount).sqlPort(sqlPort).memory(memoryMebibytes + "m").start();
+    try (LocalCluster cluster = startCluster(directory);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       try (Connection connection = cluster.connect(1);
           Statement statement = connection.createStatement()) {
@@ -109,6 +108,18 @@ public final class MixRun implements Callable<Integer> {
       }
     }
     return findings;
+  }
+
+  /** A node runs as many long statements at once as it has cores, so it must know its share. */
+  private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
+    int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
+    String javaOptions = System.getenv().getOrDefault("QUORATE_JAVA_OPTIONS", "");
+    return LocalCluster.builder(directory)
+        .nodeCount(nodeCount)
+        .sqlPort(sqlPort)
+        .memory(memoryMebibytes + "m")
+        .environment("QUORATE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=" + coreCount + " " + javaOptions)
+        .start();
   }
 
   /** Prepares the clients that the loads must not disturb. */
@@ -175,8 +186,10 @@ public final class MixRun implements Callable<Integer> {
       return;
     }
     NodeStatus status = cluster.getStatus(nodeId).orElse(null);
-    if (status == null || !status.ready() || status.term() != initialTerm) {
-      findings.addViolation("node %d is not ready in term %d: %s".formatted(nodeId, initialTerm, status));
+    if (status == null || !status.ready()) {
+      findings.addViolation("node %d is not ready: %s".formatted(nodeId, status));
+    } else if (status.term() != initialTerm) {
+      findings.addViolation("node %d went from term %d to %d".formatted(nodeId, initialTerm, status.term()));
     }
     long peakMebibytes = readPeakResidentKibibytes(process) / 1_024;
     String description = "node %d had a peak resident size of %d MiB".formatted(nodeId, peakMebibytes);

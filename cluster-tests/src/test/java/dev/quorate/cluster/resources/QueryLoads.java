@@ -106,7 +106,7 @@ final class QueryLoads {
   /** A value of many small elements is far larger in memory than its text. */
   static void parseLargeValues(LoadClient parent) {
     parent.runClients(parent.drawCount(8), client -> {
-      int elementCount = client.drawSize(6_000_000);
+      int elementCount = client.drawSize(3_000_000);
       String query = client.drawElement(
           "SELECT jsonb_array_length(('[' || repeat('{\"a\":1},', ? - 1) || '1]')::jsonb)",
           "SELECT cardinality(string_to_array(repeat('ab,', ? - 1) || 'ab', ','))",

@@ -6,6 +6,7 @@ import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +134,13 @@ final class ClientOutput implements RowDestination {
   private void send(ByteBuf messages) {
     channel.writeAndFlush(messages, channel.voidPromise());
     acknowledgments.handleWrite();
+  }
+
+  /** Ends the stream after the flushed messages, and leaves the other direction open. */
+  void shutDown() {
+    if (channel instanceof DuplexChannel socket) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+    }
   }
 
   void close() {

@@ -30,6 +30,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** How long a session that is being terminated may take to finish its step. */
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
 
+  /** How long a client may take to finish sending a message that was refused. */
+  private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
+
   /** A longer pipeline yields to the other sessions of the event loop. */
   private static final int MAX_STEPS_PER_TASK = 256;
 
@@ -389,8 +392,24 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private void terminate(SqlException reason) {
     if (!isClosed) {
       Errors.writeError(output.getBuffer(), "FATAL", reason);
-      disconnect();
+      if (reason.getState().getCode().matches("5[34]...") && !output.isStalled()) {
+        disconnectAfterInput();
+      } else {
+        disconnect();
+      }
     }
+  }
+
+  /**
+   * Discards input until the client closes. A client that is still sending a refused message would
+   * otherwise get a TCP reset, and report an unknown outcome instead of the error.
+   */
+  private void disconnectAfterInput() {
+    output.flush();
+    releaseAll();
+    output.shutDown();
+    channel.config().setAutoRead(true);
+    eventLoop.schedule(this::disconnect, DISCARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void releaseAll() {

@@ -177,6 +177,14 @@ class LoginTest {
   }
 
   @Test
+  void clientThatIsStillSendingARefusedMessageGetsTheError() throws SQLException {
+    String query = "SELECT '" + "x".repeat(70_000_000) + "'";
+    try (Connection connection = cluster.connect(FOLLOWER, SUPERUSER)) {
+      assertSqlState("54000", () -> execute(connection, query));
+    }
+  }
+
+  @Test
   void otherDatabaseIsRefused() {
     String url = "jdbc:postgresql://127.0.0.1:" + cluster.getPort(FOLLOWER) + "/other?" + SUPERUSER;
 

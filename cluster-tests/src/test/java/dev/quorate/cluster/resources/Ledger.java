@@ -19,7 +19,9 @@ record Ledger(LocalCluster cluster, Findings findings) {
 
   void runWorkload(Duration duration) throws IOException, InterruptedException {
     String output =
-        runBench("run --clients=20 --rate=100 --batch-rate=0.2 --warmup=0 --seconds=" + duration.toSeconds());
+        runBench(
+            "run --clients=20 --rate=100 --batch-rate=0.2 --warmup=0 --seconds="
+                + duration.toSeconds());
     Matcher matcher = MAX_WRITE_MILLIS.matcher(output);
     if (!matcher.find() || !output.contains(" failed=0 ")) {
       findings.addViolation("ledger transactions failed");
@@ -29,10 +31,18 @@ record Ledger(LocalCluster cluster, Findings findings) {
   }
 
   private String runBench(String arguments) throws IOException, InterruptedException {
-    String command = "bench " + arguments + " --hosts=" + String.join(",", cluster.getSqlAddresses());
-    Process process = Launcher.createProcessBuilder(List.of(command.split(" "))).redirectErrorStream(true).start();
+    String command =
+        "bench " + arguments + " --hosts=" + String.join(",", cluster.getSqlAddresses());
+    Process process =
+        Launcher.createProcessBuilder(List.of(command.split(" ")))
+            .redirectErrorStream(true)
+            .start();
     String output =
-        process.inputReader().lines().peek(line -> findings.printEvent("ledger " + line)).collect(Collectors.joining("\n"));
+        process
+            .inputReader()
+            .lines()
+            .peek(line -> findings.printEvent("ledger " + line))
+            .collect(Collectors.joining("\n"));
     if (process.waitFor() != 0) {
       findings.addViolation("quorate " + command + " exited with " + process.exitValue());
     }

@@ -69,7 +69,8 @@ final class LoadClient {
       Duration delay = Duration.ofNanos(System.nanoTime() - requestNanos);
       execution.findings.countOutcome(execution.load, state);
       if (!state.matches("5[34]...") || delay.compareTo(REFUSAL_TIMEOUT) > 0) {
-        addViolation("%s after %d ms: %s, cause %s".formatted(state, delay.toMillis(), e, e.getCause()));
+        addViolation(
+            "%s after %d ms: %s, cause %s".formatted(state, delay.toMillis(), e, e.getCause()));
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       addViolation(e.toString());

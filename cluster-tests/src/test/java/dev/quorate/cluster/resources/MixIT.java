@@ -11,8 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The loads that reach a limit with little CPU time. {@code scripts/resource-test} runs all. */
 class MixIT {
   @Test
-  void loadsSucceedOrAreRefusedAndHarmNoOne(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws Exception {
+  void loadsSucceedOrAreRefusedAndHarmNoOne(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     MixRun run = new MixRun();
     run.seconds = 0;
     run.nodeCount = 3;

@@ -118,7 +118,8 @@ public final class MixRun implements Callable<Integer> {
         .nodeCount(nodeCount)
         .sqlPort(sqlPort)
         .memory(memoryMebibytes + "m")
-        .environment("QUORATE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=" + coreCount + " " + javaOptions)
+        .environment(
+            "QUORATE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=" + coreCount + " " + javaOptions)
         .start();
   }
 
@@ -157,17 +158,25 @@ public final class MixRun implements Callable<Integer> {
           Collections.shuffle(order, random);
         }
         // Half of the loads go to the coordinator and a quarter to one follower, so that they meet.
-        int offset = random.nextBoolean() ? 0 : random.nextBoolean() ? 1 : random.nextInt(nodeCount);
+        int offset =
+            random.nextBoolean() ? 0 : random.nextBoolean() ? 1 : random.nextInt(nodeCount);
         int nodeId = (coordinatorId - 1 + offset) % nodeCount + 1;
         Load load = order.get(index % order.size());
         LoadClient.Execution execution =
-            new LoadClient.Execution(load, "load_" + index, cluster.getSqlPort(nodeId), sizeFactor, Duration.ofMillis(holdMillis), findings);
+            new LoadClient.Execution(
+                load,
+                "load_" + index,
+                cluster.getSqlPort(nodeId),
+                sizeFactor,
+                Duration.ofMillis(holdMillis),
+                findings);
         LoadClient client = new LoadClient(execution, random.split(), 0);
         String name = "%s (%s) on node %d".formatted(load, execution.tableName(), nodeId);
         permits.acquire();
         threads.execute(() -> {
           try {
-            double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+            double loadAverage =
+                ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
             findings.printEvent("start %s, load average %.0f".formatted(name, loadAverage));
             client.runTask(load.task);
             findings.printEvent("end " + name);
@@ -189,10 +198,12 @@ public final class MixRun implements Callable<Integer> {
     if (status == null || !status.ready()) {
       findings.addViolation("node %d is not ready: %s".formatted(nodeId, status));
     } else if (status.term() != initialTerm) {
-      findings.addViolation("node %d went from term %d to %d".formatted(nodeId, initialTerm, status.term()));
+      findings.addViolation(
+          "node %d went from term %d to %d".formatted(nodeId, initialTerm, status.term()));
     }
     long peakMebibytes = readPeakResidentKibibytes(process) / 1_024;
-    String description = "node %d had a peak resident size of %d MiB".formatted(nodeId, peakMebibytes);
+    String description =
+        "node %d had a peak resident size of %d MiB".formatted(nodeId, peakMebibytes);
     if (peakMebibytes > memoryMebibytes) {
       findings.addViolation(description);
     } else {

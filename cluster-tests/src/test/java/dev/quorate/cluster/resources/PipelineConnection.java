@@ -49,7 +49,8 @@ final class PipelineConnection implements AutoCloseable {
       byte type = input.readByte();
       int length = input.readInt() - Integer.BYTES;
       if (type == 'E') {
-        throw new PSQLException(new ServerErrorMessage(new String(input.readNBytes(length), UTF_8)));
+        throw new PSQLException(
+            new ServerErrorMessage(new String(input.readNBytes(length), UTF_8)));
       }
       input.skipNBytes(length);
       if (type == 'Z') {

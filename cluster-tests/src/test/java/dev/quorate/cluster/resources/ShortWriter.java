@@ -43,9 +43,11 @@ final class ShortWriter implements AutoCloseable {
         Thread.sleep(INTERVAL);
       }
     } catch (SQLException e) {
-      findings.addViolation("a short write on node %d got %s: %s".formatted(nodeId, e.getSQLState(), e));
+      findings.addViolation(
+          "a short write on node %d got %s: %s".formatted(nodeId, e.getSQLState(), e));
     }
-    findings.printEvent("node %d: %d short writes, the longest %d ms".formatted(nodeId, commitCount, maxMillis));
+    findings.printEvent(
+        "node %d: %d short writes, the longest %d ms".formatted(nodeId, commitCount, maxMillis));
   }
 
   private void commitEntry(int id) throws SQLException {

@@ -106,7 +106,8 @@ final class ReadSet {
     if (from.sequence == to.sequence || isEmpty()) {
       return true;
     }
-    if (keyReads.isEmpty() && rangeReads.isEmpty()
+    if (keyReads.isEmpty()
+        && rangeReads.isEmpty()
         && (from.schemaVersion == to.schemaVersion
             || tableIds.stream().noneMatch(tableId -> history.mayBeAlteredAfter(from, tableId)))) {
       // The use of a table needs no history while that table's definition is unchanged.

@@ -229,7 +229,8 @@ public final class Snapshot {
       }
       byte[] value = version == null ? entry.getBaseValue() : version.value();
       if (getView().frozenCommits != null) {
-        advance();
+        // This only catches up, so an unrelated schema change need not rerun the statement.
+        advancePastSchemaChanges();
         pinned.update(position);
         continue;
       }

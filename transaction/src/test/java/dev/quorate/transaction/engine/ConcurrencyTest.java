@@ -138,18 +138,24 @@ class ConcurrencyTest extends TransactionFixture {
     Transaction dependent = begin();
     run(dependent, () -> dependent.lockTable(alteredTableId, TableLockMode.READ));
     put(dependent, 2, 0);
-    Transaction alter = begin();
     run(
-        alter,
+        unrelated,
         () -> {
-          alter.lockSchema();
-          alter.lockTable(alteredTableId, TableLockMode.EXCLUSIVE);
-          alter.markSchemaChanged();
+          unrelated.forbidRerun();
+          Transaction alter = begin();
+          run(
+              alter,
+              () -> {
+                alter.lockSchema();
+                alter.lockTable(alteredTableId, TableLockMode.EXCLUSIVE);
+                alter.markSchemaChanged();
+              });
+          alter.commit().join();
+          for (int count = 0; count < 500; count++) {
+            commitValue(3, count);
+          }
+          assertThat(unrelated.getForUpdate(encodeKey(4), LockMode.UPDATE, VALUE_COLUMN)).isNull();
         });
-    alter.commit().join();
-    for (int count = 0; count < 500; count++) {
-      commitValue(3, count);
-    }
     unrelated.commit().join();
     assertFails(Reason.SERIALIZATION_FAILURE, () -> dependent.commit().join());
   }

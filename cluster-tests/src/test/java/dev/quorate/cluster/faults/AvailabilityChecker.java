@@ -64,7 +64,10 @@ final class AvailabilityChecker {
     }
   }
 
-  /** Only a failover may abort a probe on a healthy node, and each new term only once. */
+  /**
+   * Only a failover may abort a probe on a healthy node, and each new term only once. The first
+   * successor must replay a plain transaction instead. No probe can deadlock, on any node.
+   */
   private void checkProbeAborts() {
     record Budget(int clientId, Round round) {}
     Map<Budget, Integer> abortCounts = new HashMap<>();
@@ -73,16 +76,17 @@ final class AvailabilityChecker {
       Failure failure = attempt.failure();
       if (probe == null
           || failure == null
-          || !failure.sqlState().startsWith(TRANSACTION_ROLLBACK_CLASS)
-          || mayHaveUsedFaultyNode(attempt)) {
+          || !failure.sqlState().startsWith(TRANSACTION_ROLLBACK_CLASS)) {
         continue;
       }
+      int replayCount = probe == Probe.EXPLICIT && attempt.nodeId() != Attempt.WRAPPER ? 1 : 0;
       boolean isExplained =
           failure.sqlState().equals(SqlStates.SERIALIZATION_FAILURE)
-              && findRounds(attempt.startNanos(), attempt.endNanos())
-                  .anyMatch(round ->
-                      abortCounts.merge(new Budget(attempt.clientId(), round), 1, Integer::sum)
-                          <= round.getUnplannedTermCount());
+              && (mayHaveUsedFaultyNode(attempt)
+                  || findRounds(attempt.startNanos(), attempt.endNanos())
+                      .anyMatch(round ->
+                          abortCounts.merge(new Budget(attempt.clientId(), round), 1, Integer::sum)
+                              <= round.getUnplannedTermCount() - replayCount));
       if (!isExplained) {
         violations.add(Promise.NO_NEEDLESS_ABORT, "%s probe: %s", probe, attempt);
       }

@@ -118,7 +118,8 @@ class AvailabilityCheckerTest extends HistoryFixture {
   @EnumSource
   void findsAProbeThatHangsAndFailsWhileOtherWritesCommit(Probe probe) {
     addProbe(probe);
-    addRound(Fault.KILL_COORDINATOR, Set.of(2), 6);
+    history.rounds.add(
+        new Round(Fault.FAIL_SUCCESSOR_DURING_TAKEOVER, Set.of(2, 3), 0, toNanos(6), 1, 3, -1));
     history.writerNodeIds.put(1, 1);
     for (int second = 0; second < 6; second++) {
       addWrite(1, 1, second, second + 1);
@@ -199,6 +200,24 @@ class AvailabilityCheckerTest extends HistoryFixture {
     addProbe(Probe.EXPLICIT);
     addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
     addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "40P01", null, null);
+    assertBroken(Promise.NO_NEEDLESS_ABORT);
+  }
+
+  @Test
+  void findsADeadlockOfAProbeOnAFaultyNode() {
+    addProbe(Probe.EXPLICIT);
+    addRound(Fault.ISOLATE_COORDINATOR, Set.of(1), 2);
+    addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "40001", null, null);
+    assertBroken();
+    addAttempt(1, 2, Kind.READ_WRITE, ABORTED, "40P01", null, null);
+    assertBroken(Promise.NO_NEEDLESS_ABORT);
+  }
+
+  @Test
+  void findsAPlainTransactionThatTheSuccessorDidNotReplay() {
+    addProbe(Probe.EXPLICIT);
+    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
+    addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "40001", null, null);
     assertBroken(Promise.NO_NEEDLESS_ABORT);
   }
 

@@ -250,6 +250,17 @@ class HistoryCheckerTest extends HistoryFixture {
     assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
   }
 
+  @Test
+  void findsAReadOfACommitBeforeItCouldBeDurable() {
+    history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(0), toNanos(3), false));
+    add(1, 5, ACKNOWLEDGED, append(X, 1));
+    setFinalList(X, 1);
+    add(1, 4, ABORTED, read(X, 1));
+    assertBroken();
+    add(1, 2, ABORTED, read(X, 1));
+    assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
+  }
+
   private void addRevelation(int end, Append append) {
     history.revelations.add(
         new History.Revelation(1, toNanos(end), RevealingStatement.RETURNING, append));

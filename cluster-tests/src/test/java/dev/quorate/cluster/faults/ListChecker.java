@@ -45,6 +45,7 @@ final class ListChecker {
       checkWrites(attempt);
       List<Observation> ownObservations = checkReads(attempt);
       checkAtomicVisibility(ownObservations);
+      ownObservations.forEach(this::checkDurability);
       observations.addAll(ownObservations);
     }
     observations.stream()
@@ -92,16 +93,36 @@ final class ListChecker {
    */
   private void checkRevelation(History.Revelation revelation) {
     Attempt writer = writers.get(revelation.append());
-    boolean precedesDurability =
-        writer != null
-            && history.quorumLosses.stream()
-                .anyMatch(loss ->
-                    loss.nodeIds().contains(writer.nodeId())
-                        && writer.startNanos() > loss.startNanos()
-                        && revelation.endNanos() < loss.endNanos());
-    if (precedesDurability || !finalIndexes.containsKey(revelation.append())) {
+    if (precedesDurability(revelation.append(), revelation.nodeId(), revelation.endNanos())
+        || !finalIndexes.containsKey(revelation.append())) {
       violations.add(Promise.NO_REVEALED_LOST_COMMIT, "%s of %s", revelation, writer);
     }
+  }
+
+  /** A read's time is not recorded, so the end of its transaction stands in for it. */
+  private void checkDurability(Observation read) {
+    getFinalList(read.key()).subList(0, read.length()).stream()
+        .map(element -> new Append(read.key(), element))
+        .filter(
+            append -> precedesDurability(append, read.reader().nodeId(), read.reader().endNanos()))
+        .findFirst()
+        .ifPresent(append ->
+            violations.add(Promise.NO_REVEALED_LOST_COMMIT, "%s saw %s", read.reader(), append));
+  }
+
+  /**
+   * Returns whether a reply came within a quorum loss in which the append's writer began. Only the
+   * loss's own nodes count: the others can commit what a coordinator that cannot receive has sent.
+   */
+  private boolean precedesDurability(Append append, int replyNodeId, long replyNanos) {
+    Attempt writer = writers.get(append);
+    return writer != null
+        && history.quorumLosses.stream()
+            .anyMatch(loss ->
+                replyNanos < loss.endNanos()
+                    && writer.startNanos() > loss.startNanos()
+                    && loss.nodeIds().contains(writer.nodeId())
+                    && loss.nodeIds().contains(replyNodeId));
   }
 
   private void checkWrites(Attempt attempt) {

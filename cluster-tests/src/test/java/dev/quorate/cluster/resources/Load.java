@@ -26,6 +26,8 @@ enum Load {
   BULK_CHANGES(WriteLoads::changeTable),
   TABLES(WriteLoads::createTables);
 
+  // Each task is a reference to a static method.
+  @SuppressWarnings("ImmutableEnumChecker")
   final LoadClient.Task task;
 
   Load(LoadClient.Task task) {

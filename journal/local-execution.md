@@ -71,7 +71,8 @@ instead executes the record again on whatever it has applied by then. If every r
 With every transaction on one row, throughput went from 13,300 to 16,400 a second, and hand-overs from about 280 a run to 20 (single runs).
 
 **Long scans.** sysbench's transaction scans 400 rows before it writes, and lost 2 to 24% in three comparisons with the previous release, because
-each scan ran twice. A scan of over 32 rows that had to be replayed is now forwarded for its next 200 runs.
+each scan ran twice. Handing over at such a scan still lost 7 to 29% in five comparisons, since the transaction paid for a read round, a
+replay and the hops. Now the statement that began a transaction with a replayed scan of over 32 rows is forwarded for its next 200 runs.
 
 ### Sequences
 

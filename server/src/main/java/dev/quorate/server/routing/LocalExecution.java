@@ -20,10 +20,9 @@ import dev.quorate.sql.settings.LocalExecutionMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one transaction on this node, and says what each needs next. */
 final class LocalExecution {
@@ -70,8 +69,10 @@ final class LocalExecution {
 
   private int rebuildCount;
 
-  /** The long scans so far, which the coordinator will execute again if the transaction writes. */
-  private final List<SqlStatement> longScans = new ArrayList<>(0);
+  private @Nullable SqlStatement firstStatement;
+
+  /** Whether the coordinator will execute a long scan again if the transaction writes. */
+  private boolean hasLongScan;
 
   LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.session = session;
@@ -277,16 +278,12 @@ final class LocalExecution {
     return new Answered(reply);
   }
 
-  /**
-   * Makes later transactions hand over before a long scan that this one's replay executes again.
-   */
+  /** Forwards the next transactions that start like this one, if its replay repeats a long scan. */
   private void avoidRescans(SqlStatement statement, StatementEffects effects) {
-    if (effects.accessLog() == null && effects.workCount() > MAX_RESCAN_ROWS) {
-      longScans.add(statement);
-    }
-    if (!longScans.isEmpty() && (effects.locksKeys() || link.getRecord().hasWrites())) {
-      longScans.forEach(scan -> scan.getLockDeferral().recordMisprediction());
-      longScans.clear();
+    firstStatement = firstStatement == null ? statement : firstStatement;
+    hasLongScan |= effects.accessLog() == null && effects.workCount() > MAX_RESCAN_ROWS;
+    if (hasLongScan && (effects.locksKeys() || link.getRecord().hasWrites())) {
+      firstStatement.getLockDeferral().recordMisprediction();
     }
   }
 

@@ -57,6 +57,9 @@ as long as they run, and ends when the load or the contention does. It uses at m
   its threads back. That is the likely cause of the 38.0 above. Saturated threads now grow by half.
 - On a host that other programs overload, fewer threads only get a smaller part of it. The policy now stops sharing for
   3 s if the contention stays.
+- **The policy was tuned on one host, and harmed five machines.** There, interrupts and steal made threads wait too, so a coordinator
+  shrank to two. They then ran 83% of the time and were queued for the rest, which never counted as saturated, and a
+  failover at 12,000 writes a second carried about 7,000. A process that does a third of its host's work now never shares.
 - A thread that stopped sharing could block in `epoll_wait` just after sharing restarted, when another owner had already
   run its wake-up task. It now checks again while it owns the loop. This was found by reading, not by a test.
 

@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.quorate.sql.executor.SchedulerStatistics;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,6 +25,9 @@ import java.util.concurrent.locks.LockSupport;
 public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** The pause of a thread whose loops were all idle. */
   static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(50);
+
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -98,10 +103,12 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
         loops.stream().map(SharedLoop::readHomeThreadStatistics).toList();
     if (!lastStatistics.isEmpty()) {
       setThreadCount(
-          policy.chooseThreadCount(
-              threadCount,
-              ThreadCountPolicy.Load.between(
-                  lastStatistics, statistics, nowNanos - lastSampleNanos)));
+          ThreadCountPolicy.isHostDedicated(SYSTEM.getProcessCpuLoad(), SYSTEM.getCpuLoad())
+              ? loops.size()
+              : policy.chooseThreadCount(
+                  threadCount,
+                  ThreadCountPolicy.Load.between(
+                      lastStatistics, statistics, nowNanos - lastSampleNanos)));
     }
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;

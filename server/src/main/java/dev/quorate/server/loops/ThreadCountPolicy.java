@@ -23,6 +23,12 @@ final class ThreadCountPolicy {
   private static final double MIN_CORES_TO_SHARE = 1.0;
   private static final double MIN_CORES_WHILE_SHARING = 0.5;
 
+  /**
+   * Each of five nodes on one host has less, and a node by itself more, even beside a virtual
+   * network.
+   */
+  private static final double MIN_DEDICATED_SHARE = 1.0 / 3;
+
   private static final double TARGET_UTILIZATION = 0.85;
   private static final double SATURATED_UTILIZATION = 0.96;
 
@@ -63,6 +69,15 @@ final class ThreadCountPolicy {
     int count =
         threadCount == loopCount ? chooseFirstCount(load) : chooseNextCount(threadCount, load);
     return count <= maxSharedCount ? count : loopCount;
+  }
+
+  /**
+   * Returns whether this process does so much of the host's work that it must not share threads.
+   * Its waits then come from its own bursts and from interrupts, and hide that the threads are
+   * saturated.
+   */
+  static boolean isHostDedicated(double processCpuLoad, double hostCpuLoad) {
+    return processCpuLoad >= MIN_DEDICATED_SHARE * hostCpuLoad;
   }
 
   private int chooseFirstCount(Load load) {

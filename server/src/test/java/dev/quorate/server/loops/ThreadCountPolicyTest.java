@@ -61,4 +61,10 @@ class ThreadCountPolicyTest {
                 1_000))
         .isEqualTo(new Load(1.25, 0.5, 0.75));
   }
+
+  @Test
+  void onlyANodeAmongOthersMayShare() {
+    assertThat(ThreadCountPolicy.isHostDedicated(0.35, 0.74)).isTrue();
+    assertThat(ThreadCountPolicy.isHostDedicated(0.22, 0.9)).isFalse();
+  }
 }

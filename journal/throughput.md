@@ -138,6 +138,32 @@ on a transaction, not 300. A commit waits for the group in flight, and then for 
 With that mean, the p99 is about 8 ms. Pipelining removes seven round trips and gives 6.1 to 6.3 ms. Six loops made it
 worse, at 7.5 ms. Skipping the first read's confirmation would let a deposed coordinator show stale rows, so it stays.
 
+## Third round: spread clients
+
+With local execution and clients on all five nodes. Figures are thousands of writes a second with 384 clients, from one
+window of 6 s each, so differences under 8% mean little. The largest gain has [its own entry](shared-loops.md).
+
+| µs for each write transaction | Before (23.2) | After (34.0) | Floor here |
+|---|---|---|---|
+| pgbench | 240 | about 180 | 165 |
+| Event loops, five nodes | 650 | 435 | 300, their cost when one node has all the clients |
+| Replication, log, apply and RocksDB, five nodes | 180 | 170 | 150 |
+
+With 13 to 18% of the host idle, 42,000 needs about 650 µs in all. So the rest of the gap is in the loops: the hops to the
+coordinator, and its validation.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| Huge pages for compiled code and malloc, with four loops | 29.2 | 33.3 | Kept for nodes of 6 GiB or more. The two were not separated |
+| Memtable blocks of up to 8 MiB, which malloc can back with huge pages | | | Kept, but not measured by itself |
+| G1, whose heap can have huge pages too | 32.7, 34.0 | 34.7 | Not kept: its pauses in a bulk load remain |
+| Commit groups and read rounds 2 ms apart | 32.7, 34.0 | 33.4 | No gain; it saves a fifth of the log writer |
+| `SCHED_BATCH` for the loops, and 100 µs slices for the protocol, log and apply threads | 29.2, 33.6, 34.1 | 29.9, 35.8, 36.2 | Undecided: it always ran later in the cluster's life, and the repeat had 30% steal |
+| Six pgbench threads instead of eight | 32.7, 34.7, 32.8 | 33.6, 36.8, 34.6 with 512 clients | A setting of the client |
+
+Parallel apply and io_uring were not built. The applier uses a third of a core. Sends are 25 to 32% of the loops, but on
+loopback a send includes the delivery and the client's wake-up, which io_uring would still do.
+
 ## What is left
 
 - **The kernel** is 45% of the event loops: one receive and one send for each statement.

@@ -71,6 +71,7 @@ public final class Coordinator implements AutoCloseable {
 
   private volatile @Nullable Drain drain;
   private volatile boolean closed;
+  private volatile boolean areRowsReleased;
   private CompletableFuture<Void> pruneRetry = CompletableFuture.completedFuture(null);
   private long lastRetentionMarkNanos = System.nanoTime();
 
@@ -248,6 +249,16 @@ public final class Coordinator implements AutoCloseable {
 
   void releaseRows() {
     history.close();
+    areRowsReleased = true;
+    discardHistoryIfUnused();
+  }
+
+  /** An idle session or channel can refer to an ended term for ever, so that must hold no rows. */
+  private void discardHistoryIfUnused() {
+    // isEmpty is only an estimate while transactions come and go. None is admitted any more.
+    if (areRowsReleased && !transactions.keys().hasMoreElements()) {
+      history.discard();
+    }
   }
 
   void checkOpen() {
@@ -299,6 +310,7 @@ public final class Coordinator implements AutoCloseable {
 
   void remove(long transactionId, ReadWriteTransaction transaction) {
     transactions.remove(transactionId, transaction);
+    discardHistoryIfUnused();
     notifyIfDrained();
   }
 

@@ -185,6 +185,12 @@ public final class History {
     currentView.close();
   }
 
+  /** Prunes every commit. Any thread may call it after {@link #close}, once no snapshot is open. */
+  public synchronized void discard() {
+    oldViews.clear();
+    startPruning(last);
+  }
+
   private boolean freezeOldestIfTooOld() {
     View oldest = oldViews.getFirst();
     if (getRetainedBytes(oldest) <= limits.historyBytes()

@@ -130,6 +130,20 @@ class ConcurrencyTest extends TransactionFixture {
   }
 
   @Test
+  void endedTermFreesItsVersionsWithItsLastTransaction() {
+    Coordinator ended = database.getCoordinator();
+    Transaction open = begin();
+    put(open, 2, 0);
+    commitValue(1, 10);
+    database.restartTerm();
+    assertThat(ended.rows.find(new Key(encodeKey(1)))).isNotNull();
+
+    open.rollback().join();
+    assertThat(ended.rows.find(new Key(encodeKey(1)))).isNull();
+    assertThat(readCommittedRows()).containsEntry(1, 10L);
+  }
+
+  @Test
   void writerWithoutHistoryFailsOnlyIfItUsedAnAlteredTable() {
     long alteredTableId = TABLE_ID + 1;
     Transaction unrelated = begin();

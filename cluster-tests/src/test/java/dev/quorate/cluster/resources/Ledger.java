@@ -17,7 +17,7 @@ record Ledger(LocalCluster cluster, Findings findings) {
     runBench("load --shipments=20000");
   }
 
-  void runWorkload(Duration duration) throws IOException, InterruptedException {
+  void runWorkload(Duration duration, int limitMillis) throws IOException, InterruptedException {
     String output =
         runBench(
             "run --clients=20 --rate=100 --batch-rate=0.2 --warmup=0 --seconds="
@@ -25,7 +25,7 @@ record Ledger(LocalCluster cluster, Findings findings) {
     Matcher matcher = MAX_WRITE_MILLIS.matcher(output);
     if (!matcher.find() || !output.contains(" failed=0 ")) {
       findings.addViolation("ledger transactions failed");
-    } else if (Double.parseDouble(matcher.group(1)) >= ShortWriter.MAX_LATENCY.toMillis()) {
+    } else if (Double.parseDouble(matcher.group(1)) >= limitMillis) {
       findings.addViolation("a ledger write took " + matcher.group(1) + " ms");
     }
   }

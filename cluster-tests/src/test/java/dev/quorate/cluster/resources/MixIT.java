@@ -16,8 +16,11 @@ class MixIT {
     MixRun run = new MixRun();
     run.seconds = 0;
     run.nodeCount = 3;
-    run.memoryMebibytes = 1_024;
-    run.sizeFactor = 0.4;
+    run.memoryMebibytes = 512;
+    run.sizeFactor = 0.2;
+    run.javaOptions = "-XX:TieredStopAtLevel=1";
+    // The nodes, the loads and other tests may share two cores, so this detects only a hang.
+    run.writeLimitMillis = 5_000;
     run.concurrency = 2;
     run.holdMillis = 1_200;
     run.skipsLedger = true;

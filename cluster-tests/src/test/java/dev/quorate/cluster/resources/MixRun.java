@@ -48,6 +48,12 @@ public final class MixRun implements Callable<Integer> {
   @Option(names = "--hold-millis", description = "How long clients stay idle with what they hold.")
   int holdMillis = 5_000;
 
+  @Option(names = "--write-limit-millis", description = "A short write must take less than this.")
+  int writeLimitMillis = 1_000;
+
+  @Option(names = "--java-options", description = "Further options of the nodes' JVMs.")
+  String javaOptions = "";
+
   @Option(names = "--nodes", description = "The number of nodes.")
   int nodeCount = 5;
 
@@ -113,7 +119,6 @@ public final class MixRun implements Callable<Integer> {
   /** A node runs as many long statements at once as it has cores, so it must know its share. */
   private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
     int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
-    String javaOptions = System.getenv().getOrDefault("QUORATE_JAVA_OPTIONS", "");
     return LocalCluster.builder(directory)
         .nodeCount(nodeCount)
         .sqlPort(sqlPort)
@@ -131,7 +136,7 @@ public final class MixRun implements Callable<Integer> {
       Ledger ledger = new Ledger(cluster, findings);
       ledger.loadTables();
       bystanders.add(() -> {
-        ledger.runWorkload(Duration.ofSeconds(seconds));
+        ledger.runWorkload(Duration.ofSeconds(seconds), writeLimitMillis);
         return true;
       });
     }
@@ -139,7 +144,7 @@ public final class MixRun implements Callable<Integer> {
       ShortWriter writer = new ShortWriter(cluster, nodeId);
       bystanders.add(() -> {
         try (writer) {
-          writer.writeWhile(() -> isRunning, findings);
+          writer.writeWhile(() -> isRunning, writeLimitMillis, findings);
         }
         return true;
       });

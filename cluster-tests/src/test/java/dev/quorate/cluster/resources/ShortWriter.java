@@ -7,10 +7,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** Commits short transactions on one node. None may fail, or take {@link #MAX_LATENCY}. */
+/** Commits short transactions on one node. None may fail or be slow. */
 final class ShortWriter implements AutoCloseable {
-  static final Duration MAX_LATENCY = Duration.ofSeconds(1);
-
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
   private final int nodeId;
@@ -28,7 +26,8 @@ final class ShortWriter implements AutoCloseable {
     commitEntry(0);
   }
 
-  void writeWhile(BooleanSupplier isRunning, Findings findings) throws InterruptedException {
+  void writeWhile(BooleanSupplier isRunning, int limitMillis, Findings findings)
+      throws InterruptedException {
     long maxMillis = 0;
     int commitCount = 0;
     try {
@@ -37,7 +36,7 @@ final class ShortWriter implements AutoCloseable {
         commitEntry(++commitCount);
         long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         maxMillis = Math.max(maxMillis, millis);
-        if (millis >= MAX_LATENCY.toMillis()) {
+        if (millis >= limitMillis) {
           findings.addViolation("a short write on node %d took %d ms".formatted(nodeId, millis));
         }
         Thread.sleep(INTERVAL);

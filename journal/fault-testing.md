@@ -210,6 +210,46 @@ At the two-core scale, `--cores 2 --clusters 3 --seed 4` passed 186 faults and 1
 load average of 68 to 124. A stalled successor cost a healthy node's client at most 1,807 ms after a pause, and 2,363 ms after another
 stall. The longest outage, 2,931 ms, was a contended wrapper client's in a partial partition.
 
+### Independent review
+
+A model that wrote none of the suite compared it with that of c58b583, and listed the promises again from the requirements and the manual.
+
+**Verdict: as strict as before, and stricter in what was asked.** Every earlier check, limit and fault remains. The list and outcome
+checks only gained rules. Two errors are newly permitted, both only to new clients: 23505 and 23514 for `LOAD`, and the documented 08007
+for the wrapper's DDL and `COMMIT` as text. Each new rule has a history that breaks it. The metrics of one run confirmed that local execution
+takes part: the coordinator had replayed 1,108 steps, with 3 mismatches.
+
+| Gap | Now |
+|---|---|
+| Only the revealing writes were checked against durability. A plain read, `FOR UPDATE` or `RETURNING` of a commit that three stalled disks had not synced passed, since that commit survives | Every read is checked |
+| A server that replayed nothing passed, with one 40001 for each term | The explicit probe may get none for the first change of term. 14 failovers passed |
+| A probe of the wrapper or of a faulty node could get 40P01 | It cannot |
+
+The first version of the read rule reported 12 false violations. A coordinator that cannot receive still ships a write, which its successor
+commits and others may read. The rule now covers only readers inside the quorum loss; the revealers always were.
+
+What is weaker than it sounds:
+
+- `FaultsIT` takes its scale from the load average, so one commit can get different loads, and its two-core floor has 7 contended writers where
+  c58b583 had 15, and feature clients at a fifth to a seventh of their rate. The floor's total rate is about the old one, 161 against 180 a
+  second, and every client now meets all 19 faults. Only the campaign at `--cores 8` is evidence for thousands of transactions a second.
+- Nothing fails if the cluster reaches less than the offered rate. Read the campaign's mean.
+- Batch and DDL probes are idle for up to 1.6 s, and 11 s on two cores, so one round can miss a 4 s hang of those kinds alone.
+- The wrapper's probes may get any number of 40001 while any node is faulty, since the suite cannot tell which node they used. The 3 s still hold.
+- A round that expects an election accepts any number, and each permits one more 40001. An election between two rounds is not reported.
+
+| Promise | Why no check covers it |
+|---|---|
+| One slow replica does not drag commits | Only delays over 3 s count, so followers' 2 s stalls could stop every commit. The 10 s stalls catch an unbounded wait |
+| Replay of batches, pipelines and READ COMMITTED, with the same random and clock values | Those may get 40001. Only identity values are compared |
+| A session-level advisory lock ends its session with 57P01; `CREATE INDEX CONCURRENTLY` gets 08007 | No client uses them |
+| A silent node's locks are released after 0.7 s; an idle transaction takes its locks after 1 s | Bounded only by the 3 s of the contended writers |
+| The ID in an 08007 message can be queried | Only IDs that a client asked for are queried |
+| Outcomes and keys last seven days; each role has its own keys | Runs are short, and use one role |
+| Cancel requests, `lock_timeout`, `SKIP LOCKED`, sequence order | No client uses them under faults; only `statement_timeout` |
+| The wrapper restores settings and prepared statements, and is safe in a pool | Its clients change no setting, and use no pool |
+| Loss of two disks at a time, of unsynced writes, or of packets; TLS | One disk is lost at a time. The rest needs `remote` or the simulator |
+
 ## Results of the earlier suite
 
 ### The last check, on commit 8de6cae

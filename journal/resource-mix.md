@@ -1,0 +1,59 @@
+# An independent test of the memory budget
+
+## Problem
+
+The budget was built against a list of inputs that had harmed a node. A model that had not read its code wrote 23 kinds of load from the
+requirement and the table of limits, to try other inputs of the same kinds, several at a time and beside the ledger.
+
+## Method
+
+- Three loads run at once, half of them on the coordinator, so that they meet. Each has up to 2,000 clients and checks its results.
+- Each node is told its share of the cores, 5 of 32. In the first run each assumed 32, and so ran 32 long statements at once.
+- The peak resident size comes from `VmHWM`. No control groups were used, so the effect of reclaiming the page cache is untested.
+
+## Runs
+
+All have seed 1 and `--memory 2g`, on 32 shared cores, and all failed. None gave a wrong result or lost an acknowledged transaction.
+
+| Run | Load average | Exits | Elections | Full collections | Longest short write, s | Peak resident MiB |
+|---|---|---|---|---|---|---|
+| 150 s, before any fix | 105 to 234 | 0 | 12 | not counted | 9.9 | 1,923 |
+| 600 s, with the second fix below | 22 to 124 | 1 | 6 | 107 | 7.0 | 2,264 |
+| 310 s, stopped early, with the first two | 13 to 40 | 0 | 2 | 39 | 3.7 | 2,626 |
+
+## Fixed
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A `COPY` into its own table got 40001 | Large commits had pruned its history, after which any DDL counted as a change of its table. Two paths did so; the first fix changed nothing | The term remembers each table's last alteration, and catching up does not rerun the statement |
+| A client that was sending a refused message got 08006, an unknown outcome | Closing with unread input resets the connection | Input is discarded for up to 10 s |
+| A deposed coordinator held about 980 MiB for 20 s, and exited | An ended term stays reachable, with its unpruned commits outside the budget. That this was the whole cause is inferred; there was no heap dump | The term prunes everything with its last transaction. After one large `UPDATE` and a deposition, the live heap fell from 248 MB to 24 |
+
+## Not fixed
+
+**Full collections.** Starvation was the first guess. But at a load average of 13 to 40, both elections fell within a full collection on the
+coordinator, of 533 and 830 ms. Many transactions fill the budget, are shed, and are replaced, so G1 promotes 300 MB a second or more, and a
+marking cycle takes over a second. The live heap after a full collection is typically 400 to 600 MiB, so the accounting holds. The wait at 80% does not
+apply to short statements or small writers, and leaves only 200 MiB. Options were tried once each, on one node for 50 s, at a load average of 30 to 63:
+
+| Options | Loads finished | Full collections | Longest short write, s |
+|---|---|---|---|
+| The launcher's | 18 | 20 | 2.0 |
+| Three marking threads, and larger mixed collections | 23 | 17 | 1.9 |
+| `MaxGCPauseMillis=50` | 27 | 20 | 1.0 |
+| ZGC | 9 | 0, but 4,424 allocation stalls | 11.6 |
+
+Untried: charging freed bytes to the budget until the next marking cycle ends, and a smaller budget.
+
+**Resident memory** passes `--memory` for about a second, on the coordinator most. Its source is unknown.
+
+**40001 from lost history.** A writer that has read rows cannot be validated once a sixteenth of the heap has been committed beside it. Some bulk
+`COPY` statements also still get 40001, which was not diagnosed.
+
+**Noise.** At a load average of 120, a runnable event loop got 25 to 45 ms of CPU in 480 ms. The first run's elections after its first
+came with no pause over 211 ms, and did not recur at that rate.
+
+## The short form
+
+Three nodes of 1 GiB took 56 s on two cores. With 512 MiB and no optimizing compiler they take 35 s. Short writes still waited up to 2.1 s
+there, with three nodes and the clients on two cores, so `MixIT` allows 5 s. It checks outcomes, exits, elections and resident size, and not the one second.

@@ -256,7 +256,7 @@ public final class Coordinator implements AutoCloseable {
   /** An idle session or channel can refer to an ended term for ever, so that must hold no rows. */
   private void discardHistoryIfUnused() {
     // isEmpty is only an estimate while transactions come and go. None is admitted any more.
-    if (areRowsReleased && !transactions.keys().hasMoreElements()) {
+    if (areRowsReleased && !transactions.keySet().iterator().hasNext()) {
       history.discard();
     }
   }

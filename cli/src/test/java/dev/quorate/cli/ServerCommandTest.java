@@ -20,6 +20,8 @@ class ServerCommandTest {
     assertThat(config.getPeerPort()).isEqualTo(7001);
     assertThat(config.cluster().get(1).getHostString()).isEqualTo("::1");
     assertThat(config.offHeapBytes()).isEqualTo(384L << 20);
+    // The row store gets at least 15% of --memory.
+    assertThat(parse("--cluster=1=db1:7001 --memory=1000m").offHeapBytes()).isEqualTo(150L << 20);
   }
 
   @Test

@@ -52,6 +52,8 @@ class LedgerIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "--protocol=pipelined --retain-shipments=16",
+        "--protocol=pipelined --retain-shipments=16 --transaction-ids",
         "--protocol=pipelined --retain-shipments=16 --read-committed --transaction-ids",
         "--protocol=simple --single-hot-row --rate=20 --read-rate=20 --wrapper"
       })

@@ -194,6 +194,8 @@ class FailoverTest {
 
   @Test
   void autocommitDeclareRunsOnTheSessionsNode() throws Exception {
+    // Local execution would keep even a read-write transaction on this node.
+    execute(connection, "SET quorate.local_execution = off");
     // A forwarded transaction, which a failover would abort, would wait for the paused node.
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     cluster.getNode(COORDINATOR).pauseUntil(resumption);

@@ -73,15 +73,21 @@ class ReadCommittedTest extends DatabaseTest {
 
   @ParameterizedTest
   @CsvSource({
-    "DELETE FROM stock, NOWAIT",
-    "DELETE FROM stock, SKIP LOCKED",
-    "SELECT FROM stock FOR UPDATE, NOWAIT",
-    "SELECT FROM stock FOR UPDATE, SKIP LOCKED"
+    "READ COMMITTED, DELETE FROM stock, NOWAIT",
+    "READ COMMITTED, DELETE FROM stock, SKIP LOCKED",
+    "READ COMMITTED, SELECT FROM stock FOR UPDATE, NOWAIT",
+    "READ COMMITTED, SELECT FROM stock FOR UPDATE, SKIP LOCKED",
+    "SERIALIZABLE, DELETE FROM stock, NOWAIT",
+    "SERIALIZABLE, DELETE FROM stock, SKIP LOCKED",
+    "SERIALIZABLE, SELECT FROM stock FOR UPDATE, NOWAIT",
+    "SERIALIZABLE, SELECT FROM stock FOR UPDATE, SKIP LOCKED"
   })
-  void keyShareAlwaysWaitsForAnExclusiveLockOnAnUpdatedRow(String exclusive, String waitPolicy) {
-    session.execute(BEGIN + "UPDATE stock SET quantity = 0;" + exclusive);
+  void keyShareAlwaysWaitsForAnExclusiveLockOnAnUpdatedRow(
+      String isolation, String exclusive, String waitPolicy) {
+    String begin = "BEGIN ISOLATION LEVEL " + isolation + ";";
+    session.execute(begin + "UPDATE stock SET quantity = 0;" + exclusive);
     CompletableFuture<String> sqlState =
-        startBlocked(BEGIN + "SELECT FROM stock FOR KEY SHARE " + waitPolicy);
+        startBlocked(begin + "SELECT FROM stock FOR KEY SHARE " + waitPolicy);
     session.execute("COMMIT");
     assertThat(sqlState.join()).isEqualTo("00000");
   }

@@ -149,7 +149,7 @@ class ConcurrentQueryTest {
     return other;
   }
 
-  /** PostgreSQL waits in the last two cases, so the differential schedules omit this strength. */
+  /** ReadCommittedTest has the exception: a row that was updated and then locked exclusively. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

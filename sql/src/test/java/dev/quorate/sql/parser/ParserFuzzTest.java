@@ -36,7 +36,7 @@ class ParserFuzzTest {
           random.nextInt(3) == 0 ? corpus.mutateCharacters(random) : corpus.mutateTokens(random);
       List<ParsedStatement> statements;
       try {
-        LiteralNormalizer.normalize(sql, _ -> true);
+        normalizeLiterals(sql);
         statements = Parser.parseScript(sql);
       } catch (SqlException e) {
         continue;
@@ -47,6 +47,22 @@ class ParserFuzzTest {
       parsedCount++;
     }
     assertThat(parsedCount).isBetween(INPUT_COUNT / 50, INPUT_COUNT / 2);
+  }
+
+  /** Runs both passes of a simple query's normalization. Its template need not parse. */
+  private static void normalizeLiterals(String sql) {
+    NormalizedSql candidate = LiteralNormalizer.normalize(sql, _ -> true);
+    if (candidate == null) {
+      return;
+    }
+    List<ParsedStatement> templates;
+    try {
+      templates = Parser.parseScript(candidate.template().text());
+    } catch (SqlException invalidTemplate) {
+      return;
+    }
+    LiteralNormalizer.normalize(
+        sql, ReplaceableLiterals.findIndexes(templates.getFirst().statement())::get);
   }
 
   private static void checkRoundTrip(List<ParsedStatement> statements) {

@@ -57,6 +57,31 @@ the first 3 s.
   nodes, and did not reduce the client's compile time. Not adopted.
 - **No unloading** cannot show in a run this short on the nodes. It is adopted on the evidence of the log.
 
+## The client, at full scale
+
+The tuned clients have a pre-touched heap of 10 GB, X25519 only, `prepareThreshold=1` and `assumeMinServerVersion=9.0`.
+Their trials also have the nodes' shared event loops and huge pages, so they do not compare with the first line.
+
+| Client | Its cores before the kill | p99 before, ms | Longest delay, s | Longest attempt, s | Steal |
+|---|---|---|---|---|---|
+| Untuned, no uncommon traps | 11.4 | About 1,500 | 11.6 | 11.6 | 0.4% |
+| Tuned, 8 carriers, ZGC | 12.8, a third in ZGC | About 4,000 | 18.2 | 11.9 | 2.1% |
+| Tuned, 12 carriers, ZGC | 9.2 | 80-254 | 8.7 | 6.5 | 4.2% |
+| Tuned, 12 carriers, G1 with huge pages, profiled | 9.4 | 112-353 | 6.3 | 5.9 | 0.2% |
+
+The host was 22 to 26% idle before the kill in the tuned trials, so their high p99 has a cause that was not found. It was
+3 to 14% idle after the kill. In the first second the compilers took about 12 cores: 3.4 in each client, 2.7 on the
+successor and 0.6 on each follower. The clients' field arithmetic still ran outside its intrinsics, so unloading was not
+the only reason for that; opening the first connections on virtual threads, as reconnections are, did not cure it either.
+
+No attempt got 53000. The backlog is ahead of the admission gate or past it, so its timeout does not bound the wait here.
+
+In these trials the longest write outage was often a later stall, not the election: 19,000 to 33,000 transactions were open
+at its start. `open_at_fault` is meaningful only if the cluster keeps up.
+
+Next: find what delays the steady state; measure with the clients on other machines; refuse a new transaction on the session's
+node when its event loop is behind.
+
 ## Not built
 
 - **Pacing logins, or moving them off the event loops.** The nodes' share of a login is small. Pacing gives live sessions

@@ -20,6 +20,10 @@ All have seed 1 and `--memory 2g`, on 32 shared cores, and all failed. None gave
 | 150 s, before any fix | 105 to 234 | 0 | 12 | not counted | 9.9 | 1,923 |
 | 600 s, with the second fix below | 22 to 124 | 1 | 6 | 107 | 7.0 | 2,264 |
 | 310 s, stopped early, with the first two | 13 to 40 | 0 | 2 | 39 | 3.7 | 2,626 |
+| 600 s, with all three | 9 to 71 | 0 | 4 | 119 | 3.6 | 2,393 |
+
+In the last run, the ledger found 20,418 more transactions than it had committed. The stopped run's `quorate bench` had been left running, on the same
+ports, with about 255 s to go at 80 writes a second, which explains that number. It now ends with the test. The ledger's other checks passed.
 
 ## Fixed
 
@@ -33,7 +37,7 @@ All have seed 1 and `--memory 2g`, on 32 shared cores, and all failed. None gave
 
 **Full collections.** Starvation was the first guess. But at a load average of 13 to 40, both elections fell within a full collection on the
 coordinator, of 533 and 830 ms. Many transactions fill the budget, are shed, and are replaced, so G1 promotes 300 MB a second or more, and a
-marking cycle takes over a second. The live heap after a full collection is typically 400 to 600 MiB, so the accounting holds. The wait at 80% does not
+marking cycle takes over a second. All four of the last run did too, or within a series of them. The live heap afterwards is typically 400 to 600 MiB, but reached 830, so the budget also misses something. The wait at 80% does not
 apply to short statements or small writers, and leaves only 200 MiB. Options were tried once each, on one node for 50 s, at a load average of 30 to 63:
 
 | Options | Loads finished | Full collections | Longest short write, s |
@@ -47,8 +51,8 @@ Untried: charging freed bytes to the budget until the next marking cycle ends, a
 
 **Resident memory** passes `--memory` for about a second, on the coordinator most. Its source is unknown.
 
-**40001 from lost history.** A writer that has read rows cannot be validated once a sixteenth of the heap has been committed beside it. Some bulk
-`COPY` statements also still get 40001, which was not diagnosed.
+**40001 from lost history.** A writer that has read rows cannot be validated once a sixteenth of the heap has been committed beside it. A `COPY` into an empty table
+that becomes a bulk load midway also gets 40001 after any unrelated DDL, since it then changes the catalog and cannot be rerun.
 
 **Noise.** At a load average of 120, a runnable event loop got 25 to 45 ms of CPU in 480 ms. The first run's elections after its first
 came with no pause over 211 ms, and did not recur at that rate.

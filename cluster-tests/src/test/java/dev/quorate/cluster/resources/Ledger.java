@@ -37,6 +37,8 @@ record Ledger(LocalCluster cluster, Findings findings) {
         Launcher.createProcessBuilder(List.of(command.split(" ")))
             .redirectErrorStream(true)
             .start();
+    // After an interrupted run, it would otherwise write to the next cluster on these ports.
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
     String output =
         process
             .inputReader()

@@ -28,9 +28,12 @@ final class SizeFunctions {
   private SizeFunctions() {}
 
   static void defineFunctions(CatalogFunctions functions) {
-    functions.define(
-        "pg_size_pretty(int8) text",
-        call -> formatSize(BigDecimal.valueOf((Long) call.arguments()[0])));
+    // PostgreSQL finds a smaller integer ambiguous, but stored views and defaults may pass one.
+    for (String parameter : List.of("int2", "int4", "int8")) {
+      functions.define(
+          "pg_size_pretty(" + parameter + ") text",
+          call -> formatSize(BigDecimal.valueOf(((Number) call.arguments()[0]).longValue())));
+    }
     functions.define(
         "pg_size_pretty(numeric) text",
         call ->

@@ -40,4 +40,12 @@ class SizeFunctionsTest extends DatabaseTest {
     assertThat(session.getSqlState("SELECT pg_relation_size('pg_class', 'x')")).isEqualTo("22023");
     assertThat(session.query("SELECT pg_size_pretty(-10485248.5)")).containsExactly("-10 MB");
   }
+
+  @Test
+  void formatsSizesOfEveryIntegerType() {
+    for (String type : new String[] {"smallint", "integer", "bigint"}) {
+      assertThat(session.query("SELECT pg_size_pretty(20480::" + type + ")"))
+          .containsExactly("20 kB");
+    }
+  }
 }

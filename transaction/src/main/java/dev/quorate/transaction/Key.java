@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
 
-import dev.quorate.storage.rows.ByteStrings;
+import dev.quorate.storage.rows.ByteStringCodec;
 import java.util.Arrays;
 
 /**
@@ -15,7 +15,7 @@ public final class Key implements Comparable<Key> {
     this.bytes = bytes;
     // A CRC and the hash maps' bit spreading are both linear, so consecutive keys would share few
     // buckets. The multiplication is not; see journal/bulk-and-scan-speed.md.
-    hash = (int) ((ByteStrings.hash(bytes) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    hash = (int) ((ByteStringCodec.hash(bytes) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
   }
 
   @Override

@@ -218,7 +218,8 @@ final class Candidate implements ReplicaRole {
 
   private void takeOver(Election won) {
     won.votes().keySet().removeIf(voterId -> !won.electorate().contains(voterId));
-    Coordinator coordinator = new Coordinator(node, won.votes(), won.electorate().isUnanimous());
+    CoordinatorRole coordinator =
+        new CoordinatorRole(node, won.votes(), won.electorate().isUnanimous());
     node.transitionTo(coordinator);
   }
 

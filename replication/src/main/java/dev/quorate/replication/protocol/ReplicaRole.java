@@ -3,7 +3,7 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.PeerMessage;
 
 /** The behavior and the volatile state of a node in one term. */
-sealed interface ReplicaRole permits Follower, Candidate, Coordinator {
+sealed interface ReplicaRole permits Follower, Candidate, CoordinatorRole {
   /** Returns the node that this one takes for the coordinator, possibly itself or none. */
   int getCoordinatorId();
 

@@ -82,7 +82,7 @@ public final class ReplicaStateMachine implements Replica {
     node.state.flush(node.nowMillis);
     node.applyFeed.flush(node.nowMillis);
     long neededLsn =
-        role instanceof Coordinator coordinator
+        role instanceof CoordinatorRole coordinator
             ? coordinator.followers.getNeededLsn()
             : Long.MAX_VALUE;
     node.log.evict(Math.min(neededLsn, node.applyFeed.getNextLsn()));
@@ -149,7 +149,7 @@ public final class ReplicaStateMachine implements Replica {
     boolean coordinatorRestarted =
         merged.getIncarnation(coordinatorId) > node.getIncarnation(coordinatorId);
     node.state.setIncarnations(merged);
-    if (node.getRole() instanceof Coordinator coordinator) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
       coordinator.followers.refresh();
     } else if (coordinatorRestarted && node.getRole() instanceof Follower follower) {
       follower.startElection("coordinator " + coordinatorId + " restarted", coordinatorId);
@@ -198,7 +198,7 @@ public final class ReplicaStateMachine implements Replica {
     if (status == EventStatus.OPENING || status == EventStatus.CONFIGURATION) {
       throw new IllegalArgumentException("status " + status + " is reserved for the protocol");
     }
-    return node.getRole() instanceof Coordinator coordinator
+    return node.getRole() instanceof CoordinatorRole coordinator
             && coordinator.isReady()
             && term == node.state.getTerm()
         ? coordinator.appendEvent(transactionId, status, payload)
@@ -207,7 +207,7 @@ public final class ReplicaStateMachine implements Replica {
 
   @Override
   public Backpressure getBackpressure() {
-    return node.getRole() instanceof Coordinator coordinator
+    return node.getRole() instanceof CoordinatorRole coordinator
         ? coordinator.getBackpressure()
         : Backpressure.NONE;
   }
@@ -231,7 +231,7 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onLogRead(long readId, List<LogEvent> events) {
     node.applyFeed.onLogRead(readId, events);
-    if (node.getRole() instanceof Coordinator coordinator) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
       for (FollowerStream stream : coordinator.followers.getStreams()) {
         stream.onLogRead(readId, events);
       }
@@ -284,7 +284,7 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onSnapshotTransferEnded(int followerId) {
     node.retention.onSnapshotTransferEnded(followerId);
-    if (node.getRole() instanceof Coordinator coordinator) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
       FollowerStream stream = coordinator.followers.find(followerId);
       if (stream != null) {
         stream.onSnapshotTransferEnded();
@@ -328,8 +328,8 @@ public final class ReplicaStateMachine implements Replica {
     return getReadyCoordinator().startHandover(successorId);
   }
 
-  private Coordinator getReadyCoordinator() throws RequestRefusedException {
-    if (node.getRole() instanceof Coordinator coordinator && coordinator.isReady()) {
+  private CoordinatorRole getReadyCoordinator() throws RequestRefusedException {
+    if (node.getRole() instanceof CoordinatorRole coordinator && coordinator.isReady()) {
       return coordinator;
     }
     throw new RequestRefusedException("node " + node.nodeId + " is not the coordinator");

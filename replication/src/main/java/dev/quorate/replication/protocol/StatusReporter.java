@@ -13,7 +13,7 @@ final class StatusReporter {
   static ReplicaStatus getStatus(ReplicaContext node) {
     int currentReplicaCount = 0;
     List<FollowerStatus> followers = List.of();
-    if (node.getRole() instanceof Coordinator coordinator) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
       currentReplicaCount = coordinator.margin.getCurrentCount();
       followers =
           coordinator.followers.getStreams().stream().map(FollowerStream::getStatus).toList();
@@ -41,14 +41,14 @@ final class StatusReporter {
   private static ReplicaStatus.Role getRole(ReplicaContext node) {
     boolean proven = node.state.isProven();
     return switch (node.getRole()) {
-      case Coordinator _ -> ReplicaStatus.Role.COORDINATOR;
+      case CoordinatorRole _ -> ReplicaStatus.Role.COORDINATOR;
       case Candidate _ -> proven ? ReplicaStatus.Role.CANDIDATE : ReplicaStatus.Role.RECOVERING;
       case Follower _ -> proven ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.RECOVERING;
     };
   }
 
   private static @Nullable String describeWait(ReplicaContext node) {
-    if (node.getRole() instanceof Coordinator coordinator) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
       return coordinator.isReady() ? null : "the opening event is not yet committed and applied";
     }
     if (node.applyFeed.isInstalling()) {

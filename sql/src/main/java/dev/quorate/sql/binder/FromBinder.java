@@ -9,7 +9,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.ComputedScan;
@@ -101,9 +101,9 @@ final class FromBinder {
             BoundTable bound = new BoundTable(table, referenceName, statement.slots);
             yield new Result(new LogicalNode.TableScan(bound), Source.ofTable(bound));
           }
-          case View view when statement.resolvedNames != null ->
+          case ViewDefinition view when statement.resolvedNames != null ->
               bindComputed(view, referenceName, _ -> List.of());
-          case View view -> bindView(view, referenceName);
+          case ViewDefinition view -> bindView(view, referenceName);
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
           case Sequence sequence -> {
             statement.readsSequence = true;
@@ -155,7 +155,7 @@ final class FromBinder {
         Source.ofRelation(name, relation, slots, Lockable.NONE));
   }
 
-  private Result bindView(View view, String name) {
+  private Result bindView(ViewDefinition view, String name) {
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     statement.viewQueries.add(definition);

@@ -7,7 +7,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class ResolvedNames {
   /**
    * Binds {@code view} without checking privileges, and without binding the views that it reads.
    */
-  ResolvedNames(View view, ExecutionContext context) {
+  ResolvedNames(ViewDefinition view, ExecutionContext context) {
     query = Parser.parseQuery(view.query());
     ExecutionContext stored = context.forStoredExpressions();
     NameResolver resolver =

@@ -6,7 +6,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Case;
@@ -235,7 +235,7 @@ public final class Scope {
     }
     Relation relation = source.relation();
     String schemaName = qualifier.get(qualifier.size() - 2);
-    View.Reference reference =
+    ViewDefinition.Reference reference =
         resolver.findViewReference(QualifiedName.of(schemaName, qualifier.getLast()));
     if (reference == null) {
       reference = resolver.findViewReference(QualifiedName.of(qualifier.getLast()));

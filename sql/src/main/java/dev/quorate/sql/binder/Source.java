@@ -3,7 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
@@ -54,7 +54,7 @@ record Source(
   }
 
   /** Returns the columns as the text of the view that has {@code reference} knows them. */
-  Source asSeenByView(View.@Nullable Reference reference) {
+  Source asSeenByView(ViewDefinition.@Nullable Reference reference) {
     if (reference == null) {
       return this;
     }

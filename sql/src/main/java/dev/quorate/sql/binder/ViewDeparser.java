@@ -13,7 +13,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ViewDeparser {
   private record RelationName(@Nullable String referenceName, int oid) {}
 
-  private final View view;
+  private final ViewDefinition view;
   private final ExecutionContext context;
   private final ResolvedNames names;
 
@@ -49,7 +49,7 @@ public final class ViewDeparser {
   private final Map<RelationName, String> newReferenceNames = new HashMap<>();
   private final boolean hasNaturalJoin;
 
-  public ViewDeparser(View view, ExecutionContext context) {
+  public ViewDeparser(ViewDefinition view, ExecutionContext context) {
     this.view = view;
     this.context = context;
     names = new ResolvedNames(view, context);
@@ -64,7 +64,7 @@ public final class ViewDeparser {
     }
     // Relations of one name in different schemas can share a FROM clause, but not an alias.
     Map<String, Integer> firstOidsByName = new HashMap<>();
-    for (View.Reference reference : view.references()) {
+    for (ViewDefinition.Reference reference : view.references()) {
       String name = reference.writtenName().getLast();
       if (firstOidsByName.computeIfAbsent(name, _ -> reference.oid()) != reference.oid()) {
         newReferenceNames.put(new RelationName(name, reference.oid()), createUnusedName(name));
@@ -73,7 +73,7 @@ public final class ViewDeparser {
   }
 
   /** Returns the tables whose primary keys make the GROUP BY clauses of {@code view} valid. */
-  public static Set<Table> findGroupedTables(View view, ExecutionContext context) {
+  public static Set<Table> findGroupedTables(ViewDefinition view, ExecutionContext context) {
     try {
       return view.query().contains(" GROUP BY ")
           ? new ResolvedNames(view, context).getGroupedTables()

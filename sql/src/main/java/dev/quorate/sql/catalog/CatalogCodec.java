@@ -48,7 +48,7 @@ final class CatalogCodec {
           Role.class,
           EnumType.class,
           Table.class,
-          View.class,
+          ViewDefinition.class,
           Sequence.class,
           Comment[].class,
           DatabaseDefinition.class,

@@ -70,8 +70,8 @@ public final class CatalogReads {
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {
         transaction.markAltered(ROLE_NAMES_ID);
-      } else if (oldObject instanceof View oldView
-          && newObject instanceof View newView
+      } else if (oldObject instanceof ViewDefinition oldView
+          && newObject instanceof ViewDefinition newView
           && !oldView.withAcl(newView.acl()).equals(newView)) {
         transaction.markAltered(oid);
       } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {

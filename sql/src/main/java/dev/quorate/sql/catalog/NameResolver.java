@@ -25,7 +25,7 @@ public final class NameResolver {
   private final Role role;
   private final boolean searchesTemporarySchema;
   private final List<Schema> pathSchemas = new ArrayList<>();
-  private final List<View.Reference> viewReferences;
+  private final List<ViewDefinition.Reference> viewReferences;
   private final Set<Integer> usedTableOids;
 
   /** See {@link CatalogReads}. */
@@ -46,7 +46,7 @@ public final class NameResolver {
       Role role,
       List<String> searchPath,
       boolean searchesTemporarySchema,
-      List<View.Reference> viewReferences,
+      List<ViewDefinition.Reference> viewReferences,
       Set<Integer> usedTableOids,
       Set<Long> readIds) {
     this.catalog = catalog;
@@ -79,7 +79,7 @@ public final class NameResolver {
   }
 
   /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
-  public NameResolver forView(View view) {
+  public NameResolver forView(ViewDefinition view) {
     Role owner = catalog.get(Role.class, view.acl().ownerOid());
     return new NameResolver(
         catalog,
@@ -159,7 +159,7 @@ public final class NameResolver {
 
   /** Returns the relation called {@code name}, without checking its privileges. */
   public @Nullable Relation findRelation(QualifiedName name) {
-    View.Reference reference = findViewReference(name);
+    ViewDefinition.Reference reference = findViewReference(name);
     Relation relation =
         reference == null ? lookUpRelation(name) : catalog.get(Relation.class, reference.oid());
     recordLookup(name, relation, relation == null ? 0 : relation.schemaOid());
@@ -230,7 +230,7 @@ public final class NameResolver {
   public static String getKindName(Relation relation) {
     return switch (relation) {
       case Index _ -> "index";
-      case View _ -> "view";
+      case ViewDefinition _ -> "view";
       case Sequence _ -> "sequence";
       default -> "table";
     };
@@ -294,8 +294,8 @@ public final class NameResolver {
   }
 
   /** Returns what {@code name} denoted when the view that this resolves for was created. */
-  public View.@Nullable Reference findViewReference(QualifiedName name) {
-    for (View.Reference reference : viewReferences) {
+  public ViewDefinition.@Nullable Reference findViewReference(QualifiedName name) {
+    for (ViewDefinition.Reference reference : viewReferences) {
       if (reference.writtenName().equals(getParts(name))) {
         return reference;
       }

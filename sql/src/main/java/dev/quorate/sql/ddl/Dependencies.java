@@ -13,7 +13,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
@@ -119,7 +119,7 @@ final class Dependencies {
         && (object instanceof Relation || object instanceof EnumType)) {
       dependents.addAll(findUsers(object));
     }
-    for (View view : catalog.list(View.class)) {
+    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       if (view.references().stream()
           .anyMatch(reference ->
               reference.oid() == item.oid()
@@ -132,7 +132,7 @@ final class Dependencies {
     if (item.part() == Part.INDEX
         && object instanceof Table table
         && table.getIndex(item.partId()).isPrimary()) {
-      catalog.list(View.class).stream()
+      catalog.list(ViewDefinition.class).stream()
           .filter(view -> ViewDeparser.findGroupedTables(view, context).contains(table))
           .map(Item::of)
           .forEach(dependents::add);
@@ -231,7 +231,7 @@ final class Dependencies {
         }
       }
     }
-    catalog.list(View.class).stream()
+    catalog.list(ViewDefinition.class).stream()
         .filter(view -> isNaming(view.query(), Parser::parseQuery, object))
         .map(Item::of)
         .forEach(users::add);

@@ -12,7 +12,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.error.SqlException;
@@ -150,7 +150,7 @@ final class Dropper {
   /** Objects go last, so that the tables that lose a part can still be read and rewritten. */
   private void apply() {
     Catalog catalog = context.getCatalog();
-    for (View view : catalog.list(View.class)) {
+    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       if (!isDroppedWhole(view.oid())) {
         ViewDdl.removeColumnAliases(context, view, items);
       }

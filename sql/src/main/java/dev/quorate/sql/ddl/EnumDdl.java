@@ -8,7 +8,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.error.SqlException;
@@ -141,7 +141,7 @@ final class EnumDdl {
       var _ = new RowInserter(context.createExpressions(table));
       table.getLivePositions().forEach(context.createExpressions(table)::compileDefault);
     }
-    for (View view : context.getCatalog().list(View.class)) {
+    for (ViewDefinition view : context.getCatalog().list(ViewDefinition.class)) {
       DmlPlanner.createBinder(
               context.createExecutionContext().forStoredExpressions(),
               context.createResolver().forView(view),

@@ -10,7 +10,7 @@ import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
@@ -48,7 +48,7 @@ public final class LiteralMigration {
         editor.put(migrated);
       }
     }
-    for (View view : catalog.list(View.class)) {
+    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       String query = migration.migrateView(view);
       if (!query.equals(view.query())) {
         editor.put(view.withQuery(query));
@@ -90,7 +90,7 @@ public final class LiteralMigration {
         });
   }
 
-  private String migrateView(View view) {
+  private String migrateView(ViewDefinition view) {
     return migrateText(
         view.query(),
         () -> {

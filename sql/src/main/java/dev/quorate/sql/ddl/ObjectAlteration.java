@@ -17,7 +17,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -66,7 +66,7 @@ final class ObjectAlteration {
             EnumDdl.addLabel(context, type, add);
         case AlterAction.RenameEnumValue rename when object instanceof EnumType type ->
             EnumDdl.renameLabel(context, type, rename);
-        case AlterAction.RenameColumn rename when object instanceof View view ->
+        case AlterAction.RenameColumn rename when object instanceof ViewDefinition view ->
             ViewDdl.renameColumn(context, view, rename);
         default -> {
           if (!(object instanceof Table table)) {
@@ -83,7 +83,7 @@ final class ObjectAlteration {
     context.editor.put(
         switch (object) {
           case Table table -> table.withAcl(change.apply(table.acl()));
-          case View view -> view.withAcl(change.apply(view.acl()));
+          case ViewDefinition view -> view.withAcl(change.apply(view.acl()));
           case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
           case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
           case DatabaseDefinition database ->
@@ -110,7 +110,7 @@ final class ObjectAlteration {
         context.editor.put(translated);
       }
     }
-    for (View view : catalog.list(View.class)) {
+    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       String query = SqlPrinter.print(names.translate(Parser.parseQuery(view.query())));
       if (!query.equals(view.query())) {
         context.editor.put(view.withQuery(query));
@@ -185,7 +185,7 @@ final class ObjectAlteration {
     context.editor.put(
         switch (relation) {
           case Table table -> table.withName(schemaOid, name);
-          case View view -> view.withName(schemaOid, name);
+          case ViewDefinition view -> view.withName(schemaOid, name);
           case Sequence sequence -> sequence.withName(schemaOid, name);
           default -> throw createWrongKindError(relation);
         });

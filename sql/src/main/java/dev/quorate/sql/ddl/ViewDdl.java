@@ -15,7 +15,7 @@ import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.dml.DmlPlanner;
@@ -57,12 +57,12 @@ final class ViewDdl {
     if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
       throw SqlException.unsupported("a view of a temporary table");
     }
-    List<View.Reference> references = new ArrayList<>();
+    List<ViewDefinition.Reference> references = new ArrayList<>();
     resolver
         .getResolvedRelations()
         .forEach((writtenName, relation) ->
             references.add(
-                new View.Reference(
+                new ViewDefinition.Reference(
                     writtenName,
                     relation.oid(),
                     relation.columns().stream().map(Column::name).toList(),
@@ -79,11 +79,12 @@ final class ViewDdl {
     if (existing != null && statement.orReplace()) {
       checkReplacement(context, existing, columns, references);
       context.editor.put(
-          new View(existing.oid(), schema.oid(), name, existing.acl(), columns, text, references));
+          new ViewDefinition(
+              existing.oid(), schema.oid(), name, existing.acl(), columns, text, references));
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
       context.editor.put(
-          new View(
+          new ViewDefinition(
               context.editor.allocateId(),
               schema.oid(),
               name,
@@ -94,7 +95,8 @@ final class ViewDdl {
     }
   }
 
-  static void renameColumn(DdlContext context, View view, AlterAction.RenameColumn action) {
+  static void renameColumn(
+      DdlContext context, ViewDefinition view, AlterAction.RenameColumn action) {
     int position = view.resolveColumn(action.column());
     ColumnDefinitions.checkNewName(view, action.newName());
     List<Column> columns = new ArrayList<>(view.columns());
@@ -105,7 +107,7 @@ final class ViewDdl {
   /**
    * Column aliases are positional, so the text of {@code view} must lose those of dropped columns.
    */
-  static void removeColumnAliases(DdlContext context, View view, Set<Item> droppedItems) {
+  static void removeColumnAliases(DdlContext context, ViewDefinition view, Set<Item> droppedItems) {
     boolean isAffected =
         view.references().stream()
             .anyMatch(
@@ -128,8 +130,8 @@ final class ViewDdl {
       DdlContext context,
       Relation existing,
       List<Column> columns,
-      List<View.Reference> references) {
-    if (!(existing instanceof View)) {
+      List<ViewDefinition.Reference> references) {
+    if (!(existing instanceof ViewDefinition)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"" + existing.name() + "\" is not a view");
     }
@@ -170,10 +172,10 @@ final class ViewDdl {
   }
 
   private static void addReachableOids(
-      Catalog catalog, List<View.Reference> references, Set<Integer> oids) {
-    for (View.Reference reference : references) {
+      Catalog catalog, List<ViewDefinition.Reference> references, Set<Integer> oids) {
+    for (ViewDefinition.Reference reference : references) {
       if (oids.add(reference.oid())
-          && catalog.get(Relation.class, reference.oid()) instanceof View view) {
+          && catalog.get(Relation.class, reference.oid()) instanceof ViewDefinition view) {
         addReachableOids(catalog, view.references(), oids);
       }
     }

@@ -10,7 +10,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
@@ -70,7 +70,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
         resolver.requirePrivilege(table, privilege);
         yield table;
       }
-      case View _ ->
+      case ViewDefinition _ ->
           throw SqlException.unsupported(privilege + " through view \"" + relation.name() + "\"");
       case VirtualTable _ ->
           throw new SqlException(

@@ -8,7 +8,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
@@ -148,7 +148,7 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printView(Call call, @Nullable Relation relation) {
-    return relation instanceof View view ? createPrinter(call, 1).printView(view) : null;
+    return relation instanceof ViewDefinition view ? createPrinter(call, 1).printView(view) : null;
   }
 
   private static @Nullable String findSerialSequence(Call call) {

@@ -7,7 +7,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
@@ -93,7 +93,7 @@ final class DefinitionPrinter {
     };
   }
 
-  String printView(View view) {
+  String printView(ViewDefinition view) {
     return " " + SqlPrinter.print(new ViewDeparser(view, context).deparse()) + ";";
   }
 

@@ -18,7 +18,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashSet;
@@ -73,7 +73,7 @@ final class DependencyRows {
     }
     if (relation instanceof Table table) {
       writeIndexesAndConstraints(table);
-    } else if (relation instanceof View view) {
+    } else if (relation instanceof ViewDefinition view) {
       writeView(view);
     } else if (relation instanceof Sequence sequence && sequence.owner() != null) {
       Sequence.Owner owner = sequence.owner();
@@ -86,9 +86,9 @@ final class DependencyRows {
     }
   }
 
-  private void writeView(View view) {
+  private void writeView(ViewDefinition view) {
     addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
-    for (View.Reference reference : view.references()) {
+    for (ViewDefinition.Reference reference : view.references()) {
       addColumnDependencies(
           PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());
     }

@@ -9,7 +9,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class RelationRows {
         case Sequence _ ->
             rows.set("relkind", "S")
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.SEQUENCE_PRIVILEGES));
-        case View _ ->
+        case ViewDefinition _ ->
             rows.set("relkind", "v")
                 .set("reltype", relation.oid())
                 .set("relhasrules", true)
@@ -135,7 +135,7 @@ final class RelationRows {
 
   /** A view's rule has the OID of the view. */
   static void writeViewRules(Catalog catalog, CatalogRowBuilder rows) {
-    for (View view : catalog.list(View.class)) {
+    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       rows.addRow()
           .set("oid", view.oid())
           .set("ev_class", view.oid())

@@ -13,7 +13,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.View;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
@@ -123,7 +123,7 @@ final class SystemSchemaLoader {
       columns.add(
           Column.of(Objects.requireNonNullElse(item.alias(), source.name()), source.type()));
     }
-    return View.ofSystem(
+    return ViewDefinition.ofSystem(
         nextOid++,
         getSchemaOid(view.name()),
         view.name().name(),

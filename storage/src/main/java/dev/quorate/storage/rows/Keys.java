@@ -12,7 +12,7 @@ public final class Keys {
 
   /** Returns the table prefix of {@code key}, padded with zeros, as a number. */
   static long getTablePrefix(byte[] key) {
-    return getTablePrefix(ByteStrings.readWord(key, 0));
+    return getTablePrefix(ByteStringCodec.readWord(key, 0));
   }
 
   /** Returns the table prefix of a key that starts with {@code firstWord}. */

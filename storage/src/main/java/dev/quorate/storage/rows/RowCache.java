@@ -66,8 +66,8 @@ final class RowCache implements AutoCloseable {
   }
 
   static long hashKey(byte[] key) {
-    long hash = ByteStrings.hash(key) * 0x9E3779B97F4A7C15L;
-    long tableSlot = getTableSlot(ByteStrings.readWord(key, 0));
+    long hash = ByteStringCodec.hash(key) * 0x9E3779B97F4A7C15L;
+    long tableSlot = getTableSlot(ByteStringCodec.readWord(key, 0));
     return ((hash ^ (hash >>> 32)) & ~TABLE_SLOT_MASK) | tableSlot << TAG_BITS;
   }
 

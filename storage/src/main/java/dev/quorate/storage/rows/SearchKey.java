@@ -12,8 +12,8 @@ class SearchKey implements Comparable<SearchKey> {
 
   SearchKey(byte[] bytes) {
     this.bytes = bytes;
-    high = ByteStrings.readWord(bytes, 0);
-    low = ByteStrings.readWord(bytes, Long.BYTES);
+    high = ByteStringCodec.readWord(bytes, 0);
+    low = ByteStringCodec.readWord(bytes, Long.BYTES);
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.quorate.transaction.apply;
 
-import dev.quorate.storage.rows.ByteStrings;
+import dev.quorate.storage.rows.ByteStringCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -90,8 +90,8 @@ public final class Payload {
     buffer.position(headerBytes + (isTimed(payload) ? Long.BYTES : 0));
     while (buffer.hasRemaining()) {
       Change.Kind kind = KINDS[buffer.get()];
-      byte[] key = ByteStrings.read(buffer);
-      byte[] value = kind == Change.Kind.DELETE ? null : ByteStrings.read(buffer);
+      byte[] key = ByteStringCodec.read(buffer);
+      byte[] value = kind == Change.Kind.DELETE ? null : ByteStringCodec.read(buffer);
       consumer.accept(new Change.Unversioned(kind, key, value));
     }
   }
@@ -99,8 +99,8 @@ public final class Payload {
   public static int getEncodedSize(Change change) {
     byte[] value = change.value();
     return 1
-        + ByteStrings.getEncodedSize(change.key())
-        + (value == null ? 0 : ByteStrings.getEncodedSize(value));
+        + ByteStringCodec.getEncodedSize(change.key())
+        + (value == null ? 0 : ByteStringCodec.getEncodedSize(value));
   }
 
   private static ByteBuffer allocate(int headerBytes, List<Change> changes) {
@@ -113,10 +113,10 @@ public final class Payload {
 
   private static byte[] putChanges(ByteBuffer buffer, List<Change> changes) {
     for (Change change : changes) {
-      ByteStrings.write(buffer.put((byte) change.kind().ordinal()), change.key());
+      ByteStringCodec.write(buffer.put((byte) change.kind().ordinal()), change.key());
       byte[] value = change.value();
       if (value != null) {
-        ByteStrings.write(buffer, value);
+        ByteStringCodec.write(buffer, value);
       }
     }
     return buffer.array();

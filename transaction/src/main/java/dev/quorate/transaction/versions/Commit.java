@@ -1,6 +1,6 @@
 package dev.quorate.transaction.versions;
 
-import dev.quorate.storage.rows.ByteStrings;
+import dev.quorate.storage.rows.ByteStringCodec;
 import dev.quorate.transaction.apply.Change;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,7 +120,7 @@ public final class Commit {
       words = new long[changes.size() * KEY_WORD_COUNT];
       for (int index = 0; index < words.length; index++) {
         byte[] key = changes.get(index / KEY_WORD_COUNT).key();
-        words[index] = ByteStrings.readWord(key, index % KEY_WORD_COUNT * Long.BYTES);
+        words[index] = ByteStringCodec.readWord(key, index % KEY_WORD_COUNT * Long.BYTES);
       }
       keyWords = words;
     }
@@ -128,10 +128,10 @@ public final class Commit {
   }
 
   private static int compareWords(long[] words, int offset, byte[] key) {
-    int order = Long.compareUnsigned(words[offset], ByteStrings.readWord(key, 0));
+    int order = Long.compareUnsigned(words[offset], ByteStringCodec.readWord(key, 0));
     return order != 0
         ? order
-        : Long.compareUnsigned(words[offset + 1], ByteStrings.readWord(key, Long.BYTES));
+        : Long.compareUnsigned(words[offset + 1], ByteStringCodec.readWord(key, Long.BYTES));
   }
 
   private Version[] getSortedVersions() {

@@ -8,11 +8,11 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** Hashes byte strings, and encodes them after their length as an unsigned LEB128 number. */
-public final class ByteStrings {
+public final class ByteStringCodec {
   private static final VarHandle BIG_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private ByteStrings() {}
+  private ByteStringCodec() {}
 
   /** Returns a hash for tables in memory. Arrays.hashCode collides on big-endian integers. */
   public static int hash(byte[] bytes) {

@@ -23,7 +23,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Appends, ships and commits the events of one term. It is always a voter. */
-final class Coordinator implements ReplicaRole {
+final class CoordinatorRole implements ReplicaRole {
   private record Handover(int successorId, long deadlineMillis) {}
 
   final FollowerGroup followers;
@@ -48,7 +48,7 @@ final class Coordinator implements ReplicaRole {
   private @Nullable Handover handover;
 
   /** Takes over: compares the voters' tables and logs, and appends the opening event. */
-  Coordinator(ReplicaContext node, Map<Integer, Vote> votes, boolean unanimous) {
+  CoordinatorRole(ReplicaContext node, Map<Integer, Vote> votes, boolean unanimous) {
     this.node = node;
     term = node.state.getTerm();
     applyWindow = new ByteWindow(node.settings.maxInFlightBytes());

@@ -9,7 +9,7 @@ import java.util.List;
  * @param query the SQL text
  * @param references the relations that the text names; empty for a built-in view
  */
-public record View(
+public record ViewDefinition(
     int oid,
     int schemaOid,
     String name,
@@ -30,24 +30,25 @@ public record View(
       List<String> writtenName, int oid, List<String> columnNames, List<Integer> usedColumns) {}
 
   /** Returns a built-in view that every role may read. */
-  public static View ofSystem(
+  public static ViewDefinition ofSystem(
       int oid, int schemaOid, String name, List<Column> columns, String query) {
-    return new View(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of());
+    return new ViewDefinition(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of());
   }
 
-  public View withName(int newSchemaOid, String newName) {
-    return new View(oid, newSchemaOid, newName, acl, columns, query, references);
+  public ViewDefinition withName(int newSchemaOid, String newName) {
+    return new ViewDefinition(oid, newSchemaOid, newName, acl, columns, query, references);
   }
 
-  public View withAcl(Acl newAcl) {
-    return new View(oid, schemaOid, name, newAcl, columns, query, references);
+  public ViewDefinition withAcl(Acl newAcl) {
+    return new ViewDefinition(oid, schemaOid, name, newAcl, columns, query, references);
   }
 
-  public View withColumns(List<Column> newColumns) {
-    return new View(oid, schemaOid, name, acl, List.copyOf(newColumns), query, references);
+  public ViewDefinition withColumns(List<Column> newColumns) {
+    return new ViewDefinition(
+        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references);
   }
 
-  public View withQuery(String newQuery) {
-    return new View(oid, schemaOid, name, acl, columns, newQuery, references);
+  public ViewDefinition withQuery(String newQuery) {
+    return new ViewDefinition(oid, schemaOid, name, acl, columns, newQuery, references);
   }
 }

@@ -102,7 +102,41 @@ successor's event loops, up to 332 of them in one client process, and are repeat
 - **The 10 s waits of the first trial** equal the benchmark's socket timeout. The dead node's kernel retransmitted 1,201
   segments in that second, so probably some resets were lost too. Clients need the short timeout even for a crash.
 
-## What is left
+## After local execution
+
+Five 8-core servers and six client machines, with a round trip of 3 ms. [Performance](../docs/performance.md#five-machines) has the
+alternating runs: 20,700 writes a second, against 7,800 for c58b583. Hot rows no longer matter, because no lock is held across a round trip.
+
+- **Learners add nothing to writes.** Seven and nine nodes with sessions gave 18,700 to 19,500, and five gave 18,750 in between. One client
+  machine carried half of what the others did, so the clients' network may be the limit. The coordinator was not profiled in these runs.
+- **READ COMMITTED** is 1.8 times c58b583 with 1,200 clients, where both are overloaded, and was 1.35 times in a single run with 900.
+
+### The storm after local execution
+
+34,000 TLS connections, 12,000 writes a second, and SIGKILL in the middle of a batch. The longest delay was 12 to 19 s in five trials, on
+builds that changed between them. That is no better than c58b583's 5 to 12 s at 9,000 writes a second. Replay works: in the last trial,
+1 of 1,646 transactions that were open on surviving nodes got 40001.
+
+| Guess | Test | Result |
+|---|---|---|
+| The successor has too few threads | Its [shared loops](shared-loops.md) had shrunk to two; fixed | True, but not enough. The backlog then drained in 3 s, and a second collapse followed |
+| The batch starves | A profile of that collapse | The batch waits for one `FOR UPDATE` holder after another, 16 s in all. Its snapshot keeps every version meanwhile, and ZGC's young collections saturate the successor |
+| So the batch is the cause | One trial with no batch | Wrong as the only cause. The longest delay of each client machine was 4.4, 4.7, 5.3, 10.3, 11.1 and 12.6 s, the last at 22% steal |
+
+The three machines with the shortest delays show what the servers can do without a batch: a second at a third of the rate, a second
+at under half, and a drained backlog after four. Before the kill, p99 was 160 to 235 ms, so the four surviving nodes have little capacity
+to spare on this network.
+
+Options, none of them built:
+
+- **A batch that skips locked rows and returns to them.** It would wait for all holders at once. But it gives up the key order of its
+  locks, and so adds deadlocks that PostgreSQL does not have.
+- **Defer the move's `FOR UPDATE` lock**, as an update's is. The batch would then never wait for a client. But a lock that the
+  application asked for would not exclude anyone until COMMIT.
+- **Refuse at the session's node**, by the age of the oldest transaction there, before any statement runs. No attempt got 53000, so the
+  backlog is not at the coordinator's admission gate. This bounds an attempt, but not a client's total wait with retries. It is the first to try.
+
+## What was left at c58b583
 
 - The promise of 3 s fails near capacity with a cold successor. A follower would have to keep the real write path
   compiled; a longer synthetic warm-up did not achieve that ([takeover-warm-up.md](takeover-warm-up.md)). The one attempt

@@ -164,6 +164,11 @@ coordinator, and its validation.
 Parallel apply and io_uring were not built. The applier uses a third of a core. Sends are 25 to 32% of the loops, but on
 loopback a send includes the delivery and the client's wake-up, which io_uring would still do.
 
+### The cost of the correctness fixes
+
+The fixes for wrong results were measured together, not one by one. With `quorate.local_execution = off`, spread clients committed 18,615
+writes a second, about 12% under c58b583 in the adjacent run. That single run also includes the replay record and the memory budget.
+
 ## What is left
 
 - **The kernel** is 45% of the event loops: one receive and one send for each statement.

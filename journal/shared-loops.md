@@ -60,6 +60,9 @@ as long as they run, and ends when the load or the contention does. It uses at m
 - **The policy was tuned on one host, and harmed five machines.** There, interrupts and steal made threads wait too, so a coordinator
   shrank to two. They then ran 83% of the time and were queued for the rest, which never counted as saturated, and a
   failover at 12,000 writes a second carried about 7,000. A process that does a third of its host's work now never shares.
+- **It harmed five nodes on one 8-core host too.** With 64 clients on one follower, a build that never shares was faster in three of four
+  pairs of 10 s runs: sysbench by 20, -5, 23 and 15%, and order entry by 9, -9, 34 and 39%. A node with 8 loops or fewer now never
+  shares. Nothing between 8 and 32 cores was measured, nor these two workloads on 32.
 - A thread that stopped sharing could block in `epoll_wait` just after sharing restarted, when another owner had already
   run its wake-up task. It now checks again while it owns the loop. This was found by reading, not by a test.
 

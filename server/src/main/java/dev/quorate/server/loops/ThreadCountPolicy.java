@@ -29,6 +29,9 @@ final class ThreadCountPolicy {
    */
   private static final double MIN_DEDICATED_SHARE = 1.0 / 3;
 
+  /** With the 8 loops of an 8-core host, sharing measured slower than a thread for each loop. */
+  private static final int MIN_LOOPS_TO_SHARE = 9;
+
   private static final double TARGET_UTILIZATION = 0.85;
   private static final double SATURATED_UTILIZATION = 0.96;
 
@@ -58,7 +61,7 @@ final class ThreadCountPolicy {
 
   ThreadCountPolicy(int loopCount) {
     this.loopCount = loopCount;
-    maxSharedCount = loopCount / 2;
+    maxSharedCount = loopCount >= MIN_LOOPS_TO_SHARE ? loopCount / 2 : 0;
   }
 
   /**

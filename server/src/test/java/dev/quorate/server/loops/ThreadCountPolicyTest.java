@@ -17,7 +17,7 @@ class ThreadCountPolicyTest {
     "contended but nearly idle,     14, 14, 0.4, 2.00, 0.03, 14",
     "contended,                     14, 14, 2.7, 3.10, 0.20,  3",
     "too busy for half the threads, 14, 14, 6.5, 5.30, 0.50, 14",
-    "two loops never share,          2,  2, 1.0, 3.00, 0.50,  2",
+    "eight loops never share,        8,  8, 2.7, 3.10, 0.35,  8",
     "steady,                        14,  3, 2.3, 0.13, 0.80,  3",
     "one thread saturated,          14,  3, 2.3, 0.13, 0.99,  4",
     "all threads saturated,         14,  3, 2.9, 0.10, 0.99,  5",

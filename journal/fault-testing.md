@@ -210,6 +210,22 @@ At the two-core scale, `--cores 2 --clusters 3 --seed 4` passed 186 faults and 1
 load average of 68 to 124. A stalled successor cost a healthy node's client at most 1,807 ms after a pause, and 2,363 ms after another
 stall. The longest outage, 2,931 ms, was a contended wrapper client's in a partial partition.
 
+### The full load on a machine of its own
+
+Four runs of `--failovers 34`, each with two clusters on 32 cores, made 171 failovers and acknowledged 2.56 million transactions. Two failed.
+
+| Seed | Steal | Failovers | Longest wait, ms | Violations |
+|---|---|---|---|---|
+| 17279497 | 14% | 43 | 2,728 | None |
+| 336902652 | 15% | 42 | 4,367 | 5 waits of over 3 s; the three printed were contended writers behind a bridged coordinator |
+| 63066190 | 0% | 43 | 2,579 | One reader got 42P01 for a table that another transaction drops and creates |
+| 658816169 | 0% | 43 | 2,720 | None |
+
+The histories were not kept, so the cause of the 42P01 was sought by reading. A catalog is loaded by several scans, and on the coordinator a scan
+can advance a writer's snapshot. If the table was replaced in between, the load found neither the old table nor the new one, and cached
+that catalog for every session of the node. `CatalogStoreTest` reproduces the missing table, and a load now starts again if the stamp has changed.
+That this was the cause in that run is not proven. The campaign has not been repeated since.
+
 ### Independent review
 
 A model that wrote none of the suite compared it with that of c58b583, and listed the promises again from the requirements and the manual.

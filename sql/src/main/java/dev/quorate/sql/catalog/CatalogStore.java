@@ -79,7 +79,7 @@ public final class CatalogStore {
     }
     String stamp = readStamp(transaction);
     Catalog catalog = getByStamp(transaction, stamp);
-    if (schemaVersion >= 0) {
+    if (schemaVersion >= 0 && schemaVersion == transaction.getSchemaVersion()) {
       newest = new Versioned(schemaVersion, stamp, catalog);
     }
     return catalog;
@@ -151,6 +151,11 @@ public final class CatalogStore {
     }
     Catalog updated = tryLoadChanges(transaction, stamp);
     Catalog loaded = updated != null ? updated : loadAll(transaction);
+    // Any scan can advance a writer's snapshot, and what was read across a change is no catalog.
+    String currentStamp = readStamp(transaction);
+    if (!currentStamp.equals(stamp)) {
+      return getByStamp(transaction, currentStamp);
+    }
     // Statements that load at once agree on one instance, by which plans are cached.
     return catalogsByStamp.get(stamp, _ -> loaded);
   }

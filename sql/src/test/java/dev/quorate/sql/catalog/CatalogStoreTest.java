@@ -1,0 +1,61 @@
+package dev.quorate.sql.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogStoreTest extends DatabaseTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void snapshotThatAdvancesDuringALoadCachesNoMixedCatalog(int scanCount) {
+    Transaction first = replaceTable();
+    Transaction second = replaceTable();
+    Transaction third = replaceTable();
+    CatalogStore store = new CatalogStore(List.of());
+    listTables(store, first);
+    Transaction advancing = advanceAfterScans(second, third, scanCount);
+
+    Catalog catalog =
+        second.runStatement(() -> third.runStatement(() -> store.getCatalog(advancing)));
+
+    assertThat(catalog.list(Table.class)).extracting(Table::name).containsExactly("replaced");
+    int expectedOid = listTables(new CatalogStore(List.of()), second).getFirst().oid();
+    assertThat(listTables(store, second)).extracting(Table::oid).containsExactly(expectedOid);
+    List.of(first, second, third).forEach(Transaction::rollback);
+  }
+
+  private static List<Table> listTables(CatalogStore store, Transaction reader) {
+    return reader.runStatement(() -> store.getCatalog(reader)).list(Table.class);
+  }
+
+  /** Returns a reader whose snapshot ends with the replacement. */
+  private Transaction replaceTable() {
+    session.execute("DROP TABLE IF EXISTS replaced");
+    session.execute("CREATE TABLE replaced (id int)");
+    Transaction reader = database.getStorage().getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
+    assertThat(reader.runStatement(reader::getSchemaVersion)).isNotNegative();
+    return reader;
+  }
+
+  private static Transaction advanceAfterScans(
+      Transaction before, Transaction after, int scanCount) {
+    AtomicInteger startedCount = new AtomicInteger();
+    return (Transaction)
+        Proxy.newProxyInstance(
+            Transaction.class.getClassLoader(),
+            new Class<?>[] {Transaction.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("scanWithoutValidation")) {
+                startedCount.incrementAndGet();
+              }
+              return method.invoke(startedCount.get() > scanCount ? after : before, arguments);
+            });
+  }
+}

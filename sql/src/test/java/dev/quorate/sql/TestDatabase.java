@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.control.MemoryLimits;
 import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,8 +27,12 @@ public final class TestDatabase implements AutoCloseable {
   }
 
   public TestDatabase(Path directory, ClusterVersion version) {
+    this(directory, version, MemoryLimits.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  public TestDatabase(Path directory, ClusterVersion version, MemoryLimits limits) {
     this.directory = directory;
-    storage = EmbeddedDatabase.open(directory.resolve("data"));
+    storage = EmbeddedDatabase.open(directory.resolve("data"), limits);
     engine = createEngine();
     if (version == ClusterVersion.NEWEST) {
       raiseClusterVersion();

@@ -47,6 +47,9 @@ public final class CatalogStore {
   /** A decoded catalog, and the stored values that it came from by their keys. */
   private record Decoded(Catalog catalog, Map<ByteBuffer, byte[]> values) {}
 
+  /** The {@code keys} that differ from {@code base}, and the values of those that still exist. */
+  private record Changes(Catalog base, List<ByteBuffer> keys, Map<ByteBuffer, byte[]> values) {}
+
   private final Catalog initialCatalog;
   private final Cache<String, Catalog> catalogsByStamp =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_CATALOG_COUNT).build();
@@ -149,13 +152,16 @@ public final class CatalogStore {
     if (catalog != null) {
       return catalog;
     }
-    Catalog updated = tryLoadChanges(transaction, stamp);
-    Catalog loaded = updated != null ? updated : loadAll(transaction);
-    // Any scan can advance a writer's snapshot, and what was read across a change is no catalog.
+    Changes changes = tryReadChanges(transaction, stamp);
+    Map<ByteBuffer, byte[]> values = changes != null ? changes.values() : readAll(transaction);
+    // Any scan can advance a writer's snapshot. Values from both sides of a schema change belong to
+    // no catalog, and may not even decode.
     String currentStamp = readStamp(transaction);
     if (!currentStamp.equals(stamp)) {
       return getByStamp(transaction, currentStamp);
     }
+    Catalog loaded =
+        changes != null ? applyChanges(changes.base(), changes.keys(), values) : decodeAll(values);
     // Statements that load at once agree on one instance, by which plans are cached.
     return catalogsByStamp.get(stamp, _ -> loaded);
   }
@@ -168,7 +174,7 @@ public final class CatalogStore {
   }
 
   /** Returns null unless the log leads back from {@code stamp} to a cached catalog. */
-  private @Nullable Catalog tryLoadChanges(Transaction transaction, String stamp) {
+  private @Nullable Changes tryReadChanges(Transaction transaction, String stamp) {
     if (newest == null) {
       return null;
     }
@@ -187,14 +193,13 @@ public final class CatalogStore {
             values.compute(keys.getLast(), (_, _) -> readValue(transaction, space, oid));
           }
         }
-        return applyChanges(base, keys, values);
+        return new Changes(base, keys, values);
       }
     }
     return null;
   }
 
-  /** Decodes only the values that differ from those of the last catalog that was decoded. */
-  private Catalog loadAll(Transaction transaction) {
+  private static Map<ByteBuffer, byte[]> readAll(Transaction transaction) {
     Map<ByteBuffer, byte[]> values = new HashMap<>();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(FIRST_OBJECT_KEY, KeySpace.COMMENT.getEnd(), false)) {
@@ -202,6 +207,11 @@ public final class CatalogStore {
         values.put(ByteBuffer.wrap(cursor.getKey()), cursor.getValue());
       }
     }
+    return values;
+  }
+
+  /** Decodes only the values that differ from those of the last catalog that was decoded. */
+  private Catalog decodeAll(Map<ByteBuffer, byte[]> values) {
     Decoded base = lastDecoded;
     Catalog catalog =
         applyChanges(

@@ -44,7 +44,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
     return open(directory, MemoryLimits.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
-  static EmbeddedDatabase open(Path directory, MemoryLimits limits) {
+  public static EmbeddedDatabase open(Path directory, MemoryLimits limits) {
     try {
       return new EmbeddedDatabase(directory, limits);
     } catch (IOException e) {

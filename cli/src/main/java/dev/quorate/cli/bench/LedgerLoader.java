@@ -19,6 +19,9 @@ final class LedgerLoader {
   static final int DEFAULT_JOB_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private static final int CHUNK_ROW_COUNT = 50_000;
+  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String DUPLICATE_TABLE = "42P07";
 
   private static final String WAREHOUSES =
       "warehouse (id, name, unit_rate) SELECT n, 'warehouse-' || n, 100 + n % 400";
@@ -45,7 +48,7 @@ final class LedgerLoader {
       throw new IllegalArgumentException("--shipments must be at least 5000, and --jobs positive");
     }
     long startNanos = System.nanoTime();
-    execute(target, List.of(readResource("schema.sql")));
+    createTables(target);
     List<List<String>> chunks = new ArrayList<>();
     addChunks(chunks, 30_000, WAREHOUSES);
     addChunks(chunks, 600_000, INVENTORY);
@@ -68,6 +71,18 @@ final class LedgerLoader {
         shipmentCount, (System.nanoTime() - startNanos) / 1e9);
   }
 
+  private static void createTables(Target target) throws SQLException, IOException {
+    try {
+      execute(target, List.of(readResource("schema.sql")));
+    } catch (SQLException e) {
+      if (DUPLICATE_TABLE.equals(e.getSQLState())) {
+        throw new SQLException(
+            e.getMessage() + "; drop the tables of an earlier load first", e.getSQLState(), e);
+      }
+      throw e;
+    }
+  }
+
   private static void addChunks(List<List<String>> chunks, int rowCount, String... inserts) {
     for (long first = 1; first <= rowCount; first += CHUNK_ROW_COUNT) {
       String source =
@@ -82,7 +97,21 @@ final class LedgerLoader {
     try (Connection connection = target.connect();
         Statement statement = connection.createStatement()) {
       for (String sql : statements) {
+        executeWithRetries(statement, sql);
+      }
+    }
+  }
+
+  /** An autocommit statement gets 40001, and has had no effect, if it meets two failovers. */
+  static void executeWithRetries(Statement statement, String sql) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
         statement.execute(sql);
+        return;
+      } catch (SQLException e) {
+        if (!SERIALIZATION_FAILURE.equals(e.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
       }
     }
   }

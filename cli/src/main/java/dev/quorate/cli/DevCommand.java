@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.server.replica.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,7 @@ final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    DataDirectory.checkComplete(dataDirectory);
     LocalCluster cluster =
         LocalCluster.builder(dataDirectory)
             .nodeCount(nodeCount)

@@ -3,6 +3,7 @@ package dev.quorate.cli.admin;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.archive.LogArchive;
+import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
@@ -130,10 +131,15 @@ record Backup(Path directory, Manifest manifest) {
     return checksums;
   }
 
+  static boolean isEntryName(String name) {
+    return Set.of(ROWS_DIRECTORY, MANIFEST_FILE, MANIFEST_FILE + ".tmp").contains(name);
+  }
+
   static Backup open(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new IOException("the backup " + directory + " does not exist, or is not a directory");
     }
+    DataDirectory.checkComplete(directory);
     Path file = directory.resolve(MANIFEST_FILE);
     if (!Files.exists(file)) {
       throw new IOException(directory + " is not a complete backup: it has no " + MANIFEST_FILE);

@@ -37,14 +37,14 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws SQLException, IOException {
-    OutputDirectory.checkEmpty(directory);
+    OutputDirectory.checkAvailable(directory, Backup::isEntryName);
     Backup base = baseDirectory == null ? null : Backup.open(baseDirectory);
     byte[] listing = base == null ? null : base.encodeListing();
     NodeStatus status;
     Backup backup;
     Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (AdminConnection connection = connectToSource(base);
-        OutputDirectory output = new OutputDirectory(directory)) {
+        OutputDirectory output = new OutputDirectory(directory, Backup::isEntryName)) {
       status = connection.fetchStatus();
       if (base != null && !base.manifest().clusterId().equals(status.clusterId())) {
         throw new IOException(

@@ -112,7 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "--before-transaction, --to-time and --to-lsn need --archive");
     }
     Backup backup = Backup.open(backupDirectory);
-    OutputDirectory.checkEmpty(dataDirectory);
+    OutputDirectory.checkAvailable(dataDirectory, RestoreCommand::isOutputName);
     if (nodeId != null && !memberIds.contains(nodeId)) {
       throw new IllegalArgumentException(
           "--node-id " + nodeId + " is not in --members " + memberIds);
@@ -130,9 +130,13 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IOException(
           "the backup's term " + end.term() + " leaves no terms for a new cluster; use pg_dump");
     }
-    try (OutputDirectory output = new OutputDirectory(dataDirectory)) {
+    try (OutputDirectory output =
+        new OutputDirectory(dataDirectory, RestoreCommand::isOutputName)) {
       restoreNodes(backup, archive, end.lsn(), configuration, term);
       output.markComplete();
+    }
+    for (int memberId : getRestoredNodeIds()) {
+      System.out.println("Restored node " + memberId + " in " + getNodeRoot(memberId));
     }
     System.out.printf("New cluster ID: %016x%n", clusterId);
     if (nodeId != null && clusterIdText == null && memberIds.size() > 1) {
@@ -167,9 +171,9 @@ public final class RestoreCommand implements Callable<Integer> {
       Configuration configuration,
       long term)
       throws IOException {
-    List<Integer> nodeIds = nodeId == null ? memberIds : List.of(nodeId);
+    List<Integer> nodeIds = getRestoredNodeIds();
     boolean hasNewFormats = backup.manifest().formatVersion() > 1 || archive != null;
-    try (DataDirectory first = DataDirectory.open(getNodeRoot(nodeIds.getFirst()))) {
+    try (DataDirectory first = DataDirectory.openForRestore(getNodeRoot(nodeIds.getFirst()))) {
       Path checkpoint = first.createTemporaryPath("restore");
       backup.copyRows(checkpoint);
       if (archive != null) {
@@ -179,16 +183,22 @@ public final class RestoreCommand implements Callable<Integer> {
         }
       }
       for (int memberId : nodeIds.subList(1, nodeIds.size())) {
-        try (DataDirectory directory = DataDirectory.open(getNodeRoot(memberId))) {
+        try (DataDirectory directory = DataDirectory.openForRestore(getNodeRoot(memberId))) {
           Path copy = copyCheckpoint(checkpoint, directory.createTemporaryPath("restore"));
           initializeNode(directory, memberId, copy, configuration, term, hasNewFormats);
         }
       }
       initializeNode(first, nodeIds.getFirst(), checkpoint, configuration, term, hasNewFormats);
     }
-    for (int memberId : nodeIds) {
-      System.out.println("Restored node " + memberId + " in " + getNodeRoot(memberId));
-    }
+  }
+
+  /** Covers both layouts, since a rerun may add or omit {@code --node-id}. */
+  private static boolean isOutputName(String name) {
+    return DataDirectory.isEntryName(name) || name.matches("node[0-9]+");
+  }
+
+  private List<Integer> getRestoredNodeIds() {
+    return nodeId == null ? memberIds : List.of(nodeId);
   }
 
   private Path getNodeRoot(int memberId) {

@@ -3,8 +3,10 @@ package dev.quorate.cluster.admin;
 import static dev.quorate.cluster.CommandResult.runQuorate;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.cli.local.Launcher;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.storage.log.DurableFiles;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +42,8 @@ class BackupIT {
       originalClusterId = cluster.getStatus(1).orElseThrow().clusterId();
       assertThat(writers.getFailures()).isEmpty();
     }
+
+    assertKilledRestoreCanBeRepeated(backup);
 
     Path restored = directory.resolve("restored");
     Files.createDirectories(restored.resolve("node1/lost+found")); // The root of a new file system.
@@ -88,6 +93,30 @@ class BackupIT {
     Files.writeString(manifest, Files.readString(manifest).substring(0, 50));
     assertRestoreFails(backup, "manifest.json is truncated");
     assertRestoreFails(backup + "-typo", "does not exist");
+  }
+
+  private void assertKilledRestoreCanBeRepeated(String backup) throws Exception {
+    Path target = directory.resolve("killed-restore");
+    String targetOption = "--data-dir=" + target;
+    // With this many members, the restore is far from its end when node 2 is complete.
+    String members = IntStream.rangeClosed(1, 200).mapToObj(id -> "" + id).collect(joining(","));
+    Process restore =
+        Launcher.createProcessBuilder(
+                List.of("restore", backup, targetOption, "--members=" + members))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("killed-restore.log").toFile())
+            .start();
+    try {
+      PairWriters.waitUntil(() -> Files.exists(target.resolve("node3")));
+    } finally {
+      restore.destroyForcibly().waitFor();
+    }
+
+    assertThat(runQuorate("dev", targetOption, "--sql-port=0").output()).contains("is incomplete");
+    assertThat(runQuorate("recover", "--data-dir=" + target.resolve("node2")).output())
+        .contains("is incomplete");
+    runQuorate("restore", backup, targetOption, "--members=1").assertSuccess();
+    assertThat(DurableFiles.listDirectory(target)).containsExactly(target.resolve("node1"));
   }
 
   private void assertRestoreFails(String backup, String expectedMessage) throws Exception {

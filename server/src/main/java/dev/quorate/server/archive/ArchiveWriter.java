@@ -71,11 +71,8 @@ public final class ArchiveWriter implements Closeable {
               + ArchiveManifest.FILE_NAME
               + "; use a new directory");
     }
-    FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+    FileChannel lockChannel = DurableFiles.lockFile(directory.resolve(LOCK_FILE), CREATE);
     try {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException("another process is writing the archive " + directory);
-      }
       if (findArchiveId(directory) == null) {
         long nowMicros = CommitTimes.toMicros(Instant.now());
         new ArchiveManifest(UUID.randomUUID().toString(), clusterId, 0, 0, nowMicros)

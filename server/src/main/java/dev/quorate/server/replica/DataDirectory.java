@@ -2,7 +2,6 @@ package dev.quorate.server.replica;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.quorate.storage.log.DurableFiles;
 import java.io.Closeable;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /** The layout of a data directory, and the lock that gives it to one process. */
 public final class DataDirectory implements Closeable {
+  /** Exists in the output directory of a restore or backup until that is complete. */
+  public static final String INCOMPLETE_FILE = "quorate-incomplete";
+
   static final String LOCK_FILE = "lock";
   static final String NODE_FILE = "node-id";
 
@@ -56,6 +57,14 @@ public final class DataDirectory implements Closeable {
    * directory.
    */
   public static DataDirectory open(Path root) throws IOException {
+    checkComplete(root);
+    // A restore of several nodes marks the parent of their directories.
+    checkComplete(root.toAbsolutePath().normalize().resolveSibling(""));
+    return openForRestore(root);
+  }
+
+  /** Like {@link #open}, but accepts a directory that is marked as incomplete. */
+  public static DataDirectory openForRestore(Path root) throws IOException {
     if (!Files.exists(root)) {
       DurableFiles.createDirectory(root);
     }
@@ -67,17 +76,22 @@ public final class DataDirectory implements Closeable {
         restrictToOwner(root.resolve(name));
       }
     }
-    FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
-    try {
-      if (channel.tryLock() != null) {
-        return new DataDirectory(root, channel);
-      }
-    } catch (OverlappingFileLockException e) {
-      channel.close();
-      throw new IOException(root + " is in use by this process", e);
+    return new DataDirectory(root, DurableFiles.lockFile(root.resolve(LOCK_FILE), CREATE));
+  }
+
+  /** Refuses the output of a restore or backup that is running or was killed. */
+  public static void checkComplete(Path directory) throws IOException {
+    if (Files.exists(directory.resolve(INCOMPLETE_FILE))) {
+      throw new IOException(
+          directory
+              + " is incomplete: the restore or backup that writes it is running or was"
+              + " interrupted; wait for that command, or repeat it");
     }
-    channel.close();
-    throw new IOException(root + " is in use by another process");
+  }
+
+  /** Returns whether a node or a restore creates an entry called {@code name}. */
+  public static boolean isEntryName(String name) {
+    return ENTRY_NAMES.contains(name.replace(".tmp", ""));
   }
 
   private static void restrictToOwner(Path path) throws IOException {
@@ -103,14 +117,13 @@ public final class DataDirectory implements Closeable {
     if (!Files.isDirectory(root)) {
       throw new IOException("--data-dir " + root + " is not a directory");
     }
-    List<String> names = listEntryNames(root);
+    List<String> names =
+        listEntryNames(root).stream().filter(name -> !name.equals(INCOMPLETE_FILE)).toList();
     // The empty lock file is created first, so a partly initialized directory has it too.
     Path lockFile = root.resolve(LOCK_FILE);
     boolean hasLockFile = Files.isRegularFile(lockFile) && Files.size(lockFile) == 0;
     boolean claimed = names.contains(NODE_FILE) && (hasLockFile || names.contains("metadata"));
-    boolean partlyInitialized =
-        hasLockFile
-            && names.stream().allMatch(name -> ENTRY_NAMES.contains(name.replace(".tmp", "")));
+    boolean partlyInitialized = hasLockFile && names.stream().allMatch(DataDirectory::isEntryName);
     if (!names.isEmpty() && !claimed && !partlyInitialized) {
       throw new IOException(
           "--data-dir %s is not a Quorate data directory, and contains %s; use an empty or new directory"

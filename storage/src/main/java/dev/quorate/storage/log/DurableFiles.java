@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +87,26 @@ public final class DurableFiles {
       createDirectory(getParent(directory));
       Files.createDirectories(directory);
       syncPath(getParent(directory));
+    }
+  }
+
+  /**
+   * Takes the exclusive lock on {@code file} that gives its directory to one process, until the
+   * returned channel is closed. {@code option} says whether the file is created.
+   */
+  public static FileChannel lockFile(Path file, OpenOption option) throws IOException {
+    FileChannel channel = FileChannel.open(file, option, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new IOException(getParent(file) + " is in use by another process");
+      }
+      return channel;
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException(getParent(file) + " is in use by this process", e);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
   }
 

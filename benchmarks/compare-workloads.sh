@@ -9,9 +9,9 @@ source "$(dirname "$(readlink -f "$0")")/servers.sh"
 round_count=${1:-3}
 
 for ((round = 1; round <= round_count; round++)); do
-    for system in quorate postgresql; do
+    for system in ${SYSTEMS:-quorate postgresql}; do
         start_servers "$system"
-        "$benchmark_directory/workloads.sh" 127.0.0.1 "$port" "$user" "${2:-20}" |
+        "$benchmark_directory/workloads.sh" "$client_addresses" "$client_ports" "$user" "${2:-20}" |
             sed "s/^/$system\t/; s/=/\t/" >>"$work_directory/results"
         stop_servers
     done

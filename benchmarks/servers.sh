@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2034 # The scripts that source this file use its variables.
 # Starts and stops a fresh cluster of Quorate or of the PostgreSQL peer, for the scripts that compare them.
 benchmark_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-quorate=$benchmark_directory/../bin/quorate
+quorate=${QUORATE:-$benchmark_directory/../bin/quorate}
 base_port=${BASE_PORT:-15400}
 work_directory=$(mktemp -d)
 chmod 755 "$work_directory"
@@ -38,16 +38,17 @@ stop_servers() {
 }
 
 # start_servers quorate|postgresql: sets port, user and conninfo to those of the coordinator or the primary.
-# client_conninfo, which needs libpq 16, and client_hosts spread clients over Quorate's nodes unless CLIENT_NODES=coordinator.
+# Unless CLIENT_NODES=coordinator, the client_ variables spread clients over Quorate's nodes. That needs libpq 16.
 start_servers() {
     "start_$1"
     conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
-    client_conninfo=$conninfo client_hosts=127.0.0.1:$port
+    client_addresses=127.0.0.1 client_ports=$port client_conninfo=$conninfo
     if [[ $1 == quorate && ${CLIENT_NODES:-all} == all ]]; then
-        client_conninfo="host=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 port=$(seq -s, "$base_port" $((base_port + 4)))"
-        client_conninfo+=" load_balance_hosts=random user=$user dbname=$user"
-        client_hosts=$(seq -s, -f '127.0.0.1:%g' "$base_port" $((base_port + 4)))
+        client_addresses=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1
+        client_ports=$(seq -s, "$base_port" $((base_port + 4)))
+        client_conninfo="host=$client_addresses port=$client_ports load_balance_hosts=random user=$user dbname=$user"
     fi
+    client_hosts=127.0.0.1:${client_ports//,/,127.0.0.1:}
 }
 
 # Summarizes the file of results, whose lines are a system, a name and a figure, separated by tabs.

@@ -2,11 +2,16 @@
 # Times workloads other than the ledger on any PostgreSQL-protocol server, one figure to a line.
 #
 #   workloads.sh HOST PORT USER [SECONDS] [CLIENTS]    default 20 s, 128 clients
+#
+# Each rate follows WARMUP unmeasured seconds (default 5), and has its share of retries in parentheses.
+# HOST and PORT may be comma-separated lists, over which libpq 16 or later spreads the clients.
 set -euo pipefail
 export PGHOST=${1:?usage: workloads.sh HOST PORT USER [SECONDS] [CLIENTS]} PGPORT=$2 PGUSER=$3 PGDATABASE=$3
+benchmark_directory=$(dirname "$(readlink -f "$0")")
 seconds=${4:-20}
 client_count=${5:-128}
-export PGOPTIONS='-c client_min_messages=error'
+warmup_seconds=${WARMUP:-5}
+export PGOPTIONS='-c client_min_messages=error' PGLOADBALANCEHOSTS=random
 
 run_sql() { psql -X -q -At -v ON_ERROR_STOP=1 -c "$1" >/dev/null; }
 
@@ -18,12 +23,15 @@ print_duration() {
 }
 
 print_pgbench_rate() {
-    pgbench -n -M prepared -j 8 -T "$seconds" --max-tries 100 "${@:2}" |
-        awk -v name="$1" '$1 == "tps" { printf "%s_tps=%.0f\n", name, $3 }'
+    local run=(pgbench -n -M prepared -j 8 --max-tries 100 "${@:2}")
+    "${run[@]}" -T "$warmup_seconds" >/dev/null
+    "${run[@]}" -T "$seconds" |
+        awk -v name="$1" '/transactions retried/ { retried = $6 } $1 == "tps" { printf "%s_tps=%.0f%s\n", name, $3, retried }'
 }
 
+# sysbench rejects a list of ports. With empty options, libpq reads PGHOST and PGPORT.
 run_sysbench() {
-    sysbench oltp_read_write --db-driver=pgsql --pgsql-host="$PGHOST" --pgsql-port="$PGPORT" --pgsql-user="$PGUSER" \
+    sysbench oltp_read_write --db-driver=pgsql --pgsql-host= --pgsql-port= --pgsql-user="$PGUSER" \
         --pgsql-db="$PGDATABASE" --pgsql-password="${PGPASSWORD:-}" --tables=8 --table-size=100000 --rand-type=uniform "$@"
 }
 
@@ -37,11 +45,13 @@ print_pgbench_rate tpcb -c "$client_count" -b tpcb-like
 print_pgbench_rate select_only -c "$client_count" -b select-only
 
 run_sysbench --threads=8 prepare >/dev/null
+run_sysbench --threads="$client_count" --time="$warmup_seconds" run >/dev/null
 run_sysbench --threads="$client_count" --time="$seconds" run |
-    awk -F'[( ]+' '$2 == "transactions:" { printf "sysbench_tps=%.0f\n", $4 }'
+    awk -F'[( ]+' '$2 == "transactions:" { count = $3; rate = $4 }
+        $2 == "ignored" { printf "sysbench_tps=%.0f(%.3f%%)\n", rate, 100 * $4 / count }'
 run_sysbench cleanup >/dev/null
 
-orders_directory=$(dirname "$(readlink -f "$0")")/orders
+orders_directory=$benchmark_directory/orders
 psql -X -q -v ON_ERROR_STOP=1 -v warehouses=32 -f "$orders_directory/schema.sql"
 print_pgbench_rate order_entry -c "$client_count" -D warehouses=32 \
     --file="$orders_directory"/{new-order.sql@45,payment.sql@43,order-status.sql@4,delivery.sql@4,stock-level.sql@4}
@@ -49,17 +59,9 @@ run_sql 'DROP SCHEMA sales CASCADE'
 
 run_sql 'CREATE TABLE job (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, payload text NOT NULL)'
 run_sql 'INSERT INTO job (payload) SELECT md5(n::text) FROM generate_series(1, 1000) AS n'
-print_pgbench_rate queue -c 32 -f - <<'SQL'
-INSERT INTO job (payload) VALUES ('payload');
-DELETE FROM job WHERE id = (SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING payload;
-SQL
+print_pgbench_rate queue -c 32 -f "$benchmark_directory/queues/fifo.sql"
 run_sql "ALTER TABLE job ADD state text NOT NULL DEFAULT 'available', ADD priority integer NOT NULL DEFAULT 2;
     CREATE INDEX ON job (state, priority, id)"
-print_pgbench_rate priority_queue -c 32 -f - <<'SQL'
-\set priority random(0, 2)
-INSERT INTO job (payload, priority) VALUES ('payload', :priority);
-UPDATE job SET state = 'taken' WHERE id =
-    (SELECT id FROM job WHERE state = 'available' ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING payload;
-SQL
+print_pgbench_rate priority_queue -c 32 -f "$benchmark_directory/queues/priority.sql"
 run_sql 'DROP TABLE job'
 pgbench -i -I d 2>/dev/null

@@ -1,6 +1,5 @@
 package dev.quorate.transaction.versions;
 
-import dev.quorate.storage.rows.ByteStringCodec;
 import dev.quorate.transaction.apply.Change;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +19,6 @@ public final class Commit {
   private static final long UNASSIGNED = Long.MAX_VALUE;
   private static final int MAX_INLINE_SORT_COUNT = 32_768;
   private static final int LINEAR_SEARCH_LIMIT = 64;
-  private static final int KEY_WORD_COUNT = 2;
   private static final Comparator<Version> KEY_ORDER =
       (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
@@ -55,8 +53,10 @@ public final class Commit {
 
   private volatile Version @Nullable [] sortedVersions;
 
-  /** The start of each change's key, in one array: reading each key would be a cache miss. */
   private volatile long @Nullable [] keyWords;
+
+  /** Summarizes the commits after this one. Built on first use, and dropped with {@link #next}. */
+  private volatile @Nullable CommitSpan nextSpan;
 
   public Commit(long transactionId) {
     this.transactionId = transactionId;
@@ -89,8 +89,9 @@ public final class Commit {
 
   /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */
   void collectVersions(byte[] from, byte[] to, List<Version> result) {
-    if (changes.size() <= LINEAR_SEARCH_LIMIT) {
-      collectVersionsLinearly(from, to, result);
+    List<Change> current = changes;
+    if (current.size() <= LINEAR_SEARCH_LIMIT) {
+      collectVersionsLinearly(current, from, to, result);
       return;
     }
     Version[] sorted = getSortedVersions();
@@ -100,13 +101,41 @@ public final class Commit {
     }
   }
 
+  /** Returns the {@link KeyWords} of a small commit, or null for a large one. */
+  long @Nullable [] findKeyWords() {
+    List<Change> current = changes;
+    return current.size() <= LINEAR_SEARCH_LIMIT ? getKeyWords(current) : null;
+  }
+
+  /** Returns the span that follows this commit, if one does and ends by {@code limit}. */
+  @Nullable CommitSpan findNextSpan(Commit limit) {
+    if (sequence % CommitSpan.LENGTH != 0 || sequence + CommitSpan.LENGTH > limit.sequence) {
+      return null;
+    }
+    CommitSpan span = nextSpan;
+    if (span == null) {
+      span = CommitSpan.createAfter(this);
+      nextSpan = span;
+    }
+    return span;
+  }
+
+  /** A transaction that still refers to a pruned commit must not keep all later ones alive. */
+  void unlink() {
+    next = null;
+    if (nextSpan != null) {
+      nextSpan = null;
+    }
+  }
+
   /** Reads only the keys whose first words are in the range. See journal/large-data.md. */
-  private void collectVersionsLinearly(byte[] from, byte[] to, List<Version> result) {
-    long[] words = getKeyWords();
-    for (int offset = 0; offset < words.length; offset += KEY_WORD_COUNT) {
-      if (compareWords(words, offset, from) >= 0
-          && compareWords(words, offset, to) <= 0
-          && changes.get(offset / KEY_WORD_COUNT) instanceof Version version
+  private void collectVersionsLinearly(
+      List<Change> current, byte[] from, byte[] to, List<Version> result) {
+    long[] words = getKeyWords(current);
+    for (int index = KeyWords.findInRange(words, 0, from, to);
+        index >= 0;
+        index = KeyWords.findInRange(words, index + 1, from, to)) {
+      if (current.get(index) instanceof Version version
           && Arrays.compareUnsigned(version.key(), from) >= 0
           && Arrays.compareUnsigned(version.key(), to) < 0) {
         result.add(version);
@@ -114,24 +143,13 @@ public final class Commit {
     }
   }
 
-  private long[] getKeyWords() {
+  private long[] getKeyWords(List<Change> current) {
     long[] words = keyWords;
     if (words == null) {
-      words = new long[changes.size() * KEY_WORD_COUNT];
-      for (int index = 0; index < words.length; index++) {
-        byte[] key = changes.get(index / KEY_WORD_COUNT).key();
-        words[index] = ByteStringCodec.readWord(key, index % KEY_WORD_COUNT * Long.BYTES);
-      }
+      words = KeyWords.encode(current);
       keyWords = words;
     }
     return words;
-  }
-
-  private static int compareWords(long[] words, int offset, byte[] key) {
-    int order = Long.compareUnsigned(words[offset], ByteStringCodec.readWord(key, 0));
-    return order != 0
-        ? order
-        : Long.compareUnsigned(words[offset + 1], ByteStringCodec.readWord(key, Long.BYTES));
   }
 
   private Version[] getSortedVersions() {

@@ -236,8 +236,7 @@ public final class History {
     long appliedLsn = currentView.applied.state().appliedLsn();
     while (lastPruned.sequence < horizon.sequence) {
       Commit commit = Objects.requireNonNull(lastPruned.next);
-      // A transaction that still refers to a pruned commit must not keep all later ones alive.
-      lastPruned.next = null;
+      lastPruned.unlink();
       for (Change change : commit.changes) {
         if (change instanceof Version version) {
           rows.prune(version, appliedLsn);

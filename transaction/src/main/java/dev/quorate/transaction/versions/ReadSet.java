@@ -139,8 +139,13 @@ final class ReadSet {
   private boolean conflictsWithCommits(Commit from, Commit to) {
     List<Version> scratch = new ArrayList<>();
     for (Commit commit = from; commit.sequence < to.sequence; ) {
+      CommitSpan span = commit.findNextSpan(to);
+      if (span != null && !span.mayConflictWith(rangeReads, scratch)) {
+        commit = span.last;
+        continue;
+      }
       commit = commit.next;
-      if (commit == null || !Collections.disjoint(commit.alteredTableIds, tableIds)) {
+      if (commit == null || altersUsedTable(commit)) {
         return true;
       }
       for (RangeRead read : rangeReads) {
@@ -150,6 +155,11 @@ final class ReadSet {
       }
     }
     return false;
+  }
+
+  private boolean altersUsedTable(Commit commit) {
+    return !commit.alteredTableIds.isEmpty()
+        && !Collections.disjoint(commit.alteredTableIds, tableIds);
   }
 
   private void mergeIfTooLarge() {

@@ -95,10 +95,6 @@ public final class NameResolver {
     return catalog;
   }
 
-  public Role getRole() {
-    return role;
-  }
-
   /** Returns the schemas searched, as {@code current_schemas(includeImplicit)} does. */
   public List<Schema> getPathSchemas(boolean includeImplicit) {
     List<Schema> schemas = new ArrayList<>(pathSchemas);

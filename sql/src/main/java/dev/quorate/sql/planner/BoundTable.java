@@ -67,11 +67,6 @@ public final class BoundTable {
     return getColumnPositions(Scalars.getSlots(scalars));
   }
 
-  /** Returns the mask of the columns that {@code scalars} read. */
-  public long getColumnMask(List<Scalar> scalars) {
-    return getColumnMask(Scalars.getSlots(scalars));
-  }
-
   List<Slot> getAllSlots() {
     return slots;
   }

@@ -1,9 +1,7 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ResultColumn;
 import java.util.List;
 
@@ -13,9 +11,4 @@ import java.util.List;
  * @param frameSize the least length of the frame that {@code root} is opened with
  */
 public record QueryPlan(
-    List<ResultColumn> columns, List<Scalar> outputs, Operator root, int frameSize) {
-  /** Returns the result row for the current state of {@code frame}. */
-  public Object[] evaluateRow(Object[] frame, QueryContext context) {
-    return Scalars.evaluateAll(outputs, frame, context);
-  }
-}
+    List<ResultColumn> columns, List<Scalar> outputs, Operator root, int frameSize) {}

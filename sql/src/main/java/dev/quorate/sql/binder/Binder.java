@@ -136,7 +136,9 @@ public final class Binder {
   /** Binds a subscript of a jsonb column in a SET list, as an integer or a string. */
   public Scalar bindJsonSubscript(Expr subscript, Scope scope) {
     return compile(
-        new ExpressionBinder(scope, Clause.UPDATE).bindJsonSubscript(subscript), Clause.UPDATE);
+        new SubscriptBinder(scope.statement, new ExpressionBinder(scope, Clause.UPDATE))
+            .bindJsonSubscript(subscript),
+        Clause.UPDATE);
   }
 
   /** Binds a value that is stored in {@code target}. */

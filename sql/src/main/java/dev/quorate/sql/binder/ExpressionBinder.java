@@ -1,12 +1,8 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.Position;
-import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Coalesce;
 import dev.quorate.sql.expression.Constant;
@@ -16,14 +12,11 @@ import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Relabel;
-import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.CastContext;
-import dev.quorate.sql.function.ResolvedFunction;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -123,7 +116,8 @@ final class ExpressionBinder {
       case Expr.ColumnRef reference -> scope.resolveColumn(reference.names()).value();
       case Expr.Star star -> bindWholeRow(star);
       case Expr.FieldSelect select -> bindFieldSelect(select);
-      case Expr.Subscript _, Expr.Slice _ -> bindSubscripts(expr);
+      case Expr.Subscript _, Expr.Slice _ ->
+          new SubscriptBinder(scope.statement, this).bindSubscripts(expr);
       case Expr.Unary unary -> operators.bindPrefix(unary);
       case Expr.Binary binary -> operators.bindInfix(binary);
       case Expr.And and -> Junction.and(bindConditions(and.operands(), "AND"));
@@ -248,80 +242,6 @@ final class ExpressionBinder {
               .formatted(fieldName, value.type().getDisplayName()));
     }
     return value;
-  }
-
-  /** Binds a chain of subscripts together: if one is a slice, all are. */
-  private Scalar bindSubscripts(Expr expr) {
-    List<Expr> chain = new ArrayList<>();
-    Expr base = expr;
-    while (base instanceof Expr.Subscript || base instanceof Expr.Slice) {
-      chain.addFirst(base);
-      base = base instanceof Expr.Subscript step ? step.operand() : ((Expr.Slice) base).operand();
-    }
-    Scalar container = bind(base);
-    boolean isSlice = chain.stream().anyMatch(Expr.Slice.class::isInstance);
-    if (container.type().is(Types.JSONB) && !isSlice) {
-      return bindJsonPath(container, chain);
-    }
-    if (container.type().is(Types.NAME)
-        && expr instanceof Expr.Subscript(Expr.ColumnRef column, Expr index, Position position)) {
-      // A name is also a zero-based array of "char", which pg_dump relies on.
-      Expr one = new Expr.Literal(Expr.LiteralKind.INTEGER, "1", position);
-      List<Expr> arguments = List.of(column, new Expr.Binary("+", index, one, position), one);
-      return bind(
-          new Expr.Cast(
-              Expr.FunctionCall.of(QualifiedName.of("substr"), arguments),
-              TypeName.ofBuiltin("char"),
-              position));
-    }
-    if (!container.type().isArray()) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "cannot subscript type %s because it does not support subscripting"
-              .formatted(container.type().getDisplayName()));
-    }
-    List<Scalar> operands = new ArrayList<>(List.of(container));
-    for (Expr step : chain) {
-      if (step instanceof Expr.Slice slice) {
-        operands.add(bindSubscript(slice.lower(), Integer.MIN_VALUE));
-        operands.add(bindSubscript(slice.upper(), Integer.MAX_VALUE));
-      } else {
-        if (isSlice) {
-          operands.add(bindSubscript(null, 1));
-        }
-        operands.add(bindSubscript(((Expr.Subscript) step).index(), 0));
-      }
-    }
-    return isSlice ? Constructs.createSlice(operands) : Constructs.createSubscript(operands);
-  }
-
-  private Scalar bindJsonPath(Scalar container, List<Expr> chain) {
-    List<Scalar> arguments = new ArrayList<>(List.of(container));
-    for (Expr step : chain) {
-      Scalar index = bindJsonSubscript(((Expr.Subscript) step).index());
-      arguments.add(coercions.coerce(index, Types.TEXT, CastContext.EXPLICIT));
-    }
-    ResolvedFunction function =
-        scope.statement.functions.resolveFunction(
-            "jsonb_extract_path", Scalars.getTypes(arguments));
-    return Call.create(Routine.of(function), arguments);
-  }
-
-  /** Returns an integer or a string. */
-  Scalar bindJsonSubscript(Expr subscript) {
-    Scalar index = coercions.resolveUnknown(bind(subscript));
-    if (!index.type().isInteger() && index.type().getCategory() != TypeCategory.STRING) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "subscript type " + index.type().getDisplayName() + " is not supported");
-    }
-    return index;
-  }
-
-  private Scalar bindSubscript(@Nullable Expr index, long defaultIndex) {
-    return index == null
-        ? new Constant(Types.INT4, defaultIndex)
-        : bindOperand(index, Types.INT4, "array subscript");
   }
 
   private Scalar bindIs(Expr.Is is) {

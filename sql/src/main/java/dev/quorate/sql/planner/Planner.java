@@ -8,7 +8,6 @@ import dev.quorate.sql.executor.FrameCache;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.executor.Project;
 import dev.quorate.sql.executor.ProjectSet;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.RecursiveUnion;
@@ -22,7 +21,6 @@ import dev.quorate.sql.executor.ValuesScan;
 import dev.quorate.sql.executor.WindowAggregate;
 import dev.quorate.sql.executor.WorkTableScan;
 import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -58,7 +56,6 @@ public final class Planner {
   private static final int SEARCH_BUDGET = 4000;
 
   private static final int WORK_PER_NODE = 4;
-  private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
   private static final double PLANNED_ROW_COUNT = 1000;
   private static final double RECURSION_DEPTH = 10;
 
@@ -153,7 +150,7 @@ public final class Planner {
                   request, _ -> false, rest -> new LookupPlanner(this).planFullJoin(join, rest));
           case LogicalNode.Join _, LogicalNode.Filter _ ->
               new JoinPlanner(this, node, request).plan();
-          case LogicalNode.Project project -> planProject(project, request);
+          case LogicalNode.Project project -> new ProjectPlanner(this).plan(project, request);
           case LogicalNode.Aggregate aggregate ->
               new AggregatePlanner(this).plan(aggregate, request);
           case LogicalNode.Sort sort ->
@@ -294,60 +291,6 @@ public final class Planner {
     values.rows().forEach(row -> rows.add(Scalars.mapAll(row, compiler::compile)));
     Operator scan = new ValuesScan(values.slots(), rows);
     return new Plan(scan, rows.size(), 0, rows.size() * Costs.EXPRESSION, false, rows.size() == 1);
-  }
-
-  private Plan planProject(LogicalNode.Project project, PlanRequirements request) {
-    Map<Scalar, Scalar> definitions = new HashMap<>();
-    for (int i = 0; i < project.slots().size(); i++) {
-      Scalar value = project.values().get(i);
-      if (!Scalars.isVolatile(value) && !Subquery.isPartOf(value)) {
-        definitions.put(project.slots().get(i), value);
-      }
-    }
-    BitSet ownSlots = Scalars.getSlots(project.slots());
-    UnaryOperator<Scalar> expand =
-        item -> Simplifier.simplify(Scalars.substitute(item, definitions));
-    Predicate<Scalar> isExpandable =
-        item -> {
-          Scalar expanded = expand.apply(item);
-          return !Scalars.getSlots(expanded).intersects(ownSlots)
-              && (expanded.equals(item)
-                  || !Scalars.hasMoreNodes(expanded, MAX_SUBSTITUTED_NODE_COUNT));
-        };
-    return planBelowFilter(
-        request,
-        isExpandable,
-        rest -> {
-          List<Scalar> conjuncts = new ArrayList<>();
-          rest.conjuncts()
-              .forEach(item -> conjuncts.addAll(Junction.getConjuncts(expand.apply(item))));
-          PlanRequirements below = rest.withConjuncts(conjuncts);
-          return OrderKey.getValues(rest.order()).stream().allMatch(isExpandable)
-              ? planComputation(
-                  project,
-                  below.withOrder(OrderKey.mapValues(rest.order(), expand), rest.rowGoal()))
-              : planComputation(project, below.withoutOrder()).withOrdered(false);
-        });
-  }
-
-  /** Computes the slots of {@code project} that are required, or whose values are volatile. */
-  private Plan planComputation(LogicalNode.Project project, PlanRequirements request) {
-    List<Slot> computedSlots = new ArrayList<>();
-    List<Scalar> values = new ArrayList<>();
-    for (int i = 0; i < project.slots().size(); i++) {
-      Scalar value = project.values().get(i);
-      if (request.requiredSlots().get(project.slots().get(i).index())
-          || Scalars.isVolatile(value)) {
-        computedSlots.add(project.slots().get(i));
-        values.add(value);
-      }
-    }
-    Plan input = planNode(project.input(), request.requiring(values));
-    if (values.isEmpty()) {
-      return input;
-    }
-    return input.extend(
-        new Project(input.operator(), computedSlots, Scalars.mapAll(values, compiler::compile)), 1);
   }
 
   /** Returns the layout of {@code keys} and of the other required slots of {@code node}. */

@@ -1,5 +1,6 @@
 package dev.quorate.cluster.admin;
 
+import static dev.quorate.cluster.NodeMetrics.readMetric;
 import static dev.quorate.cluster.admin.AdminCommands.listFollowerIds;
 import static dev.quorate.cluster.admin.AdminCommands.readLog;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
@@ -7,10 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -51,19 +48,6 @@ class DiagnosticsIT {
     }
   }
 
-  private static double readMetric(int nodeId, String name) throws Exception {
-    URI uri = URI.create("http://127.0.0.1:" + cluster.getHttpPort(nodeId) + "/metrics");
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client
-          .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofLines())
-          .body()
-          .filter(line -> line.startsWith(name + " "))
-          .map(line -> Double.parseDouble(line.substring(name.length())))
-          .toList()
-          .getFirst();
-    }
-  }
-
   @Test
   void lockViewNamesTheTableTheKeyAndTheSession() throws Exception {
     int holderId = followerIds.getFirst();
@@ -74,7 +58,7 @@ class DiagnosticsIT {
         "CREATE TABLE stock (site text, lot numeric, code int UNIQUE, PRIMARY KEY (site, lot));"
             + " INSERT INTO stock VALUES ('north', 1.50, 7)");
     String commitCountName = "quorate_commit_duration_seconds_bucket{le=\"+Inf\"}";
-    double commitCount = readMetric(waiterId, commitCountName);
+    double commitCount = readMetric(cluster, waiterId, commitCountName);
     try (Connection holder = cluster.connect(holderId);
         Statement statement = holder.createStatement()) {
       statement.execute(
@@ -109,9 +93,10 @@ class DiagnosticsIT {
       waiter.get();
     }
 
-    assertThat(readMetric(waiterId, commitCountName)).isEqualTo(commitCount + 1);
-    assertThat(readMetric(waiterId, "quorate_statement_duration_seconds_count")).isGreaterThan(3);
-    assertThat(readMetric(coordinatorId, "quorate_lock_wait_seconds_bucket{le=\"+Inf\"}"))
+    assertThat(readMetric(cluster, waiterId, commitCountName)).isEqualTo(commitCount + 1);
+    assertThat(readMetric(cluster, waiterId, "quorate_statement_duration_seconds_count"))
+        .isGreaterThan(3);
+    assertThat(readMetric(cluster, coordinatorId, "quorate_lock_wait_seconds_bucket{le=\"+Inf\"}"))
         .isPositive();
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.cluster.admin;
 
 import static dev.quorate.cluster.CommandResult.runQuorate;
+import static dev.quorate.cluster.NodeMetrics.readMetric;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
@@ -12,9 +13,6 @@ import dev.quorate.server.NodeStatus;
 import dev.quorate.server.archive.LogArchive;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -258,11 +256,6 @@ class PointInTimeRecoveryIT {
   }
 
   private static double readAge(LocalCluster cluster, String subject) throws IOException {
-    URI uri = URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + "/metrics");
-    try (InputStream input = uri.toURL().openStream()) {
-      String metrics = new String(input.readAllBytes(), StandardCharsets.UTF_8);
-      return Double.parseDouble(
-          metrics.replaceAll("(?s).*\nquorate_" + subject + "_age_seconds (\\S+).*", "$1"));
-    }
+    return readMetric(cluster, 1, "quorate_" + subject + "_age_seconds");
   }
 }

@@ -1,12 +1,10 @@
 package dev.quorate.cluster.differential;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.quorate.cluster.NodeMetrics.readMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -157,15 +155,7 @@ final class DifferentialIT {
   private static double countRepeatedSteps() throws IOException {
     double stepCount = 0;
     for (int nodeId : cluster.getNodeIds()) {
-      URI uri = URI.create("http://127.0.0.1:" + cluster.getHttpPort(nodeId) + "/metrics");
-      try (InputStream metrics = uri.toURL().openStream()) {
-        stepCount +=
-            new String(metrics.readAllBytes(), UTF_8)
-                .lines()
-                .filter(line -> line.startsWith("quorate_replay_steps_total{method=\"access_log\""))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
-      }
+      stepCount += readMetric(cluster, nodeId, "quorate_replay_steps_total{method=\"access_log\"}");
     }
     return stepCount;
   }

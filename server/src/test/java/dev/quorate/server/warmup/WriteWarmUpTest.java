@@ -2,21 +2,16 @@ package dev.quorate.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
+import dev.quorate.server.TestConfigs;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WriteWarmUpTest {
-  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
-
   @TempDir Path directory;
 
   @Test
@@ -35,19 +30,7 @@ class WriteWarmUpTest {
   }
 
   private int runWarmUp(int transactionCount, BooleanSupplier isCancelled) throws IOException {
-    NodeConfig config =
-        new NodeConfig(
-            1,
-            directory,
-            Map.of(1, new InetSocketAddress(LOOPBACK, 1)),
-            LOOPBACK,
-            0,
-            0,
-            false,
-            0,
-            1,
-            ReplicaSettings.DEFAULTS,
-            NodeConfig.Secrets.NONE);
+    NodeConfig config = TestConfigs.createSqlConfig(1, directory, 0, 1, NodeConfig.Secrets.NONE);
     return WriteWarmUp.runIn(directory.resolve("scratch"), config, transactionCount, isCancelled);
   }
 }

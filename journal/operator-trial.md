@@ -1,6 +1,6 @@
 # Operator trial
 
-Two model-run trials of the release archive, outside the checkout. [The second](#second-trial) is at the end.
+Three model-run trials of the release archive, outside the checkout. [The second](#second-trial) and [the third](#third-trial) follow the first.
 
 The first trial had two parts. One used the manual alone. The other took its steps from the manual, but came after reading parts of the source.
 An interrupted demo, the systemd unit and separate machines were not tried.
@@ -131,3 +131,53 @@ class path, in no defined order. The name is now fixed, and the launcher puts it
   explained the longest wait of a client, 5.4 s, for which the first guess had been a restarted node: a run with only
   the replacement had four such errors, one for each client of that node. The manual says to stop the node at once.
 - The warning that "not every replica computed a checksum" appeared again, when a node stopped right after `verify`.
+
+## Third trial
+
+This one added diagnostics, routine changes and point-in-time recovery. It used only the archive of commit fd82837, its manual and
+`--help`; the source was read afterwards. Five loopback nodes ran with `--memory 1500m`, both secrets and `sslmode=verify-full`.
+The ledger had 20,000 shipments, and 16 clients offered 200 transactions and one batch a second. Other work shared the 32 cores,
+and steal was 2 to 16%, so the times say little. systemd and separate machines were again not tried; `systemd-analyze verify` (252)
+accepts both units once their installation path exists.
+
+| Step | Result |
+|---|---|
+| Under load: backup, `member replace 3 6`, and a restart of all five in turn | 24,412 acknowledged, none failed or missing; 33 attempts were retried, and the longest outage was 139 ms |
+| Restore of three nodes, with two empty | Five equal checksums, and the invariants held |
+| A lock holder, planted by a script that was read only afterwards | The manual's query gave its session, table and key at once |
+| A slow statement from the same script | Found, with its node and session, but only by going beyond the manual; see below |
+| Two `VALIDATE CONSTRAINT`, widening a `numeric` and a `varchar`, `ALTER ROLE` and `ALTER DATABASE ... SET`, five new certificates, three passes of a secret rotation | 32,432 acknowledged; no attempt was interrupted, and none failed |
+| Widening three columns that the ledger writes | 24 to 50 ms each; no attempt was interrupted |
+| Archive, two kills of the coordinator, a `DELETE` of 111,548 rows, and `restore --before-transaction` | The invariants held. Of a second writer's 1,237 commits, none acknowledged before the `DELETE` was missing, and none of the 72 acknowledged over 0.1 s after it was present |
+| A changed byte, two truncations, a missing log file, a missing or malformed manifest, three unreachable targets, and a backup older than the archive | Each got a message that names the cause, and left no directory |
+
+| Finding | Change |
+|---|---|
+| The manual's `pg_dump \| psql` for the lost rows failed with 23505. A row that was inserted during the `DELETE` had survived it, as most rows survive a `DELETE` with a wrong `WHERE` | `--on-conflict-do-nothing`, in statements of 1,000 rows. It took 5 s, and the live cluster then passed the ledger's checks and `verify` |
+| The slow statement, 96 ms every 3 s, was not among the ten with the most total time, and the query cut off its text | The manual resets the statistics and orders by the mean |
+| No step led from a statement to its session, because `log_min_duration_statement` does not reach an open connection | A lookup by `query_id` in `quorate_activity`. In a repetition on other nodes, the manual's queries alone found both plants |
+| `now() - query_start` was negative, and the lock query lacked the node | `clock_timestamp()`, and `node_id` |
+| The example of a widening named the ledger's `amount`, a `bigint`, for which it is a rewrite | Another table |
+| The archiver's unit needs a file that no page mentioned | The manual has the steps |
+| On the starved host, repeated elections ended `bench load` with 40001, and the next load said only that a table existed | It retries 40001, and says to drop the tables |
+| An autocommit `DELETE` of the whole busy table got 40001, in the timed case after 5.9 s | Only documented. Each of its 20 attempts meets a new row, which is a real conflict at `SERIALIZABLE`. PostgreSQL's default level succeeds, and so does Quorate's `READ COMMITTED` |
+
+### A killed restore
+
+A killed `restore` left `lock` and `tmp/`, which is also what a node's interrupted first start leaves. So a node took it for an
+empty disk, and with `--bootstrap`, as under `quorate dev`, could have formed an empty cluster there. A second restore refused the directory.
+
+1. **Write beside the target, and rename.** The target is often the root of a file system. Not built.
+2. **Write under `tmp/`, and move the entries up.** That takes several renames, and five times as many for `dev`. Not built.
+3. **A marker file**, synced before the first write and deleted after the last. Chosen, for backups too.
+
+The command holds a lock on the marker, which tells a running restore from a killed one. A rerun deletes only names that the
+command writes, and refuses the directory if it has any other: after a killed `backup /backups`, someone may have put `/backups/monday` there.
+A node also checks its parent directory, which is the one that is marked in `dev`'s layout.
+
+### A rebuild whose source stays dead
+
+It still starts again. Replicas compact independently, so no other node has the staged files. They are also only a part of one
+LSM tree, whose levels overlap, so they hold no key range whole and cannot be completed from another checkpoint. Keeping them
+in case the source returns would need room for a second copy. A transfer by key ranges, [option 2](rejoin.md#a-rebuild-that-converges),
+would solve it, at the price of rewriting every row.

@@ -1,7 +1,7 @@
 # Design review
 
-There were three reviews. The first used scans, the [second](#second-review) read the source, and the
-[third](#third-review) read the concurrent code that followed 0.1.0.
+There were four reviews. The first used scans, the [second](#second-review) read the source, the
+[third](#third-review) read the concurrent code that followed 0.1.0, and the [fourth](#fourth-review) scanned the bytecode.
 
 ## First review
 
@@ -169,3 +169,18 @@ Every unit test passed each time.
 | 1 | `FaultsIT`: a node shut down cleanly although the test had not stopped it | Not found. Only a signal or the end of its standard input does that, and it logged neither; it now logs both. A stray signal on the shared machine is the guess |
 | 2 | `FaultsIT`, outages of 5.8 and 3.3 s | The test took a series of conflicts for an outage; see fault-testing.md |
 | 3 | None, in 1,259 unit tests and 70 on real processes | |
+
+## Fourth review
+
+A model that had written none of the scanned code checked the structure again, at about 150,000 lines.
+
+| Check | Result |
+|---|---|
+| Unreferenced methods, by owner and descriptor in the class files | Three, all removed. A text scan missed each, because a live method shares its name. Seven more are used only by tests to observe or configure a component, and stay |
+| Fields that nothing reads | Only padding, the sinks of prefetches, and a type that registers itself |
+| Runs of six lines that are identical or have the same shape | 390 pairs, of which 12 are identical. Those that were read are declarations of options and fields, accessors, `with…` methods and test data |
+| Repeated logic, found by reading | Locking a directory (twice, and about to be a third time), reading a metric in tests (three times) and a test node's configuration (three times). Each now exists once |
+| Files over 400 lines | 16, and none over 480. `Planner` and `ExpressionBinder` each had a second job, now `ProjectPlanner` and `SubscriptBinder` |
+
+The block that `ArchiveListCommand` and `RestoreCommand` share is the annotations of different options, and has no logic to extract.
+`RegexParser`, `ConnectionHandler` and `ExecutionContext`, at 425 to 428 lines, are short methods around one state, and were left whole.

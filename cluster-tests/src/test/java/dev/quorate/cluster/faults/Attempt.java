@@ -50,7 +50,8 @@ record Attempt(
 
   record Append(long key, long element) implements Operation {}
 
-  record Read(long key, List<Long> elements) implements Operation {}
+  /** A read whose reply arrived at {@code endNanos}. */
+  record Read(long key, List<Long> elements, long endNanos) implements Operation {}
 
   List<Append> getAppends() {
     return operations.stream().filter(Append.class::isInstance).map(Append.class::cast).toList();

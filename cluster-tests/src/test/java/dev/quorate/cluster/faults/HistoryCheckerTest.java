@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that each check of data and outcomes can fail. */
 class HistoryCheckerTest extends HistoryFixture {
@@ -250,14 +252,16 @@ class HistoryCheckerTest extends HistoryFixture {
     assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
   }
 
-  @Test
-  void findsAReadOfACommitBeforeItCouldBeDurable() {
+  /** A reader that also writes ends only after the quorum loss. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void findsAReadOfACommitBeforeItCouldBeDurable(int readerEnd) {
     history.quorumLosses.add(new QuorumLoss(Set.of(1), toNanos(0), toNanos(3), false));
     add(1, 5, ACKNOWLEDGED, append(X, 1));
     setFinalList(X, 1);
-    add(1, 4, ABORTED, read(X, 1));
+    add(1, 4, ABORTED, readAt(4, X, 1));
     assertBroken();
-    add(1, 2, ABORTED, read(X, 1));
+    add(1, readerEnd, ABORTED, readAt(2, X, 1));
     assertBroken(Promise.NO_REVEALED_LOST_COMMIT);
   }
 

@@ -95,7 +95,11 @@ abstract class HistoryFixture {
   }
 
   static Read read(long key, long... elements) {
-    return new Read(key, Arrays.stream(elements).boxed().toList());
+    return readAt(0, key, elements);
+  }
+
+  static Read readAt(int end, long key, long... elements) {
+    return new Read(key, Arrays.stream(elements).boxed().toList(), toNanos(end));
   }
 
   static long toNanos(int seconds) {

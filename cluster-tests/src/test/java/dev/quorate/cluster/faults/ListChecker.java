@@ -26,7 +26,7 @@ final class ListChecker {
   private final DependencyGraph graph = new DependencyGraph();
 
   /** A read that returned the first {@code length} elements of the final list of {@code key}. */
-  private record Observation(Attempt reader, long key, int length) {}
+  private record Observation(Attempt reader, long key, int length, long endNanos) {}
 
   ListChecker(History history, Violations violations) {
     this.history = history;
@@ -99,12 +99,11 @@ final class ListChecker {
     }
   }
 
-  /** A read's time is not recorded, so the end of its transaction stands in for it. */
   private void checkDurability(Observation read) {
     getFinalList(read.key()).subList(0, read.length()).stream()
         .map(element -> new Append(read.key(), element))
         .filter(
-            append -> precedesDurability(append, read.reader().nodeId(), read.reader().endNanos()))
+            append -> precedesDurability(append, read.reader().nodeId(), read.endNanos()))
         .findFirst()
         .ifPresent(append ->
             violations.add(Promise.NO_REVEALED_LOST_COMMIT, "%s saw %s", read.reader(), append));
@@ -144,13 +143,13 @@ final class ListChecker {
       switch (operation) {
         case Append(long key, long element) ->
             ownElementsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(element);
-        case Read(long key, List<Long> elements) -> {
+        case Read(long key, List<Long> elements, long endNanos) -> {
           List<Long> ownElements = ownElementsByKey.getOrDefault(key, List.of());
           int length = Math.max(0, elements.size() - ownElements.size());
           List<Long> expected = new ArrayList<>(getFinalList(key).stream().limit(length).toList());
           expected.addAll(ownElements);
           if (elements.equals(expected)) {
-            observations.add(new Observation(attempt, key, length));
+            observations.add(new Observation(attempt, key, length, endNanos));
           } else {
             violations.add(
                 Promise.SINGLE_ORDER, "key %d ends as %s: %s", key, getFinalList(key), attempt);

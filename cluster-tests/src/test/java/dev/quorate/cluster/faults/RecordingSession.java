@@ -189,8 +189,7 @@ final class RecordingSession implements AutoCloseable {
 
   void appendAndRead(Append append) throws SQLException {
     operations.add(append);
-    String elements = sendAppend(APPEND + " RETURNING elements", append);
-    operations.add(new Read(append.key(), parseList(Objects.requireNonNullElse(elements, ""))));
+    recordRead(append.key(), sendAppend(APPEND + " RETURNING elements", append));
   }
 
   private @Nullable String sendAppend(String sql, Append append) throws SQLException {
@@ -276,7 +275,12 @@ final class RecordingSession implements AutoCloseable {
   }
 
   private void readList(long key, String sql) throws SQLException {
-    operations.add(new Read(key, parseList(Objects.requireNonNullElse(execute(sql, key), ""))));
+    recordRead(key, execute(sql, key));
+  }
+
+  private void recordRead(long key, @Nullable String elements) {
+    operations.add(
+        new Read(key, parseList(Objects.requireNonNullElse(elements, "")), System.nanoTime()));
   }
 
   static List<Long> parseList(String text) {

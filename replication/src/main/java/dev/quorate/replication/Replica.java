@@ -36,6 +36,13 @@ public interface Replica {
   Backpressure getBackpressure();
 
   /**
+   * Returns whether this node, as coordinator or candidate, has not heard a majority for {@link
+   * ReplicaSettings#getIsolationTimeoutMillis}, and has followed no coordinator since. Its clients
+   * are then better served by another node.
+   */
+  boolean isIsolated();
+
+  /**
    * Returns the number of a read round that starts after this call; calls between two flushes share
    * one. It is retried through failovers until {@link Effects#onReadConfirmed} covers it.
    */

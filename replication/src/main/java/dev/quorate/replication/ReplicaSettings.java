@@ -71,6 +71,11 @@ public record ReplicaSettings(
     return 2 * stallTimeoutMillis;
   }
 
+  /** Returns the time without replies from a majority after which a node counts as isolated. */
+  public long getIsolationTimeoutMillis() {
+    return 4 * getHeartbeatIntervalMillis();
+  }
+
   public long getHeartbeatIntervalMillis() {
     return electionTimeoutMillis / 10;
   }

@@ -137,6 +137,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public boolean isIsolated() {
+    return replica.isIsolated();
+  }
+
+  @Override
   public ClusterVersion getClusterVersion() {
     return replica.getClusterVersion();
   }

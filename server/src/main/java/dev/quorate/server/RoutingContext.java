@@ -18,6 +18,9 @@ public interface RoutingContext {
   /** Returns whether reads here wait for this node's disk, while a majority commits. */
   boolean isDiskStalled();
 
+  /** Returns whether this node has tried in vain to reach a majority. */
+  boolean isIsolated();
+
   /** Returns the formats that this node may write and send. It reads one volatile field. */
   ClusterVersion getClusterVersion();
 

@@ -81,6 +81,13 @@ final class Candidate implements ReplicaRole {
         forgetResponse(entry.getKey());
       }
     }
+    // A vote waits for a disk, so only the silence in a pre-vote shows isolation.
+    if (election == null
+        && node.nowMillis - preVoteStartMillis >= node.settings.getIsolationTimeoutMillis()) {
+      node.isolated =
+          !node.getConfiguration()
+              .hasMajority(id -> id == node.nodeId || responses.containsKey(id));
+    }
   }
 
   @Override

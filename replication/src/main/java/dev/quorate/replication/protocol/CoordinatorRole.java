@@ -112,6 +112,7 @@ final class CoordinatorRole implements ReplicaRole {
 
   @Override
   public void tick(long pauseMillis) {
+    node.isolated = watchdog.isIsolated();
     if (watchdog.hasLostQuorum()) {
       long timeoutMillis = node.settings.electionTimeoutMillis();
       node.limitReadiness(Readiness.SUSPECT);

@@ -58,7 +58,11 @@ final class FollowerStream {
   }
 
   boolean isResponsive() {
-    return node.nowMillis - lastHeardMillis < node.settings.electionTimeoutMillis();
+    return wasHeardWithin(node.settings.electionTimeoutMillis());
+  }
+
+  boolean wasHeardWithin(long millis) {
+    return node.nowMillis - lastHeardMillis < millis;
   }
 
   void onConnectionClosed() {

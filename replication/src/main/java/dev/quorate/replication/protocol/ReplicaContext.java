@@ -7,6 +7,7 @@ import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.Ballot;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.Startup;
 import java.util.SplittableRandom;
@@ -40,6 +41,9 @@ final class ReplicaContext {
   /** The last term whose coordinator resigned, so that its late messages are ignored. */
   long resignedTerm;
 
+  /** See {@link Replica#isIsolated}. It outlives a role, and the protocol does not read it. */
+  boolean isolated;
+
   /** The operator's word holds until the cluster commits again. */
   private boolean diskTrusted;
 
@@ -72,6 +76,7 @@ final class ReplicaContext {
     ReplicaRole previous = role;
     role = next;
     previous.exit();
+    isolated &= next.getCoordinatorId() == Member.NO_NODE;
     if (next.getCoordinatorId() != previous.getCoordinatorId()
         || next.getCoordinatorId() != Member.NO_NODE) {
       readRounds.retryNow();

@@ -213,6 +213,11 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public boolean isIsolated() {
+    return node.isolated;
+  }
+
+  @Override
   public long requestRead() {
     return node.readRounds.joinNextRound();
   }

@@ -54,6 +54,13 @@ final class Watchdog {
         && heardCount + 1 < followers.getMajority();
   }
 
+  boolean isIsolated() {
+    long timeoutMillis = node.settings.getIsolationTimeoutMillis();
+    return node.nowMillis - startMillis >= timeoutMillis
+        && followers.countVoters(stream -> stream.wasHeardWithin(timeoutMillis)) + 1
+            < followers.getMajority();
+  }
+
   /** Returns a description of the stall, if there is one that another node might not have. */
   @Nullable String findStall(boolean ready, Backpressure backpressure) {
     long nowMillis = node.nowMillis;

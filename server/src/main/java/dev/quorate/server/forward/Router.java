@@ -90,7 +90,7 @@ public final class Router implements Routes {
 
   @Override
   public boolean isReplicaLagging() {
-    return services.database().isLagging() || isDiskStalled();
+    return services.database().isLagging() || node.isDiskStalled();
   }
 
   @Override
@@ -110,14 +110,17 @@ public final class Router implements Routes {
     return isAvailable ? 0 : readNanos() - unavailableSinceNanos;
   }
 
-  /** See {@link RoutingContext#isDiskStalled}. */
-  public boolean isDiskStalled() {
-    return node.isDiskStalled();
+  /** Returns whether statements wait for a fault of this node, which other nodes may not have. */
+  public boolean isNodeFaulty() {
+    return node.isDiskStalled() || node.isIsolated();
   }
 
-  /** Throws 57P03 if the node knows no coordinator, and has had none for {@code timeout}. */
+  /**
+   * Throws 57P03 if the node knows no coordinator, and is isolated or has had none for {@code
+   * timeout}.
+   */
   public void checkOutage(Duration timeout) {
-    if (getOutageNanos() > timeout.toNanos()
+    if ((getOutageNanos() > timeout.toNanos() || node.isIsolated())
         && node.getCoordinatorView().coordinatorId() == CoordinatorView.NO_COORDINATOR) {
       throw createUnavailableError();
     }

@@ -198,6 +198,11 @@ public final class LocalReplica {
     return driver.isDiskStalled();
   }
 
+  /** See {@link Replica#isIsolated}. */
+  public boolean isIsolated() {
+    return driver.isIsolated();
+  }
+
   /** Stops the replica because of a failure that another component found. */
   public void reportFailure(Throwable cause) {
     protocolThread.fail(cause);

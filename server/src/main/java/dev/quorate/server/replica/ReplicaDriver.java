@@ -68,6 +68,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private long nextViewRefreshNanos = System.nanoTime();
   private boolean wasRecovering;
   private long recoveredLsn;
+  private volatile boolean isolated;
 
   ReplicaDriver(
       NodeConfig config,
@@ -129,6 +130,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return diskStallDetector.isStalled();
   }
 
+  boolean isIsolated() {
+    return isolated;
+  }
+
   CommitWaiters getCommitWaiters() {
     return commitWaiters;
   }
@@ -157,6 +162,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       }
       wasRecovering = recovering;
       diskStallDetector.update(status.durableLsn(), status.commitLsn(), nowNanos);
+      isolated = replica.isIsolated();
       tracker.updateView(
           status.term(),
           recovering ? Member.NO_NODE : status.coordinatorId(),

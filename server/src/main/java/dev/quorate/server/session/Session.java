@@ -266,7 +266,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   @Override
   public boolean trySendKeepAlive() {
     boolean isAvailable =
-        router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS && !router.isDiskStalled();
+        router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS && !router.isNodeFaulty();
     if (isAvailable) {
       output.sendKeepAlive();
     }

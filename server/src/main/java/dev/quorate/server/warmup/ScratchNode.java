@@ -34,6 +34,11 @@ record ScratchNode(
   }
 
   @Override
+  public boolean isIsolated() {
+    return false;
+  }
+
+  @Override
   public boolean isDiskStalled() {
     return false;
   }

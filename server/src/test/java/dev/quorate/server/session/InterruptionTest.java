@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -208,9 +209,18 @@ class InterruptionTest {
 
   @Test
   void nodeWithStalledDiskSendsNoKeepAlives() throws Exception {
+    assertSilentAfter(node -> node.setDiskStalled(true));
+  }
+
+  @Test
+  void isolatedNodeSendsNoKeepAlives() throws Exception {
+    assertSilentAfter(node -> node.setIsolated(true));
+  }
+
+  private void assertSilentAfter(Consumer<TestNode> fault) throws Exception {
     try (Connection waiting = cluster.connect(nodeId, "user=quorate&socketTimeout=1")) {
       execute(other, "BEGIN; " + UPDATE);
-      cluster.getNode(nodeId).setDiskStalled(true);
+      fault.accept(cluster.getNode(nodeId));
       assertSqlState("08006", () -> execute(waiting, UPDATE));
     }
   }

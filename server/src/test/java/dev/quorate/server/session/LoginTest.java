@@ -133,6 +133,15 @@ class LoginTest {
   }
 
   @Test
+  void isolatedNodeRefusesLoginsAsSoonAsItHasNoCoordinator() throws Exception {
+    cluster.getNode(FOLLOWER).setIsolated(true);
+    assertThat(queryAs(SUPERUSER, "SELECT 1")).isEqualTo("1");
+
+    cluster.announceElection(false);
+    assertSqlState("57P03", () -> queryAs(SUPERUSER, "SELECT 1"));
+  }
+
+  @Test
   void nodeWithoutACoordinatorRefusesLoginsUntilItHasOne() throws Exception {
     cluster.announceElection(false);
     assertSqlState(

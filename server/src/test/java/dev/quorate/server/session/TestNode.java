@@ -55,6 +55,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   private volatile CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
   private volatile boolean diskStalled;
+  private volatile boolean isolated;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
   private Function<DiagnosticRequest, Object> diagnosticHandler;
@@ -152,6 +153,15 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
 
   void setDiskStalled(boolean stalled) {
     diskStalled = stalled;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isolated;
+  }
+
+  void setIsolated(boolean isIsolated) {
+    isolated = isIsolated;
   }
 
   @Override

@@ -204,6 +204,11 @@ final class SimulatedNode implements NodeContext, DiagnosticTransport {
   }
 
   @Override
+  public boolean isIsolated() {
+    return false;
+  }
+
+  @Override
   public boolean isDiskStalled() {
     return false;
   }

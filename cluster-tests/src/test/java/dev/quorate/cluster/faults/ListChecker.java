@@ -102,8 +102,7 @@ final class ListChecker {
   private void checkDurability(Observation read) {
     getFinalList(read.key()).subList(0, read.length()).stream()
         .map(element -> new Append(read.key(), element))
-        .filter(
-            append -> precedesDurability(append, read.reader().nodeId(), read.endNanos()))
+        .filter(append -> precedesDurability(append, read.reader().nodeId(), read.endNanos()))
         .findFirst()
         .ifPresent(append ->
             violations.add(Promise.NO_REVEALED_LOST_COMMIT, "%s saw %s", read.reader(), append));

@@ -12,8 +12,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +38,6 @@ public final class CatalogStore {
   /** Stands for the stamp of a cluster that has had no schema change. */
   private static final String NO_STAMP = "";
 
-  private static final int MAX_CACHED_CATALOG_COUNT = 16;
-
   private static final int MAX_CACHED_OVERLAY_BYTES = 6 << 20;
 
   private record OverlayKey(Catalog permanent, TemporaryObjects temporaryObjects) {}
@@ -50,9 +50,29 @@ public final class CatalogStore {
   /** The {@code keys} that differ from {@code base}, and the values of those that still exist. */
   private record Changes(Catalog base, List<ByteBuffer> keys, Map<ByteBuffer, byte[]> values) {}
 
+  /**
+   * Evicts the least recently used catalog. Caffeine's policy prefers frequently used entries,
+   * which here are obsolete, to the new ones that open transactions are about to use.
+   */
+  private static final class RecentCatalogs extends LinkedHashMap<String, Catalog> {
+    private static final long serialVersionUID = 1;
+
+    /** Successive catalogs share all but their changes. */
+    private static final int MAX_COUNT = 64;
+
+    RecentCatalogs() {
+      super(2 * MAX_COUNT, 0.75f, true);
+    }
+
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, Catalog> eldest) {
+      return size() > MAX_COUNT;
+    }
+  }
+
   private final Catalog initialCatalog;
-  private final Cache<String, Catalog> catalogsByStamp =
-      Caffeine.newBuilder().maximumSize(MAX_CACHED_CATALOG_COUNT).build();
+  private final Map<String, Catalog> catalogsByStamp =
+      Collections.synchronizedMap(new RecentCatalogs());
   private final Cache<OverlayKey, Catalog> overlays =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_OVERLAY_BYTES)
@@ -163,14 +183,14 @@ public final class CatalogStore {
     Catalog loaded =
         changes != null ? applyChanges(changes.base(), changes.keys(), values) : decodeAll(values);
     // Statements that load at once agree on one instance, by which plans are cached.
-    return catalogsByStamp.get(stamp, _ -> loaded);
+    return catalogsByStamp.computeIfAbsent(stamp, _ -> loaded);
   }
 
   private @Nullable Catalog findCached(String stamp) {
     Versioned cached = newest;
     return cached != null && cached.stamp().equals(stamp) && !stamp.equals(NO_STAMP)
         ? cached.catalog()
-        : catalogsByStamp.getIfPresent(stamp);
+        : catalogsByStamp.get(stamp);
   }
 
   /** Returns null unless the log leads back from {@code stamp} to a cached catalog. */

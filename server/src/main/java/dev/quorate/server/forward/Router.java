@@ -94,6 +94,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean isIsolated() {
+    return node.isIsolated();
+  }
+
+  @Override
   public CompletableFuture<?> awaitDelay(long delayMillis) {
     CompletableFuture<Void> elapsed = new CompletableFuture<>();
     eventLoop.schedule(() -> elapsed.complete(null), delayMillis, TimeUnit.MILLISECONDS);

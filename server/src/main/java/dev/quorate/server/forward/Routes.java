@@ -22,6 +22,9 @@ public interface Routes {
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();
 
+  /** Returns whether this node has tried in vain to reach a majority. */
+  boolean isIsolated();
+
   /** Completes on the event loop after {@code delayMillis}. */
   CompletableFuture<?> awaitDelay(long delayMillis);
 

@@ -354,7 +354,9 @@ final class CoordinatorLink {
             && call.retryCount++ < MAX_RETRY_COUNT;
     CompletableFuture<?> aborted = abort();
     if (!isRetried) {
-      return aborted.thenApply(_ -> commitsInSteps ? createPartialBuildReply() : failure);
+      return aborted
+          .thenCompose(_ -> awaitRouteIfIsolated())
+          .thenApply(_ -> commitsInSteps ? createPartialBuildReply() : failure);
     }
     state = State.UNOPENED;
     transactionId = 0;
@@ -368,6 +370,21 @@ final class CoordinatorLink {
           session.restore(call.checkpoint);
           return attempt(call);
         });
+  }
+
+  /**
+   * Delays the report of a lost transaction, whose retry would have to wait for a route too. A
+   * reply would restart the socket timeout by which the client leaves this node. It never fails.
+   */
+  private CompletableFuture<?> awaitRouteIfIsolated() {
+    if (!routes.isIsolated() || interruptReason != null) {
+      return completedFuture(null);
+    }
+    // The event loop learns that its route has ended only after the transaction does.
+    CompletableFuture<?> wait =
+        routes.awaitDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> routes.awaitRoute());
+    interruptibleWait = wait;
+    return wait.handle((_, _) -> interruptibleWait = null);
   }
 
   /** Rolls back the transaction, if it is open, and fails its later requests. */

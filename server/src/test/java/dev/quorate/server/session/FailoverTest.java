@@ -316,6 +316,32 @@ class FailoverTest {
   }
 
   @Test
+  void isolatedNodeReportsALostTransactionOnlyOnceItHasACoordinator() throws Exception {
+    loseTransactionOnIsolatedCoordinator();
+    Future<?> update = startInBackground(() -> execute(observer, INCREMENT));
+    assertWaiting(update);
+
+    cluster.announceCoordinator(FOLLOWER);
+    assertSqlState("40001", update::get);
+  }
+
+  @Test
+  void statementTimeoutEndsTheDelayOfALostTransactionOnAnIsolatedNode() throws Exception {
+    execute(observer, "SET statement_timeout = 500");
+    loseTransactionOnIsolatedCoordinator();
+    Future<?> update = startInBackground(() -> execute(observer, INCREMENT));
+    // Without the interrupt, the router would end the wait after 10 s.
+    assertSqlState("40001", () -> update.get(8, TimeUnit.SECONDS));
+  }
+
+  private void loseTransactionOnIsolatedCoordinator() throws Exception {
+    execute(observer, "BEGIN; " + INCREMENT + "; SAVEPOINT a");
+    cluster.getNode(COORDINATOR).setIsolated(true);
+    cluster.announceElection(false);
+    cluster.database.restartTerm();
+  }
+
+  @Test
   void silentNodeLosesItsLocks() throws Exception {
     execute(connection, "BEGIN; " + INCREMENT + " RETURNING n");
     CompletableFuture<Void> resumption = new CompletableFuture<>();

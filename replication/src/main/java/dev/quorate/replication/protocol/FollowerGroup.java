@@ -96,7 +96,12 @@ final class FollowerGroup {
   }
 
   int countVoters(Predicate<FollowerStream> condition) {
-    return (int) voterStreams.stream().filter(condition).count();
+    // The watchdog calls this several times for each message, so it allocates no stream.
+    int count = 0;
+    for (FollowerStream stream : voterStreams) {
+      count += condition.test(stream) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the lowest LSN that a responsive follower may yet be sent. */

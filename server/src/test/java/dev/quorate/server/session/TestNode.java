@@ -1,9 +1,9 @@
 package dev.quorate.server.session;
 
-import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
+import dev.quorate.server.TestConfigs;
 import dev.quorate.server.TestPorts;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
@@ -29,10 +29,8 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,19 +69,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
     this.database = database;
     this.peers = peers;
     int sqlPort = TestPorts.findFreePort();
-    config =
-        new NodeConfig(
-            nodeId,
-            directory,
-            Map.of(nodeId, new InetSocketAddress(LOOPBACK, 1)),
-            LOOPBACK,
-            sqlPort,
-            0,
-            false,
-            0,
-            maxConnections,
-            ReplicaSettings.DEFAULTS,
-            secrets);
+    config = TestConfigs.createSqlConfig(nodeId, directory, sqlPort, maxConnections, secrets);
     server = SqlServer.start(this, List.of());
   }
 

@@ -2,10 +2,10 @@ package dev.quorate.server.simulation;
 
 import static dev.quorate.server.CoordinatorView.NO_COORDINATOR;
 
-import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeContext;
+import dev.quorate.server.TestConfigs;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.execution.WorkerPool;
@@ -20,13 +20,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -59,20 +56,7 @@ final class SimulatedNode implements NodeContext, DiagnosticTransport {
     this.cluster = cluster;
     loop = cluster.loop;
     applyQueue = loop.new OrderedQueue(loop.drawMicros(3_000));
-    InetAddress address = InetAddress.getLoopbackAddress();
-    config =
-        new NodeConfig(
-            id,
-            directory,
-            Map.of(id, new InetSocketAddress(address, 1)),
-            address,
-            2,
-            0,
-            false,
-            0,
-            100,
-            ReplicaSettings.DEFAULTS,
-            NodeConfig.Secrets.NONE);
+    config = TestConfigs.createSqlConfig(id, directory, 2, 100, NodeConfig.Secrets.NONE);
     database = openDatabase();
     server = new EmbeddedSqlServer(this, loop, new WorkerPool(loop.createWorkers()));
   }

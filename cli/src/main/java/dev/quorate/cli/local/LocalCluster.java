@@ -77,6 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     private @Nullable String memory = "1g";
     private IntFunction<List<String>> serverArguments = _ -> List.of();
     private IntFunction<Map<String, String>> nodeEnvironment = _ -> Map.of();
+    private IntFunction<List<String>> commandPrefix = _ -> List.of();
     private PeerRouter peerRouter = (_, _, targetPeerPort) -> targetPeerPort;
 
     private Builder(Path directory) {
@@ -112,6 +113,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Sets a function from node ID to further environment variables. */
     public Builder nodeEnvironment(IntFunction<Map<String, String>> nodeEnvironment) {
       this.nodeEnvironment = nodeEnvironment;
+      return this;
+    }
+
+    /** Sets a function from node ID to a command that must exec its arguments. */
+    public Builder commandPrefix(IntFunction<List<String>> commandPrefix) {
+      this.commandPrefix = commandPrefix;
       return this;
     }
 
@@ -246,6 +253,7 @@ public final class LocalCluster implements AutoCloseable {
         Launcher.createProcessBuilder(arguments)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(getLogFile(nodeId).toFile()));
+    builder.command().addAll(0, options.commandPrefix.apply(nodeId));
     builder.environment().putAll(options.environment);
     builder.environment().putAll(options.nodeEnvironment.apply(nodeId));
     processes.put(nodeId, builder.start());

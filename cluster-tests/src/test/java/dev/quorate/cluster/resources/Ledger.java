@@ -1,7 +1,6 @@
 package dev.quorate.cluster.resources;
 
 import dev.quorate.cli.local.Launcher;
-import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Runs {@code quorate bench} at a low fixed rate, and checks its result. */
-record Ledger(LocalCluster cluster, Findings findings) {
+record Ledger(List<NodeAddress> nodes, Findings findings) {
   private static final Pattern MAX_WRITE_MILLIS = Pattern.compile("(?m)^writes .* ([0-9.]+)$");
 
   void loadTables() throws IOException, InterruptedException {
@@ -32,7 +31,10 @@ record Ledger(LocalCluster cluster, Findings findings) {
 
   private String runBench(String arguments) throws IOException, InterruptedException {
     String command =
-        "bench " + arguments + " --hosts=" + String.join(",", cluster.getSqlAddresses());
+        "bench "
+            + arguments
+            + " --hosts="
+            + nodes.stream().map(NodeAddress::sqlAddress).collect(Collectors.joining(","));
     Process process =
         Launcher.createProcessBuilder(List.of(command.split(" ")))
             .redirectErrorStream(true)

@@ -2,7 +2,6 @@ package dev.quorate.cluster.resources;
 
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -33,7 +32,7 @@ final class LoadClient {
   record Execution(
       Load load,
       String tableName,
-      int sqlPort,
+      NodeAddress node,
       double sizeFactor,
       Duration holdTime,
       Findings findings) {}
@@ -124,16 +123,13 @@ final class LoadClient {
   Connection beginRequest() throws SQLException {
     requestNanos = System.nanoTime();
     if (connection == null) {
-      connection =
-          DriverManager.getConnection(
-              "jdbc:postgresql://127.0.0.1:%d/quorate?user=quorate&sslmode=disable&socketTimeout=%d"
-                  .formatted(execution.sqlPort, REPLY_TIMEOUT.toSeconds()));
+      connection = execution.node.connect();
     }
     return connection;
   }
 
   PipelineConnection openPipeline() throws IOException, SQLException {
-    return new PipelineConnection(execution.sqlPort);
+    return new PipelineConnection(execution.node);
   }
 
   void execute(String sql, Object... parameters) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.quorate.cluster.resources;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cli.local.StatusClient;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -20,6 +21,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,11 +63,26 @@ public final class MixRun implements Callable<Integer> {
   @Option(names = "--memory-mib", description = "Each node's --memory.")
   int memoryMebibytes = 2_048;
 
+  @Option(
+      names = "--control-group",
+      description = "A cgroup directory, in which each node gets a group limited to --memory.")
+  @Nullable Path controlGroupDirectory;
+
   @Option(names = "--skip-ledger", description = "Run only the short writers beside the loads.")
   boolean skipsLedger;
 
   @Option(names = "--sql-port", description = "The port of node 1; 0 for any.")
   int sqlPort;
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      description =
+          "HOST:SQL_PORT of each node of an empty cluster, instead of a new local one. Its password is QUORATE_PASSWORD.")
+  List<String> sqlAddresses = List.of();
+
+  @Option(names = "--http", split = ",", description = "Their HOST:HTTP_PORT.")
+  List<String> httpAddresses = List.of();
 
   @Option(names = "--output-directory", description = "Keeps the nodes' logs and data.")
   Path outputDirectory = Path.of("cluster-tests/target/resources");
@@ -81,6 +99,10 @@ public final class MixRun implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (sqlAddresses.size() != httpAddresses.size()) {
+      System.err.println("--hosts and --http must list the same number of nodes");
+      return CommandLine.ExitCode.USAGE;
+    }
     Files.createDirectories(outputDirectory);
     execute(Files.createTempDirectory(outputDirectory, "seed-" + seed + "-"));
     findings.getOutcomeCounts().forEach((load, counts) -> System.out.println(load + " " + counts));
@@ -90,36 +112,70 @@ public final class MixRun implements Callable<Integer> {
 
   Findings execute(Path directory)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    try (LocalCluster cluster = startCluster(directory);
-        ExecutorService threads = Executors.newCachedThreadPool()) {
-      try (Connection connection = cluster.connect(1);
-          Statement statement = connection.createStatement()) {
-        statement.execute("CREATE TABLE source (id int PRIMARY KEY, body text)");
-        statement.execute("INSERT INTO source " + QueryLoads.createRows(SOURCE_ROW_COUNT));
+    if (!sqlAddresses.isEmpty()) {
+      runMix(
+          IntStream.range(0, sqlAddresses.size())
+              .mapToObj(index ->
+                  new NodeAddress(index + 1, sqlAddresses.get(index), httpAddresses.get(index)))
+              .toList());
+      return findings;
+    }
+
+    try (LocalCluster cluster = startCluster(directory)) {
+      runMix(
+          cluster.getNodeIds().stream()
+              .map(id ->
+                  new NodeAddress(
+                      id,
+                      "127.0.0.1:" + cluster.getSqlPort(id),
+                      "127.0.0.1:" + cluster.getHttpPort(id)))
+              .toList());
+      for (int nodeId : cluster.getNodeIds()) {
+        checkProcess(nodeId, cluster.getProcess(nodeId));
       }
-      List<Callable<Boolean>> bystanders = createBystanders(cluster);
-      int coordinatorId = cluster.waitForCoordinator();
-      long term = cluster.getStatus(coordinatorId).orElseThrow().term();
+    }
+    return findings;
+  }
+
+  private void runMix(List<NodeAddress> nodes)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    try (Connection connection = nodes.getFirst().connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE source (id int PRIMARY KEY, body text)");
+      statement.execute("INSERT INTO source " + QueryLoads.createRows(SOURCE_ROW_COUNT));
+    }
+    List<Callable<Boolean>> bystanders = createBystanders(nodes);
+    NodeStatus coordinator =
+        nodes.stream()
+            .flatMap(node -> node.fetchStatus().stream())
+            .filter(StatusClient::isCoordinator)
+            .findAny()
+            .orElseThrow();
+
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
       List<Future<Boolean>> results = bystanders.stream().map(threads::submit).toList();
       try {
-        runLoads(cluster, coordinatorId);
+        runLoads(nodes, coordinator.nodeId());
       } finally {
         isRunning = false;
       }
       for (Future<Boolean> result : results) {
         result.get();
       }
-      for (int nodeId : cluster.getNodeIds()) {
-        checkNode(cluster, nodeId, term);
-      }
     }
-    return findings;
+    nodes.forEach(node -> checkStatus(node, coordinator.term()));
   }
 
   /** A node runs as many long statements at once as it has cores, so it must know its share. */
   private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
     int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / (nodeCount + 1));
-    return LocalCluster.builder(directory)
+    LocalCluster.Builder builder = LocalCluster.builder(directory);
+    if (controlGroupDirectory != null) {
+      ControlGroups groups = new ControlGroups(controlGroupDirectory);
+      groups.createGroups(nodeCount, memoryMebibytes);
+      builder.commandPrefix(groups::createCommandPrefix);
+    }
+    return builder
         .nodeCount(nodeCount)
         .sqlPort(sqlPort)
         .memory(memoryMebibytes + "m")
@@ -129,19 +185,19 @@ public final class MixRun implements Callable<Integer> {
   }
 
   /** Prepares the clients that the loads must not disturb. */
-  private List<Callable<Boolean>> createBystanders(LocalCluster cluster)
+  private List<Callable<Boolean>> createBystanders(List<NodeAddress> nodes)
       throws IOException, SQLException, InterruptedException {
     List<Callable<Boolean>> bystanders = new ArrayList<>();
     if (!skipsLedger) {
-      Ledger ledger = new Ledger(cluster, findings);
+      Ledger ledger = new Ledger(nodes, findings);
       ledger.loadTables();
       bystanders.add(() -> {
         ledger.runWorkload(Duration.ofSeconds(seconds), writeLimitMillis);
         return true;
       });
     }
-    for (int nodeId : cluster.getNodeIds()) {
-      ShortWriter writer = new ShortWriter(cluster, nodeId);
+    for (NodeAddress node : nodes) {
+      ShortWriter writer = new ShortWriter(node);
       bystanders.add(() -> {
         try (writer) {
           writer.writeWhile(() -> isRunning, writeLimitMillis, findings);
@@ -152,7 +208,7 @@ public final class MixRun implements Callable<Integer> {
     return bystanders;
   }
 
-  private void runLoads(LocalCluster cluster, int coordinatorId) throws InterruptedException {
+  private void runLoads(List<NodeAddress> nodes, int coordinatorId) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed);
     List<Load> order = new ArrayList<>(loads);
     Semaphore permits = new Semaphore(concurrency);
@@ -164,14 +220,14 @@ public final class MixRun implements Callable<Integer> {
         }
         // Half of the loads go to the coordinator and a quarter to one follower, so that they meet.
         int offset =
-            random.nextBoolean() ? 0 : random.nextBoolean() ? 1 : random.nextInt(nodeCount);
-        int nodeId = (coordinatorId - 1 + offset) % nodeCount + 1;
+            random.nextBoolean() ? 0 : random.nextBoolean() ? 1 : random.nextInt(nodes.size());
+        int nodeId = (coordinatorId - 1 + offset) % nodes.size() + 1;
         Load load = order.get(index % order.size());
         LoadClient.Execution execution =
             new LoadClient.Execution(
                 load,
                 "load_" + index,
-                cluster.getSqlPort(nodeId),
+                nodes.get(nodeId - 1),
                 sizeFactor,
                 Duration.ofMillis(holdMillis),
                 findings);
@@ -193,19 +249,22 @@ public final class MixRun implements Callable<Integer> {
     }
   }
 
-  private void checkNode(LocalCluster cluster, int nodeId, long initialTerm) throws IOException {
-    Process process = cluster.getProcess(nodeId);
+  private void checkStatus(NodeAddress node, long initialTerm) {
+    NodeStatus status = node.fetchStatus().orElse(null);
+    if (status == null || !status.ready()) {
+      findings.addViolation("node %d is not ready: %s".formatted(node.nodeId(), status));
+    } else if (status.term() != initialTerm) {
+      findings.addViolation(
+          "node %d went from term %d to %d".formatted(node.nodeId(), initialTerm, status.term()));
+    }
+  }
+
+  private void checkProcess(int nodeId, Process process) throws IOException {
     if (!process.isAlive()) {
       findings.addViolation("node %d exited with %d".formatted(nodeId, process.exitValue()));
       return;
     }
-    NodeStatus status = cluster.getStatus(nodeId).orElse(null);
-    if (status == null || !status.ready()) {
-      findings.addViolation("node %d is not ready: %s".formatted(nodeId, status));
-    } else if (status.term() != initialTerm) {
-      findings.addViolation(
-          "node %d went from term %d to %d".formatted(nodeId, initialTerm, status.term()));
-    }
+
     long peakMebibytes = readPeakResidentKibibytes(process) / 1_024;
     String description =
         "node %d had a peak resident size of %d MiB".formatted(nodeId, peakMebibytes);

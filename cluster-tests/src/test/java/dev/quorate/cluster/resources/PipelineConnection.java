@@ -7,31 +7,41 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.lang.reflect.Field;
 import java.net.Socket;
+import java.sql.Connection;
 import java.sql.SQLException;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** A connection that sends queries without reading their results, which pgjdbc never does. */
 final class PipelineConnection implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 3 << 16;
-
+  private final Connection login;
   private final Socket socket;
   private final DataInputStream input;
   private final DataOutputStream output;
 
-  PipelineConnection(int sqlPort) throws IOException, SQLException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), sqlPort);
-    socket.setSoTimeout((int) LoadClient.REPLY_TIMEOUT.toMillis());
+  /** pgjdbc logs in, and its socket is then used directly. */
+  PipelineConnection(NodeAddress node) throws IOException, SQLException {
+    login = node.connect();
+    socket = getSocket(login);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    byte[] parameters = "user\0quorate\0database\0quorate\0\0".getBytes(UTF_8);
-    output.writeInt(2 * Integer.BYTES + parameters.length);
-    output.writeInt(PROTOCOL_VERSION);
-    output.write(parameters);
-    output.flush();
-    readResult();
+  }
+
+  /** pgjdbc has no public way to its socket, which may have TLS. */
+  private static Socket getSocket(Connection connection) throws SQLException {
+    try {
+      Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
+      stream.setAccessible(true);
+      return ((PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()))
+          .getSocket();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("QueryExecutorBase has no field pgStream", e);
+    }
   }
 
   void sendQuery(String sql) throws IOException {
@@ -61,7 +71,9 @@ final class PipelineConnection implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() throws IOException, SQLException {
+    // First, so that the client leaves without a Terminate message.
     socket.close();
+    login.close();
   }
 }

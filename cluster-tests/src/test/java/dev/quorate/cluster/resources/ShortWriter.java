@@ -1,6 +1,5 @@
 package dev.quorate.cluster.resources;
 
-import dev.quorate.cli.local.LocalCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -16,10 +15,9 @@ final class ShortWriter implements AutoCloseable {
   private final Statement statement;
 
   /** Creates the writer's table, and commits once so that class loading is not measured. */
-  ShortWriter(LocalCluster cluster, int nodeId) throws SQLException {
-    this.nodeId = nodeId;
-    connection = cluster.connect(nodeId);
-    connection.setNetworkTimeout(Runnable::run, (int) LoadClient.REPLY_TIMEOUT.toMillis());
+  ShortWriter(NodeAddress node) throws SQLException {
+    nodeId = node.nodeId();
+    connection = node.connect();
     statement = connection.createStatement();
     statement.execute("CREATE TABLE entry_%d (id int PRIMARY KEY, amount int)".formatted(nodeId));
     connection.setAutoCommit(false);

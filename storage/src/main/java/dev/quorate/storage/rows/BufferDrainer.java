@@ -1,5 +1,7 @@
 package dev.quorate.storage.rows;
 
+import java.io.IOException;
+import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -13,7 +15,13 @@ final class BufferDrainer implements AutoCloseable {
   /** Key order is random order in the pages. This many cache misses are made to overlap. */
   private static final int PREFETCH_COUNT = 32;
 
+  /**
+   * A staged batch is ingested if it is this many times the retained size, a sixteenth of memory.
+   */
+  private static final int INGESTION_FACTOR = 2;
+
   private final RocksDB rocksDb;
+  private final FileIngester ingester;
   private final long maxRetainedBytes;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
@@ -23,20 +31,29 @@ final class BufferDrainer implements AutoCloseable {
   /** Never read. Storing it keeps the compiler from removing the loads that prefetch. */
   int prefetchResult;
 
-  BufferDrainer(RocksDB rocksDb, long maxRetainedBytes) {
+  BufferDrainer(RocksDB rocksDb, FileIngester ingester, long maxRetainedBytes) {
+    this.ingester = ingester;
     this.rocksDb = rocksDb;
     this.maxRetainedBytes = maxRetainedBytes;
   }
 
   /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
-  void drain(WriteBuffer buffer) throws RocksDBException {
+  void drain(WriteBuffer buffer) throws RocksDBException, IOException {
+    // RocksDB's Java interface cannot put a range deletion in a file.
+    if (buffer.isStaged()
+        && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes
+        && buffer.getBoundaries().getFirst().deletedRanges().isEmpty()) {
+      ingester.ingestRuns(buffer.getRuns());
+      return;
+    }
+
     WriteBuffer.Boundary previous = null;
     for (WriteBuffer.Boundary boundary : buffer.getBoundaries()) {
       if (boundary.isObsolete()) {
         continue;
       }
       for (SortedRun changes : boundary.collectChanges(previous)) {
-        addChanges(changes);
+        addChanges(changes, boundary.deletedRanges());
       }
       for (RowBatch.KeyRange range : boundary.deletedRanges()) {
         writeBatch.deleteRange(range.from(), range.to());
@@ -51,16 +68,24 @@ final class BufferDrainer implements AutoCloseable {
     }
   }
 
-  private void addChanges(SortedRun changes) throws RocksDBException {
+  private void addChanges(SortedRun changes, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException {
     for (int index = 0; index < changes.size; index++) {
       if (index % PREFETCH_COUNT == 0) {
         prefetchEntries(changes, index, Math.min(changes.size, index + PREFETCH_COUNT));
       }
       long address = changes.getAddress(index);
+      byte[] key = changes.pages.getKey(address);
+      if (!deletedRanges.isEmpty()
+          && deletedRanges.stream().anyMatch(range -> range.contains(key))) {
+        // A COPY that turns into a bulk load deletes hundreds of megabytes that it has just
+        // written.
+        continue;
+      }
       if (changes.pages.isDeletion(address)) {
-        writeBatch.delete(changes.pages.getKey(address));
+        writeBatch.delete(key);
       } else {
-        writeBatch.put(changes.pages.getKey(address), changes.pages.getValue(address));
+        writeBatch.put(key, changes.pages.getValue(address));
       }
     }
   }

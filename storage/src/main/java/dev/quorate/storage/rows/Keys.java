@@ -11,7 +11,7 @@ public final class Keys {
   private Keys() {}
 
   /** Returns the table prefix of {@code key}, padded with zeros, as a number. */
-  static long getTablePrefix(byte[] key) {
+  public static long getTablePrefix(byte[] key) {
     return getTablePrefix(ByteStringCodec.readWord(key, 0));
   }
 
@@ -21,7 +21,7 @@ public final class Keys {
   }
 
   /** Returns the smallest key that has the table prefix {@code prefix}. */
-  static byte[] encodeTablePrefix(long prefix) {
+  public static byte[] encodeTablePrefix(long prefix) {
     byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
     return Arrays.copyOfRange(bytes, Long.BYTES - TABLE_PREFIX_BYTES, Long.BYTES);
   }

@@ -30,6 +30,10 @@ public final class RowBatch {
   }
 
   record KeyRange(byte[] from, byte[] to) {
+    boolean contains(byte[] key) {
+      return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
+    }
+
     boolean overlaps(byte[] otherFrom, byte[] otherTo) {
       return Arrays.compareUnsigned(from, otherTo) < 0 && Arrays.compareUnsigned(otherFrom, to) < 0;
     }

@@ -38,12 +38,15 @@ public final class RowStore extends ReferenceCounted {
   private RowStore(
       RowStoreOptions options,
       RocksDB rocksDb,
+      Path directory,
       long cacheBytes,
       long bufferBytes,
       long maxSealedBytes,
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
-    pipeline = new WritePipeline(rocksDb, bufferBytes, maxSealedBytes);
+    FileIngester ingester =
+        new FileIngester(rocksDb, options.getFileOptions(), directory.resolve("ingestion"));
+    pipeline = new WritePipeline(rocksDb, ingester, bufferBytes, maxSealedBytes);
     keyCeilings = new KeyCeilings(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     this.options = options;
@@ -67,7 +70,8 @@ public final class RowStore extends ReferenceCounted {
         new RowStoreOptions(memoryBytes - cacheBytes, DurableFiles.sumFileSizes(directory));
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
-      return new RowStore(options, rocksDb, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
+      return new RowStore(
+          options, rocksDb, directory, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);

@@ -49,6 +49,7 @@ final class RowStoreOptions implements AutoCloseable {
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(524_288, 500_000, 0);
 
   private final Options options;
+  private final Options fileOptions;
 
   /** {@code storedBytes} is the size of the store's files. */
   RowStoreOptions(long memoryBytes, long storedBytes) {
@@ -105,6 +106,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(2);
     options.setTablePropertiesCollectorFactory(List.of(deletionCollector));
+    fileOptions = new Options(options).setCompressionPerLevel(COMPRESSION_PER_LEVEL.subList(0, 1));
   }
 
   /** Client connections may take three quarters of the process's limit, and the log needs some. */
@@ -119,8 +121,14 @@ final class RowStoreOptions implements AutoCloseable {
     return options;
   }
 
+  /** Returns the options of a file to ingest, which is compressed as a flushed one is. */
+  Options getFileOptions() {
+    return fileOptions;
+  }
+
   @Override
   public void close() {
+    fileOptions.close();
     options.close();
     deletionCollector.close();
     bloomFilter.close();

@@ -59,6 +59,7 @@ final class WriteBuffer {
 
   private long lastBatchNumber;
   private long sizeBytes;
+  private boolean isStaged;
 
   /**
    * Returns a sealed buffer of one sorted batch with staged writes. Addresses in different pages
@@ -74,6 +75,7 @@ final class WriteBuffer {
     runs.add(SortedRun.create(batch.writes, buffer.pages, batchNumber));
     buffer.sizeBytes += batch.getRunBytes();
     buffer.runs = runs.toArray(NO_RUNS);
+    buffer.isStaged = true;
     buffer.lastBatchNumber = batchNumber;
     buffer.addBoundary(batch.deletedRanges, null);
     return buffer;
@@ -95,6 +97,11 @@ final class WriteBuffer {
       sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;
       addBoundary(batch.deletedRanges, null);
     }
+  }
+
+  /** Returns whether it is from {@link #createSealed}. */
+  boolean isStaged() {
+    return isStaged;
   }
 
   SortedRun[] getRuns() {

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,11 +53,11 @@ final class WritePipeline implements AutoCloseable {
 
   private volatile @Nullable Throwable failure;
 
-  WritePipeline(RocksDB rocksDb, long bufferBytes, long maxSealedBytes) {
+  WritePipeline(RocksDB rocksDb, FileIngester ingester, long bufferBytes, long maxSealedBytes) {
     this.rocksDb = rocksDb;
     this.bufferBytes = bufferBytes;
     this.maxSealedBytes = maxSealedBytes;
-    drainer = new BufferDrainer(rocksDb, 2 * bufferBytes);
+    drainer = new BufferDrainer(rocksDb, ingester, 2 * bufferBytes);
     base = new StoredSnapshot(rocksDb);
     Thread.ofPlatform().name("row-writer").daemon().start(this::drainSealedBuffers);
   }
@@ -223,7 +224,7 @@ final class WritePipeline implements AutoCloseable {
       while (drainNextBuffer()) {
         replaceBase();
       }
-    } catch (RocksDBException | RuntimeException | Error e) {
+    } catch (RocksDBException | IOException | RuntimeException | Error e) {
       lock.lock();
       try {
         failure = e;
@@ -235,7 +236,7 @@ final class WritePipeline implements AutoCloseable {
   }
 
   /** A separate method, so that no stack frame refers to a drained buffer during the next wait. */
-  private boolean drainNextBuffer() throws RocksDBException {
+  private boolean drainNextBuffer() throws RocksDBException, IOException {
     WriteBuffer buffer = awaitSealedBuffer();
     if (buffer != null) {
       drainer.drain(buffer);

@@ -390,4 +390,37 @@ class WriteBufferTest {
       }
     }
   }
+
+  @Test
+  void largeStagedBatchIsDurableWithAllBeforeItAndHiddenFromOlderSnapshots() {
+    Random random = new Random(1);
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    byte[] earlierKey = {9};
+    try (RowStore store = RowStore.open(directory, 0)) {
+      RowBatch earlier = generateBatch(random, rows);
+      earlier.put(earlierKey, earlierKey);
+      store.write(earlier);
+      Expectation before = new Expectation(store.createSnapshot(), new TreeMap<>(rows));
+
+      // Overlapping segments with deletions, and more bytes than one ingested file takes.
+      StagedWrites staged = new StagedWrites(4 << 20);
+      for (int index = 0; index < 70; index++) {
+        RowBatch batch = generateBatch(random, rows);
+        byte[] key = {2, 1, (byte) index};
+        rows.put(key, Arrays.copyOf(encodeInt(index), 1 << 20));
+        batch.put(key, rows.get(key));
+        staged.add(batch);
+      }
+      store.write(addChanges(new RowBatch(staged, false), random, rows));
+      store.pipeline.drain();
+
+      assertThat(store.getFlushed(earlierKey)).isEqualTo(earlierKey);
+      assertThat(store.getFlushed(rows.lastKey())).isEqualTo(rows.lastEntry().getValue());
+      for (Expectation expected : List.of(before, new Expectation(store.createSnapshot(), rows))) {
+        checkScan(expected, new byte[0], new byte[] {3}, false);
+        checkReads(random, expected);
+        expected.snapshot().close();
+      }
+    }
+  }
 }

@@ -33,11 +33,16 @@ public final class History {
   /** By table ID modulo the length, the sequence of the last commit that altered such a table. */
   private final AtomicLongArray alterationSequences = new AtomicLongArray(ALTERATION_SLOT_COUNT);
 
+  final PrunedWrites prunedWrites = new PrunedWrites();
+
   private final RowTable rows;
   private final MemoryLimits limits;
 
   /** The superseded views that may still be in use, oldest first. Used by the apply thread. */
   private final ArrayDeque<View> oldViews = new ArrayDeque<>();
+
+  /** The frozen views that may still be in use. Used by the apply thread. */
+  private final ArrayDeque<View> frozenViews = new ArrayDeque<>();
 
   private int oldViewLimit = MIN_OLD_VIEW_LIMIT;
 
@@ -75,6 +80,12 @@ public final class History {
   /** Returns whether every version after {@code snapshot} has been in its chain until now. */
   boolean isCompleteAfter(Commit snapshot) {
     return prunedSequence <= snapshot.sequence;
+  }
+
+  /** Returns the successor of {@code commit}, which must have one, or a later pruned commit. */
+  Commit findRetainedSuccessor(Commit commit) {
+    Commit next = commit.next;
+    return next != null ? next : lastPruned;
   }
 
   /** Returns false if no commit after {@code snapshot}, pruned or not, has altered the table. */
@@ -188,6 +199,7 @@ public final class History {
   /** Prunes every commit. Any thread may call it after {@link #close}, once no snapshot is open. */
   public synchronized void discard() {
     oldViews.clear();
+    frozenViews.clear();
     startPruning(last);
   }
 
@@ -200,6 +212,7 @@ public final class History {
     List<Commit> commits = View.listCommits(oldest.base, oldest.lastWhileCurrent);
     Objects.requireNonNull(commits).forEach(commit -> commit.isFrozen = true);
     oldest.frozenCommits = commits;
+    frozenViews.addLast(oldest);
     return true;
   }
 
@@ -219,24 +232,37 @@ public final class History {
     if (horizon.sequence <= lastHorizon.sequence) {
       return;
     }
+    if (!frozenViews.isEmpty()) {
+      frozenViews.removeIf(View::isFreed);
+    }
+    // Only a snapshot with a frozen view is older than the horizon, and the summary has a cost.
+    boolean isSummarized = !frozenViews.isEmpty();
+
     prunedSequence = horizon.sequence;
     if (pruning.isCompletedExceptionally()) {
       throw new IllegalStateException("pruning failed", pruning.exceptionNow());
     }
     if (pruning.isDone()
         && horizon.cumulativeBytes - lastHorizon.cumulativeBytes <= MAX_INLINE_PRUNE_BYTES) {
-      pruneUpTo(horizon);
+      pruneUpTo(horizon, isSummarized);
     } else {
-      pruning = pruning.thenRunAsync(() -> pruneUpTo(horizon), Cleanup.EXECUTOR);
+      pruning = pruning.thenRunAsync(() -> pruneUpTo(horizon, isSummarized), Cleanup.EXECUTOR);
     }
     lastHorizon = horizon;
   }
 
-  private void pruneUpTo(Commit horizon) {
+  private void pruneUpTo(Commit horizon, boolean isSummarized) {
+    if (!isSummarized) {
+      prunedWrites.skipCommits(horizon);
+    }
+
     long appliedLsn = currentView.applied.state().appliedLsn();
     while (lastPruned.sequence < horizon.sequence) {
-      Commit commit = Objects.requireNonNull(lastPruned.next);
-      lastPruned.unlink();
+      Commit previous = lastPruned;
+      Commit commit = Objects.requireNonNull(previous.next);
+      if (isSummarized) {
+        prunedWrites.recordCommit(commit);
+      }
       for (Change change : commit.changes) {
         if (change instanceof Version version) {
           rows.prune(version, appliedLsn);
@@ -244,6 +270,8 @@ public final class History {
       }
       commit.releaseChanges();
       lastPruned = commit;
+      // Last, for findRetainedSuccessor.
+      previous.unlink();
     }
   }
 }

@@ -95,7 +95,7 @@ final class ReadSet {
 
   /**
    * Returns whether every read, known to hold at {@code from}, would give the same result at {@code
-   * to}. It returns false if the history between them is gone.
+   * to}. Where the history between them is gone, any write to a table or index is a conflict.
    */
   boolean holdsBetween(Commit from, Commit to, RowTable rows, History history) {
     return holdsExceptSkippingScans(from, to, rows, history)
@@ -120,7 +120,18 @@ final class ReadSet {
       }
     }
     boolean needsCommits = !rangeReads.isEmpty() || from.schemaVersion != to.schemaVersion;
-    return !(needsCommits && conflictsWithCommits(from, to)) && history.isCompleteAfter(from);
+    return !(needsCommits && conflictsWithCommits(from, to, history))
+        // Last, because a commit enters the summary before it leaves the history.
+        && (history.isCompleteAfter(from) || !conflictsWithPrunedCommits(from, history));
+  }
+
+  private boolean conflictsWithPrunedCommits(Commit from, History history) {
+    PrunedWrites writes = history.prunedWrites;
+    return tableIds.stream().anyMatch(tableId -> history.mayBeAlteredAfter(from, tableId))
+        || keyReads.stream()
+            .map(read -> read.key().bytes)
+            .anyMatch(key -> writes.mayBeWrittenAfter(from, key, key))
+        || rangeReads.stream().anyMatch(read -> writes.mayBeWrittenAfter(from, read.from, read.to));
   }
 
   private static boolean isChangedBetween(RowEntry entry, long columnMask, Commit from, Commit to) {
@@ -136,7 +147,7 @@ final class ReadSet {
     return false;
   }
 
-  private boolean conflictsWithCommits(Commit from, Commit to) {
+  private boolean conflictsWithCommits(Commit from, Commit to, History history) {
     List<Version> scratch = new ArrayList<>();
     for (Commit commit = from; commit.sequence < to.sequence; ) {
       CommitSpan span = commit.findNextSpan(to);
@@ -144,8 +155,8 @@ final class ReadSet {
         commit = span.last;
         continue;
       }
-      commit = commit.next;
-      if (commit == null || altersUsedTable(commit)) {
+      commit = history.findRetainedSuccessor(commit);
+      if (altersUsedTable(commit)) {
         return true;
       }
       for (RangeRead read : rangeReads) {

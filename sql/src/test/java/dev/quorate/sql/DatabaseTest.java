@@ -28,7 +28,7 @@ public abstract class DatabaseTest {
 
   @BeforeEach
   final void openDatabase(@TempDir Path directory) {
-    database = new TestDatabase(directory);
+    database = createDatabase(directory);
     session = database.connect();
     other = database.connect();
   }
@@ -38,6 +38,10 @@ public abstract class DatabaseTest {
     session.close();
     other.close();
     database.close();
+  }
+
+  protected TestDatabase createDatabase(Path directory) {
+    return new TestDatabase(directory);
   }
 
   protected static <T> CompletableFuture<T> runInBackground(Supplier<T> task) {

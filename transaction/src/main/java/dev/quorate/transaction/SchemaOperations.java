@@ -18,6 +18,12 @@ public interface SchemaOperations {
   /** Serializes schema changes and refreshes the snapshot; call it before DDL reads the catalog. */
   void lockSchema();
 
+  /**
+   * Is {@link #lockSchema} for a statement that cannot be rerun. Its plan stays in use unless a
+   * schema change has altered what it has recorded, so it must look up what it is going to change.
+   */
+  void lockSchemaKeepingPlan();
+
   /** Opens the newest commit for a long check that does not keep writers out. */
   SnapshotReader openSnapshotReader();
 

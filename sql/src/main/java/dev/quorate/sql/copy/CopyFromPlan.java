@@ -180,7 +180,7 @@ public final class CopyFromPlan implements StatementPlan {
    */
   private final class Destination {
     private final ExecutionContext context;
-    private final boolean mayBulkLoad;
+    private boolean mayBulkLoad;
     private @Nullable BulkLoad bulkLoad;
 
     Destination(ExecutionContext context) {
@@ -195,7 +195,8 @@ public final class CopyFromPlan implements StatementPlan {
       if (bulkLoad == null
           && mayBulkLoad
           && context.getTransaction().getUsedSizeFraction() > BULK_LOAD_SIZE_FRACTION) {
-        bulkLoad = new BulkLoad(context, store, table);
+        mayBulkLoad = BulkLoad.tryLockLate(context, store, table);
+        bulkLoad = mayBulkLoad ? new BulkLoad(context, store, table) : null;
       }
       if (bulkLoad == null) {
         inserter.insert(context, row);

@@ -9,6 +9,7 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
 import java.util.function.BiFunction;
 
 /**
@@ -43,6 +44,28 @@ public final class BulkLoad {
         transaction.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {
       return !cursor.next();
     }
+  }
+
+  /**
+   * Takes the locks of a load in the middle of a statement. Returns false if the statement must go
+   * on inserting rows: {@code table} has changed, as by a GRANT, or another load needs the locks.
+   */
+  public static boolean tryLockLate(ExecutionContext context, CatalogStore store, Table table) {
+    if (table.isTemporary()) {
+      return true;
+    }
+
+    Transaction transaction = context.getTransaction();
+    try {
+      transaction.lockSchemaKeepingPlan();
+      transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.DEADLOCK) {
+        throw e;
+      }
+      return false;
+    }
+    return table.equals(store.getCatalog(transaction).find(Table.class, table.oid()));
   }
 
   /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */

@@ -326,6 +326,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public void lockSchemaKeepingPlan() {
+    lockSchema();
+  }
+
+  @Override
   public void lockSchema() {
     throw refuseWrite();
   }

@@ -162,6 +162,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void lockSchemaKeepingPlan() {
+    schema.lockSchema();
+    statements.getSnapshot().adoptNewestSchema();
+    statements.checkNotStale();
+  }
+
+  @Override
   public void markAltered(long objectId) {
     schema.getAlteredTableIds().add(objectId);
   }

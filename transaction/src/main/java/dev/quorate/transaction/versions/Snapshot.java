@@ -301,6 +301,12 @@ public final class Snapshot {
     position = target;
   }
 
+  /** Is {@link #advancePastSchemaChanges}, after which the attempt counts as planned there. */
+  public void adoptNewestSchema() {
+    advancePastSchemaChanges();
+    attemptSchemaVersion = position.schemaVersion;
+  }
+
   /** Releases old history where the reads allow, so that a long writer can still commit. */
   public void catchUpIfLagging() {
     if (!mayCatchUp || !history.isLagging(getView())) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * lock. Such state must not be tied to a thread from one task to the next.
  */
 final class SharedLoop extends SingleThreadIoEventLoop {
-  /** Bounds the tasks of one poll, so that they do not starve the thread's other loops. */
+  /** Bounds the tasks of one poll, so that they starve neither the sockets nor other loops. */
   private static final long TASK_QUANTUM_NANOS = MILLISECONDS.toNanos(1);
 
   private final SharedLoopGroup group;
@@ -26,8 +26,10 @@ final class SharedLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread homeThread;
   private volatile @Nullable Path homeThreadDirectory;
 
-  /** Guarded by ownership. */
+  // Guarded by ownership.
   private boolean isPolling;
+  private int queuedTaskCount;
+  private long taskDeadlineNanos;
 
   SharedLoop(SharedLoopGroup group, Executor executor, IoHandlerFactory handlerFactory) {
     super(group, executor, handlerFactory);
@@ -66,6 +68,24 @@ final class SharedLoop extends SingleThreadIoEventLoop {
     }
     // Blocking now could miss a new change, whose wake-up task another owner may have run.
     return 0;
+  }
+
+  /**
+   * Runs the queued tasks, and those that follow only until the quantum ends. Netty would go on for
+   * a second, and a few streaming results supply tasks of milliseconds each without end.
+   */
+  @Override
+  protected boolean runAllTasks(long timeoutNanos) {
+    queuedTaskCount = pendingTasks();
+    taskDeadlineNanos = System.nanoTime() + TASK_QUANTUM_NANOS;
+    return super.runAllTasks(timeoutNanos);
+  }
+
+  @Override
+  protected @Nullable Runnable pollTask() {
+    return queuedTaskCount-- > 0 || System.nanoTime() - taskDeadlineNanos < 0
+        ? super.pollTask()
+        : null;
   }
 
   /** The I/O handler does not block while there are tasks. */

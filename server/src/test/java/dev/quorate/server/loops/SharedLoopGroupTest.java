@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -125,5 +126,32 @@ class SharedLoopGroupTest {
     group.forEach(entered::add);
     entered.removeIf(loop -> !loop.inEventLoop());
     return entered;
+  }
+
+  @Test
+  void endlessSlowTasksDoNotHoldBackTheNextPoll() throws Exception {
+    EventExecutor loop = group.next();
+    CompletableFuture<Integer> countAtTimer = new CompletableFuture<>();
+    loop.execute(
+        new Runnable() {
+          private int runCount;
+
+          @Override
+          public void run() {
+            if (runCount++ == 0) {
+              // Like a socket, a timer is looked at only between two rounds of tasks.
+              var _ = loop.schedule(() -> countAtTimer.complete(runCount), 1, MILLISECONDS);
+            }
+            long endNanos = System.nanoTime() + MILLISECONDS.toNanos(2);
+            while (System.nanoTime() - endNanos < 0) {
+              Thread.onSpinWait();
+            }
+            if (!countAtTimer.isDone()) {
+              loop.execute(this);
+            }
+          }
+        });
+
+    assertThat(countAtTimer.get()).isLessThanOrEqualTo(3);
   }
 }

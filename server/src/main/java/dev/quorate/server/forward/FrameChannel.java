@@ -1,6 +1,7 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.pgwire.FrontendDecoder;
+import dev.quorate.server.peer.FrameBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -121,6 +122,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       throw new CorruptedFrameException("invalid frame length " + length);
     }
+    FrameBuffers.expandForFrame(input, Integer.BYTES + length);
     if (input.readableBytes() >= Integer.BYTES + length) {
       ByteBuf frame = input.skipBytes(Integer.BYTES).readSlice(length);
       FrameType type = FRAME_TYPES[frame.readUnsignedByte()];

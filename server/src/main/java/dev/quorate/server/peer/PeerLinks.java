@@ -17,6 +17,7 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -248,9 +249,24 @@ public final class PeerLinks {
         .pipeline()
         .addLast(
             new IdleStateHandler(idleTimeoutMillis, idleTimeoutMillis / 4, 0, MILLISECONDS),
-            new LengthFieldBasedFrameDecoder(
-                MessageCodec.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            new FrameDecoder(),
             new MessageReader(peerId));
+  }
+
+  private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(MessageCodec.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
+
+    @Override
+    protected long getUnadjustedFrameLength(
+        ByteBuf input, int offset, int length, ByteOrder order) {
+      long messageBytes = super.getUnadjustedFrameLength(input, offset, length, order);
+      if (messageBytes <= MessageCodec.MAX_MESSAGE_BYTES) {
+        FrameBuffers.expandForFrame(input, length + messageBytes);
+      }
+      return messageBytes;
+    }
   }
 
   private final class MessageReader extends SimpleChannelInboundHandler<ByteBuf> {

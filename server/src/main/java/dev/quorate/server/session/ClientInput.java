@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.FrontendDecoder;
 import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.peer.FrameBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -178,6 +179,7 @@ final class ClientInput {
   private void reserveMemory(int frameSize) {
     if (frameSize > Math.max(READ_AHEAD_BYTES, reservedBytes)) {
       memory.reserveMessage(frameSize);
+      FrameBuffers.expandForFrame(buffer, frameSize);
     }
     if (frameSize > Math.max(ALLOWANCE_BYTES, reservedBytes)) {
       reservedBytes = frameSize;

@@ -6,7 +6,6 @@ import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.socket.DuplexChannel;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,10 @@ final class ClientOutput implements RowDestination {
   private final ConnectionMemory memory;
   private final AcknowledgmentMonitor acknowledgments;
   private @Nullable ByteBuf buffer;
+
+  /** Null unless the channel is behind, or a large buffer is being sent. */
+  private @Nullable OutputBacklog backlog;
+
   private boolean isFlushRequested;
   private @Nullable CompletableFuture<Void> writability;
 
@@ -102,16 +105,24 @@ final class ClientOutput implements RowDestination {
       channel.eventLoop().execute(() -> drained.complete(null));
     } else {
       writability = drained;
-      // A closed channel reports no limit to its backlog.
-      memory.setOutputBytes(channel.isOpen() ? channel.bytesBeforeWritable() : 0);
+      recordUnsentBytes();
       timer.startClientWait();
     }
     return drained;
   }
 
+  private void recordUnsentBytes() {
+    long backlogBytes = backlog == null ? 0 : backlog.getMemoryBytes();
+    // A closed channel reports no limit to what it holds.
+    memory.setOutputBytes(channel.isOpen() ? channel.bytesBeforeWritable() + backlogBytes : 0);
+  }
+
   void handleWritable() {
+    sendBacklog();
     CompletableFuture<Void> drained = writability;
-    if (drained != null) {
+    if (drained != null && (backlog != null || !channel.isWritable())) {
+      recordUnsentBytes();
+    } else if (drained != null) {
       writability = null;
       memory.setOutputBytes(0);
       timer.endClientWait();
@@ -132,19 +143,48 @@ final class ClientOutput implements RowDestination {
   }
 
   private void send(ByteBuf messages) {
-    channel.writeAndFlush(messages, channel.voidPromise());
-    acknowledgments.handleWrite();
+    if (backlog == null && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
+      channel.writeAndFlush(messages, channel.voidPromise());
+      acknowledgments.handleWrite();
+    } else if (channel.isOpen()) {
+      backlog = backlog == null ? new OutputBacklog(channel) : backlog;
+      backlog.add(messages);
+      sendBacklog();
+    } else {
+      messages.release();
+    }
   }
 
-  /** Ends the stream after the flushed messages, and leaves the other direction open. */
-  void shutDown() {
-    if (channel instanceof DuplexChannel socket) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+  private void sendBacklog() {
+    OutputBacklog current = backlog;
+    if (current != null) {
+      current.sendSlices();
+      acknowledgments.handleWrite();
+      if (current.isEmpty()) {
+        backlog = null;
+      }
     }
+  }
+
+  /** Returns whether a step is waiting for {@link #drain}. */
+  boolean isDraining() {
+    return writability != null;
+  }
+
+  /** Hands over the flushed messages that the channel lacks. No waiting step resumes. */
+  OutputBacklog detachBacklog() {
+    OutputBacklog detached = backlog == null ? new OutputBacklog(channel) : backlog;
+    backlog = null;
+    writability = null;
+    return detached;
   }
 
   void close() {
     memory.setOutputBytes(0);
+    if (backlog != null) {
+      backlog.close();
+      backlog = null;
+    }
     if (buffer != null) {
       buffer.release();
       buffer = null;

@@ -30,9 +30,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** How long a session that is being terminated may take to finish its step. */
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
 
-  /** How long a client may take to finish sending a message that was refused. */
-  private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
-
   /** A longer pipeline yields to the other sessions of the event loop. */
   private static final int MAX_STEPS_PER_TASK = 256;
 
@@ -378,38 +375,50 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   private void startTermination(SqlException reason) {
-    if (!isBusy) {
+    if (!hasRequestInProgress()) {
       terminate(reason);
       return;
     }
     terminationReason = reason;
     pendingCancel = reason;
     transaction.interrupt(reason);
-    // No error is sent then, because a commit may still succeed.
-    eventLoop.schedule(this::disconnect, TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    eventLoop.schedule(
+        () -> finishTermination(reason), TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void finishTermination(SqlException reason) {
+    if (!hasRequestInProgress()) {
+      terminate(reason);
+    } else if (!isClosed && isResourceError(reason)) {
+      // The request holds the memory until it ends, whether or not the connection is closed.
+      startTermination(reason);
+    } else if (!isClosed) {
+      // No error is sent, because a commit may still succeed.
+      disconnect();
+    }
+  }
+
+  private static boolean isResourceError(SqlException error) {
+    return error.getState().getCode().matches("5[34]...");
+  }
+
+  private boolean hasRequestInProgress() {
+    return isBusy && (!output.isDraining() || transaction.hasPrefetched());
   }
 
   private void terminate(SqlException reason) {
     if (!isClosed) {
       Errors.writeError(output.getBuffer(), "FATAL", reason);
-      if (reason.getState().getCode().matches("5[34]...") && !output.isStalled()) {
-        disconnectAfterInput();
+      output.flush();
+      if (isResourceError(reason) && channel.isOpen()) {
+        releaseAll();
+        channel
+            .pipeline()
+            .replace(this, null, new LingeringClose(channel, output.detachBacklog(), services));
       } else {
         disconnect();
       }
     }
-  }
-
-  /**
-   * Discards input until the client closes. A client that is still sending a refused message would
-   * otherwise get a TCP reset, and report an unknown outcome instead of the error.
-   */
-  private void disconnectAfterInput() {
-    output.flush();
-    releaseAll();
-    output.shutDown();
-    channel.config().setAutoRead(true);
-    eventLoop.schedule(this::disconnect, DISCARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void releaseAll() {

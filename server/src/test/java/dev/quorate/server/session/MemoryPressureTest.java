@@ -192,4 +192,25 @@ class MemoryPressureTest {
     }
     assertThat(client.readUntil('E')).isEqualTo("E(53200)");
   }
+
+  @Test
+  void shedStalledReaderGetsItsWholeRowAndThenTheError() throws Exception {
+    int rowBytes = 12 << 20;
+    client
+        .add('Q', "SELECT repeat('x', %d) FROM generate_series(1, 100)".formatted(rowBytes))
+        .flush();
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > rowBytes);
+    try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
+      connections.forceResize(BUDGET.getCapacityBytes() / 4 - (1 << 20));
+      waitUntil(() -> {
+        BUDGET.relievePressure();
+        return sumUsedBytes() < BUDGET.getCapacityBytes() / 4;
+      });
+    }
+
+    String transcript = client.readUntil('Z');
+    assertThat(transcript.equals("T D(" + "x".repeat(rowBytes) + ") E(53200) EOF"))
+        .as(transcript.replaceAll("x+", "x"))
+        .isTrue();
+  }
 }

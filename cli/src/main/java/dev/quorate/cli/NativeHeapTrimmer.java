@@ -49,14 +49,16 @@ final class NativeHeapTrimmer implements Runnable {
     }
   }
 
-  /** Mapped files do not count, since the kernel can reclaim their pages. */
+  /** Mapped files do not count, since the kernel can reclaim them. ZGC's heap is shared memory. */
   private static long readAnonymousBytes() throws IOException {
+    long bytes = 0;
     for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith("RssAnon:")) {
-        return Long.parseLong(line.replaceAll("[^0-9]", "")) << 10;
+      if (line.startsWith("RssAnon:") || line.startsWith("RssShmem:")) {
+        bytes +=
+            Long.parseLong(line.substring(line.indexOf(':') + 1).replace("kB", "").strip()) << 10;
       }
     }
-    throw new IOException("/proc/self/status has no RssAnon");
+    return bytes;
   }
 
   private static void trimNativeHeap() throws JMException {

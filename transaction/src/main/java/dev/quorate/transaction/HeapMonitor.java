@@ -26,6 +26,11 @@ public final class HeapMonitor {
     CRITICAL
   }
 
+  /** Above this, long statements slow down so that the heap stays under the target. */
+  private static final int PACING_PERCENT = 55;
+
+  private static final int PACING_TARGET_PERCENT = 84;
+  private static final long MARKING_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int HIGH_PERCENT = 80;
   private static final int CRITICAL_PERCENT = 94;
 
@@ -34,18 +39,22 @@ public final class HeapMonitor {
 
   private static final int MAX_HIGH_COLLECTION_COUNT = 8;
 
-  /** Collections that are further apart than this are keeping up. */
-  private static final long MAX_COLLECTION_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private static final List<GarbageCollectorMXBean> COLLECTORS =
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
 
-  /** The result of the last collection, as first seen at {@code nanos}. */
-  private record Sample(long collectionCount, long nanos, long usedBytes) {}
+  private static final boolean IS_ZGC = COLLECTORS.getFirst().getName().startsWith("ZGC");
+  private static final int OVERRUN_PERCENT = 70;
+  private static final int MIN_OVERRUN_GROWTH_PERCENT = 5;
+  private static final long MAX_CYCLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static volatile Sample lastSample = new Sample(0, 0, 0);
+  /** The result of the last collection, as first seen at {@code nanos}. */
+  private record Sample(long collectionCount, long nanos, long usedBytes, long growthBytes) {}
+
+  private static volatile Sample lastSample = new Sample(0, 0, 0, 0);
 
   /** The first of the consecutive samples above {@link #HIGH_PERCENT}. */
   private static volatile @Nullable Sample firstHighSample;
@@ -57,33 +66,80 @@ public final class HeapMonitor {
     return THREADS.getCurrentThreadAllocatedBytes();
   }
 
+  /** Returns whether work that allocates much should wait. */
+  public static boolean isCollectorBehind() {
+    return getPressure() != Pressure.NORMAL;
+  }
+
   static Pressure getPressure() {
     Runtime runtime = Runtime.getRuntime();
     long onePercentBytes = runtime.maxMemory() / 100;
     long usedBytes = runtime.totalMemory() - runtime.freeMemory();
-    Sample sample = usedBytes > HIGH_PERCENT * onePercentBytes ? takeSample() : null;
-    if (sample == null || sample.usedBytes() <= HIGH_PERCENT * onePercentBytes) {
+    if (usedBytes <= PACING_PERCENT * onePercentBytes) {
       firstHighSample = null;
       return Pressure.NORMAL;
     }
+
+    Sample sample = takeSample();
+    double usedPercent = (double) Math.min(usedBytes, sample.usedBytes()) / onePercentBytes;
     Sample first = Objects.requireNonNullElse(firstHighSample, sample);
-    firstHighSample = first;
-    if (System.nanoTime() - sample.nanos() > MAX_COLLECTION_AGE_NANOS) {
-      return Pressure.NORMAL;
+    firstHighSample = usedPercent > HIGH_PERCENT ? first : null;
+    if (System.nanoTime() - sample.nanos()
+        >= computePauseNanos(usedPercent, (double) sample.growthBytes() / onePercentBytes)) {
+      return isCycleOverrun(usedBytes, sample, onePercentBytes) ? Pressure.HIGH : Pressure.NORMAL;
     }
+
     boolean isLasting =
-        sample.nanos() - first.nanos() > MAX_HIGH_NANOS
+        usedPercent > HIGH_PERCENT
+            && sample.nanos() - first.nanos() > MAX_HIGH_NANOS
             && sample.collectionCount() - first.collectionCount() >= MAX_HIGH_COLLECTION_COUNT;
-    return isLasting || Math.min(usedBytes, sample.usedBytes()) > CRITICAL_PERCENT * onePercentBytes
-        ? Pressure.CRITICAL
-        : Pressure.HIGH;
+    return isLasting || usedPercent > CRITICAL_PERCENT ? Pressure.CRITICAL : Pressure.HIGH;
+  }
+
+  /**
+   * One cycle of ZGC can take seconds, in which the heap fills and every thread stalls. Its cycles
+   * need no allocation to start at that occupancy, so the wait ends with the next one.
+   */
+  private static boolean isCycleOverrun(long usedBytes, Sample sample, long onePercentBytes) {
+    return IS_ZGC
+        && usedBytes > OVERRUN_PERCENT * onePercentBytes
+        && usedBytes - sample.usedBytes() > MIN_OVERRUN_GROWTH_PERCENT * onePercentBytes
+        && System.nanoTime() - sample.nanos() < MAX_CYCLE_NANOS;
+  }
+
+  /**
+   * Returns how long to wait after a collection that promoted {@code growthPercent} of the heap and
+   * left {@code usedPercent}, so that the rest lasts for a marking cycle at that rate. The wait has
+   * an end, because only allocation starts the collections that free old garbage.
+   */
+  static long computePauseNanos(double usedPercent, double growthPercent) {
+    if (usedPercent <= PACING_PERCENT) {
+      return 0;
+    }
+    double freePercent = PACING_TARGET_PERCENT - usedPercent;
+    return freePercent <= 0
+        ? MAX_PAUSE_NANOS
+        : Math.clamp((long) (MARKING_NANOS * growthPercent / freePercent), 0, MAX_PAUSE_NANOS);
+  }
+
+  /**
+   * Returns whether {@code addedBytes} fit beside what the last collection left, garbage included.
+   */
+  static boolean hasRoomFor(long addedBytes) {
+    Runtime runtime = Runtime.getRuntime();
+    long maxUsedBytes = runtime.maxMemory() / 100 * HIGH_PERCENT - addedBytes;
+    return runtime.totalMemory() - runtime.freeMemory() <= maxUsedBytes
+        || takeSample().usedBytes() <= maxUsedBytes;
   }
 
   private static Sample takeSample() {
     long count = COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
     Sample sample = lastSample;
     if (sample.collectionCount() != count) {
-      sample = new Sample(count, System.nanoTime(), readBytesAfterLastCollection());
+      long usedBytes = readBytesAfterLastCollection();
+      long growthBytes =
+          (usedBytes - sample.usedBytes()) / Math.max(1, count - sample.collectionCount());
+      sample = new Sample(count, System.nanoTime(), usedBytes, growthBytes);
       lastSample = sample;
     }
     return sample;

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,8 @@ public final class MemoryBudget {
   public static final MemoryBudget PROCESS =
       new MemoryBudget(
           Runtime.getRuntime().maxMemory() / 2,
-          () -> HeapMonitor.getPressure() == HeapMonitor.Pressure.CRITICAL);
+          () -> HeapMonitor.getPressure() == HeapMonitor.Pressure.CRITICAL,
+          HeapMonitor::hasRoomFor);
 
   private static final int RESERVE_DIVISOR = 5;
   private static final int SMALL_DIVISOR = 32;
@@ -61,6 +63,7 @@ public final class MemoryBudget {
   }
 
   private final BooleanSupplier isHeapCritical;
+  private final LongPredicate heapHasRoom;
   private final Usage total;
   private final List<Usage> usagesByOrdinal = new ArrayList<>();
 
@@ -72,6 +75,12 @@ public final class MemoryBudget {
 
   /** While {@code isHeapCritical} holds, the budget counts as full for all but small requests. */
   public MemoryBudget(long capacityBytes, BooleanSupplier isHeapCritical) {
+    this(capacityBytes, isHeapCritical, _ -> true);
+  }
+
+  /** {@code heapHasRoom} tells whether the heap can take that many more bytes at once. */
+  MemoryBudget(long capacityBytes, BooleanSupplier isHeapCritical, LongPredicate heapHasRoom) {
+    this.heapHasRoom = heapHasRoom;
     this.isHeapCritical = isHeapCritical;
     total = new Usage(capacityBytes);
     for (MemoryUse use : MemoryUse.values()) {
@@ -94,7 +103,7 @@ public final class MemoryBudget {
   }
 
   /** Returns the size up to which a reservation is small, as that of a 5,000-row batch is. */
-  long getSmallBytes() {
+  public long getSmallBytes() {
     return total.limitBytes / SMALL_DIVISOR;
   }
 
@@ -131,13 +140,14 @@ public final class MemoryBudget {
   boolean tryGrowByShedding(MemoryReservation requester, long newSizeBytes) {
     long requestBytes = getRequestBytes(requester, newSizeBytes);
     boolean isSmall = requestBytes <= getSmallBytes();
-    if (!isSmall && isHeapCritical.getAsBoolean()) {
+    if (!isSmall && (isHeapCritical.getAsBoolean() || wouldOverfillHeap(requester, newSizeBytes))) {
       return false;
     }
     Predicate<MemoryReservation> mustYield =
         other ->
             !Objects.equals(other.consumer, requester.consumer)
-                && (other.sizeBytes > requestBytes || (isSmall && isStalled(other)));
+                && ((other.sizeBytes > requestBytes && !isRunningSmallTransaction(other))
+                    || (isSmall && isStalled(other)));
     List<MemoryReservation> victims = new ArrayList<>(0);
     boolean isGranted;
     synchronized (this) {
@@ -162,6 +172,24 @@ public final class MemoryBudget {
     }
     shedAll(victims);
     return isGranted;
+  }
+
+  /**
+   * A statement allocates its values in a burst, before the collector can free what others have
+   * released. If they hold little, a full collection is short, and may be the only one to come.
+   */
+  private boolean wouldOverfillHeap(MemoryReservation requester, long newSizeBytes) {
+    if (requester.use != MemoryUse.STATEMENTS) {
+      return false;
+    }
+    long statementBytes;
+    synchronized (this) {
+      if (total.usedBytes - requester.sizeBytes < total.limitBytes / 4) {
+        return false;
+      }
+      statementBytes = getUsage(MemoryUse.STATEMENTS).usedBytes - requester.sizeBytes;
+    }
+    return !heapHasRoom.test(statementBytes + newSizeBytes);
   }
 
   synchronized boolean tryResize(MemoryReservation reservation, long newSizeBytes) {
@@ -252,6 +280,13 @@ public final class MemoryBudget {
 
   private Usage getUsage(MemoryUse use) {
     return usagesByOrdinal.get(use.ordinal());
+  }
+
+  /** Hundreds of still smaller statements would otherwise shed every batch. */
+  private boolean isRunningSmallTransaction(MemoryReservation reservation) {
+    return reservation.use == MemoryUse.TRANSACTIONS
+        && reservation.sizeBytes <= getSmallBytes()
+        && Objects.requireNonNull(reservation.consumer).getIdleNanos() == 0;
   }
 
   private static boolean isStalled(MemoryReservation reservation) {

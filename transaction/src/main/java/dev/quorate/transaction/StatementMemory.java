@@ -64,6 +64,7 @@ public final class StatementMemory implements AutoCloseable {
     if (reservation != null) {
       // A growing value takes the budget's lock once for each step.
       reservation.resize(computeReservedBytes(sizeBytes + MIN_LARGE_BYTES));
+      checkHeapUnlessSmall();
     }
   }
 
@@ -93,34 +94,42 @@ public final class StatementMemory implements AutoCloseable {
     memory.uncheckedBytes += sizeBytes;
     if (memory.uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
       memory.uncheckedBytes = 0;
-      checkHeap(true);
+      checkHeapUnlessSmall();
     }
+  }
+
+  /** Others may be waiting for the locks of a small statement. */
+  private static void checkHeapUnlessSmall() {
+    if (!isSmallStatement()) {
+      checkHeap();
+    }
+  }
+
+  /** Returns whether this thread's long statement has allocated no more than a small batch does. */
+  public static boolean isSmallStatement() {
+    long startBytes = CURRENT.get().startAllocatedBytes;
+    return startBytes != NOT_LONG
+        && HeapMonitor.getAllocatedBytes() - startBytes
+            < ALLOCATED_BYTES_PER_RETAINED_BYTE * BUDGET.getSmallBytes();
   }
 
   /**
    * Makes a long statement wait while the heap's pressure is high, and throws 53200 if it is
-   * critical and the statement is large enough to be the cause.
-   *
-   * @param mayHoldLocks whether others may be waiting for it, so that it waits only if it is large
+   * critical and the statement is large enough to be the cause. Returns whether it has waited.
    */
-  public static void checkHeap(boolean mayHoldLocks) {
-    long startBytes = CURRENT.get().startAllocatedBytes;
-    boolean mayWait = startBytes != NOT_LONG;
-    boolean isSmall =
-        mayWait
-            && HeapMonitor.getAllocatedBytes() - startBytes
-                < ALLOCATED_BYTES_PER_RETAINED_BYTE * BUDGET.getSmallBytes();
-    if (isSmall && mayHoldLocks) {
-      return;
-    }
+  public static boolean checkHeap() {
+    boolean mayWait = CURRENT.get().startAllocatedBytes != NOT_LONG;
+    boolean hasWaited = false;
     HeapMonitor.Pressure pressure;
     while ((pressure = HeapMonitor.getPressure()) == HeapMonitor.Pressure.HIGH && mayWait) {
       LockSupport.parkNanos(HEAP_POLL_NANOS);
+      hasWaited = true;
     }
-    if (pressure == HeapMonitor.Pressure.CRITICAL && !isSmall) {
+    if (pressure == HeapMonitor.Pressure.CRITICAL && !isSmallStatement()) {
       throw new TransactionException(
           Reason.OUT_OF_MEMORY, "out of memory: the heap of this node is nearly full");
     }
+    return hasWaited;
   }
 
   @Override

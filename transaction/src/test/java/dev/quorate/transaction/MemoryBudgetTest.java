@@ -116,4 +116,30 @@ class MemoryBudgetTest {
     budget.relievePressure();
     assertThat(shedNames).containsExactly("update");
   }
+
+  @Test
+  void runningSmallTransactionIsNotShedForSmallerStatements() {
+    reserve("batch", MemoryUse.TRANSACTIONS, 100);
+    for (long usedBytes = 100; usedBytes < CAPACITY_BYTES; usedBytes += 50) {
+      reserve("query", MemoryUse.STATEMENTS, 50);
+    }
+
+    assertRefused(MemoryUse.STATEMENTS, 50);
+    assertThat(shedNames).isEmpty();
+  }
+
+  @Test
+  void largeValueIsRefusedIfGarbageFillsTheHeapWhileOthersHoldMuch() {
+    MemoryBudget watched = new MemoryBudget(CAPACITY_BYTES, () -> false, bytes -> bytes <= 500);
+    MemoryReservation first = watched.createReservation(MemoryUse.STATEMENTS, null);
+    MemoryReservation second = watched.createReservation(MemoryUse.STATEMENTS, null);
+    first.resize(1_000);
+    first.close();
+
+    watched.createReservation(MemoryUse.TRANSACTIONS, null).resize(CAPACITY_BYTES / 4);
+    first.resize(300);
+    assertThatThrownBy(() -> second.resize(300))
+        .extracting("reason")
+        .isEqualTo(TransactionException.Reason.OUT_OF_MEMORY);
+  }
 }

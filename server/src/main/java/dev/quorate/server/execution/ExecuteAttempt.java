@@ -38,6 +38,9 @@ final class ExecuteAttempt extends ResultEncoder {
    */
   private static final int FIRST_WRITE_CHUNK_BYTES = 8 << 20;
 
+  /** The smallest large parameter is then more work than an event loop may do. */
+  private static final int PARAMETER_BYTES_PER_ROW = 256;
+
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 * READ_CHUNK_BYTES;
 
   /** An attempt runs on one thread from start to end, and copies its output before it returns. */
@@ -213,6 +216,11 @@ final class ExecuteAttempt extends ResultEncoder {
     Object[] parameters = new Object[values.length];
     for (int index = 0; index < values.length; index++) {
       if (values[index] != null) {
+        if (values[index].length >= StatementMemory.MIN_LARGE_BYTES) {
+          // Decoding it would hold up an event loop, and a worker would then decode it again.
+          transaction.countWork(values[index].length / PARAMETER_BYTES_PER_ROW);
+          StatementMemory.reserveValue(values[index].length);
+        }
         ByteBuffer bytes = ByteBuffer.wrap(values[index]);
         DataType type = types.get(index);
         parameters[index] =

@@ -53,6 +53,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   private volatile @Nullable CompletableFuture<FollowUp> followUp;
   private volatile @Nullable RuntimeException interruptReason;
+  private volatile StartQueue.@Nullable Slot startSlot;
   private volatile @Nullable Thread worker;
   private long sliceStartNanos;
 
@@ -105,6 +106,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     interruptReason = reason;
     transaction.interrupt(reason);
     LockSupport.unpark(worker);
+    StartQueue.Slot slot = startSlot;
+    if (slot != null) {
+      slot.startOutOfOrder();
+    }
   }
 
   /** Unlike an interrupt, it also ends a wait for the client, who gets the error later. */
@@ -218,9 +223,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
       CompletableFuture<?> readiness = wait.getReadiness();
       if (readiness != null) {
         readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
-      } else if (!isOnEventLoop) {
-        runBlocking();
-      } else if (wait.isDiskRead()) {
+      } else if (isOnEventLoop && wait.isDiskRead()) {
         runWithDiskReads();
       } else {
         moveToWorker();
@@ -244,25 +247,36 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void moveToWorker() {
-    try {
-      workers.execute(this::runBlocking);
-    } catch (SqlException refusal) {
-      // One more attempt, which fails at once, lets the transaction end the statement.
-      interrupt(refusal);
-      runInline();
+    StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
+    startSlot = slot;
+    if (interruptReason != null) {
+      slot.startOutOfOrder();
     }
   }
 
-  private void runBlocking() {
+  private void startOnWorker(StartQueue.Slot slot) {
+    try {
+      workers.execute(() -> runBlocking(slot));
+    } catch (SqlException refusal) {
+      eventLoop.execute(() -> {
+        slot.close();
+        // One more attempt, which fails at once, lets the transaction end the statement.
+        interrupt(refusal);
+        runInline();
+      });
+    }
+  }
+
+  private void runBlocking(StartQueue.Slot slot) {
     transaction.setBlocking(true);
     worker = Thread.currentThread();
     sliceStartNanos = System.nanoTime();
-    transaction.setThrottle(this::pauseIfOverloaded);
+    transaction.setThrottle(() -> pauseIfOverloaded(slot));
 
     // The scope includes the wait for the client to read the last chunk, unless there is none.
     try (StatementMemory memory = StatementMemory.openForLongStatement(this)) {
       Reply reply;
-      try {
+      try (slot) {
         reply = transaction.runStatement(this);
       } catch (RuntimeException | Error failure) {
         reply = toReply(failure);
@@ -273,14 +287,23 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  private void pauseIfOverloaded() {
-    StatementMemory.checkHeap(transaction.hasEffects());
-    long now = System.nanoTime();
-    long pauseNanos = workers.getThrottle().chargeTime(now - sliceStartNanos, now);
-    if (pauseNanos > 0 && interruptReason == null) {
-      LockSupport.parkNanos(pauseNanos);
+  private void pauseIfOverloaded(StartQueue.Slot slot) {
+    if (transaction.hasEffects() && StatementMemory.isSmallStatement()) {
+      // Short transactions may be waiting for its locks, and it has waited before it took them.
+      sliceStartNanos = System.nanoTime();
+      return;
     }
-    sliceStartNanos = now + pauseNanos;
+
+    slot.close();
+    long sliceNanos = System.nanoTime() - sliceStartNanos;
+    // All that have waited for the collector resume together, so each takes another turn.
+    do {
+      long pauseNanos = workers.getThrottle().chargeTime(sliceNanos, System.nanoTime());
+      if (pauseNanos > 0 && interruptReason == null) {
+        LockSupport.parkNanos(pauseNanos);
+      }
+    } while (StatementMemory.checkHeap() && interruptReason == null);
+    sliceStartNanos = System.nanoTime();
   }
 
   private void sendFinal(Reply reply, boolean isOnEventLoop) {

@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.HeapMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +22,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
 
   private final WorkerThrottle throttle =
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+  private final StartQueue startQueue;
   private final ExecutorService threads;
 
   public WorkerPool() {
@@ -36,12 +38,28 @@ public final class WorkerPool implements Executor, AutoCloseable {
               throw new SqlException(
                   SqlState.INSUFFICIENT_RESOURCES,
                   "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
-            }));
+            }),
+        true);
   }
 
-  /** {@code threads} starts each task on a thread that may block, or throws. */
+  /** {@code threads} starts each task on a thread that may block, or throws. None queues. */
   public WorkerPool(ExecutorService threads) {
+    this(threads, false);
+  }
+
+  private WorkerPool(ExecutorService threads, boolean queuesStarts) {
+    startQueue =
+        queuesStarts
+            ? new StartQueue(
+                Runtime.getRuntime().availableProcessors(),
+                HeapMonitor::isCollectorBehind,
+                () -> throttle.isSaturated(System.nanoTime()))
+            : new StartQueue(Integer.MAX_VALUE, () -> false, () -> false);
     this.threads = threads;
+  }
+
+  StartQueue getStartQueue() {
+    return startQueue;
   }
 
   WorkerThrottle getThrottle() {

@@ -25,6 +25,11 @@ final class WorkerThrottle {
     horizonNanos = new AtomicLong(nowNanos);
   }
 
+  /** Returns whether so many workers compute that each pauses for several times its share. */
+  boolean isSaturated(long nowNanos) {
+    return horizonNanos.get() - nowNanos > 3 * BURST_NANOS;
+  }
+
   /** Records {@code elapsedNanos} of work, and returns how long its worker is to pause. */
   long chargeTime(long elapsedNanos, long nowNanos) {
     long charge = Math.clamp(elapsedNanos, 0, MAX_CHARGE_NANOS) / parallelism;

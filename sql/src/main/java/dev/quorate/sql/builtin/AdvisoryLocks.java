@@ -33,6 +33,9 @@ public final class AdvisoryLocks implements SessionState.Resource {
   /** The size of the transaction that holds a session-level lock. */
   private static final long HOLDER_BYTES = 2 << 10;
 
+  /** The size of an element of {@link #transactionKeys}, with its undo action. */
+  private static final long TRANSACTION_KEY_BYTES = 128;
+
   /** The one-argument and two-argument functions have separate keys. */
   record Key(long value, int argumentCount) {
     byte[] encode() {
@@ -99,6 +102,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
     }
     if (transactionKeys.add(request.key())) {
       context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));
+      transaction.reserveMemory(TRANSACTION_KEY_BYTES);
     }
     return true;
   }

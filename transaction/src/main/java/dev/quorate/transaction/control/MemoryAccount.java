@@ -37,6 +37,10 @@ public final class MemoryAccount {
     return usedBytes;
   }
 
+  public boolean isSmall() {
+    return usedBytes <= limits.budget().getSmallBytes();
+  }
+
   public double getUsedFraction() {
     return (double) usedBytes / limits.transactionBytes();
   }

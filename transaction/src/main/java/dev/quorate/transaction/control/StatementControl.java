@@ -80,6 +80,11 @@ public final class StatementControl implements DiskPolicy {
     }
   }
 
+  /** Lets a blocking statement pause now, after work that is not counted in rows. */
+  public void runThrottle() {
+    throttle.run();
+  }
+
   public void requireBlocking() {
     if (!blocking) {
       throw new WouldBlockException(null);

@@ -58,6 +58,9 @@ public final class Coordinator implements AutoCloseable {
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
 
+  /** Only workers take it, since encoding one event can take tens of milliseconds. */
+  final Object bulkLogMutex = new Object();
+
   private final long term;
   private final RowStore store;
   private final MemoryLimits limits;
@@ -269,7 +272,11 @@ public final class Coordinator implements AutoCloseable {
 
   /** Waits while the log's backlog is over its limit; a bulk writer also yields to a catch-up. */
   void awaitLogCapacity(StatementControl control, boolean isBulk) {
-    awaitBackpressure(control, isBulk ? log.getBulkBackpressure() : log.getBackpressure());
+    awaitBackpressure(control, getLogBackpressure(isBulk));
+  }
+
+  @Nullable CompletableFuture<?> getLogBackpressure(boolean isBulk) {
+    return isBulk ? log.getBulkBackpressure() : log.getBackpressure();
   }
 
   /** Waits while the row store drains earlier large commits, so that the applier does not. */

@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.TransactionException;
@@ -18,6 +19,7 @@ import dev.quorate.transaction.versions.Version;
 import dev.quorate.transaction.versions.WriteSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ final class StatementRunner {
   private static final int MAX_RERUNS_WITHOUT_NEW_LOCKS = 8;
 
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
+  private static final long LOG_RECHECK_MILLIS = 50;
+  private static final int HEAP_CHECK_INTERVAL_STATEMENTS = 16;
 
   /** A transaction this large waits for the log's backlog before each statement. */
   private static final long BULK_BYTES = 64 << 10;
@@ -63,6 +67,7 @@ final class StatementRunner {
   private @Nullable CompletableFuture<?> earlierConfirmation;
 
   private int substatementStart;
+  private int statementCount;
   private int operationCount;
   private boolean rerunForbidden;
   private int rerunsWithoutNewLocks;
@@ -115,9 +120,13 @@ final class StatementRunner {
         transaction.undoTo(statementStart);
         // An error of a stale attempt may come from its inconsistent reads.
         boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
-        if (e instanceof WouldBlockException) {
+        if (e instanceof WouldBlockException wait) {
           isSuspended = true;
           discardAttempt();
+          if (wait.getReadiness() == null && !wait.isDiskRead()) {
+            // A long statement may have to queue, and short ones must not wait with it.
+            locks.held.endStatement();
+          }
           throw e;
         } else if (rerun && !(e instanceof TransactionException)) {
           locks.cancelRequest();
@@ -150,6 +159,13 @@ final class StatementRunner {
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       snapshot.startAttempt(false, false);
     }
+    if (statementCount % HEAP_CHECK_INTERVAL_STATEMENTS == HEAP_CHECK_INTERVAL_STATEMENTS - 1
+        && memory.getUsedBytes() + snapshot.estimateReadBytes() > BULK_BYTES
+        && HeapMonitor.isCollectorBehind()) {
+      // Many short statements fill the heap as a long one does, so they wait as it would.
+      control.requireBlocking();
+    }
+
     awaitCleanup(snapshot);
     if (isolation == Isolation.READ_COMMITTED) {
       earlierConfirmation = confirmation == null ? earlierConfirmation : confirmation;
@@ -185,7 +201,7 @@ final class StatementRunner {
 
   private void awaitLogCapacity() {
     awaitStoreCapacity();
-    coordinator.awaitLogCapacity(control, memory.getUsedBytes() > BULK_BYTES);
+    coordinator.awaitLogCapacity(control, isBulk());
   }
 
   void expectCommit() {
@@ -203,11 +219,47 @@ final class StatementRunner {
       return;
     }
     while (writes.hasUnloggedChanges()) {
-      writes.logEvent();
-      if (writes.hasUnloggedChanges()) {
-        awaitLogCapacity();
+      if (control.isBlocking() && memory.getUsedBytes() > BULK_BYTES) {
+        logBulkEvent();
+      } else {
+        writes.logEvent();
+        if (writes.hasUnloggedChanges()) {
+          awaitLogCapacity();
+        }
       }
     }
+  }
+
+  /** Checks for capacity and appends in one step, or all that a gate releases would append. */
+  private void logBulkEvent() {
+    awaitStoreCapacity();
+    while (true) {
+      CompletableFuture<?> backpressure;
+      synchronized (coordinator.bulkLogMutex) {
+        backpressure = coordinator.getLogBackpressure(isBulk());
+        if (backpressure == null) {
+          writes.logEvent();
+          break;
+        }
+      }
+      awaitLogBackpressure(backpressure);
+    }
+    // The log's and the applier's copies fill the heap as the writes did.
+    control.runThrottle();
+  }
+
+  /** A small transaction that others wait for does not queue with the large ones. */
+  private boolean isBulk() {
+    return memory.getUsedBytes() > BULK_BYTES && !(locks.hasBlockedOthers() && memory.isSmall());
+  }
+
+  /** A waiter for one of this transaction's locks may arrive meanwhile, so the wait is short. */
+  private void awaitLogBackpressure(CompletableFuture<?> backpressure) {
+    control.await(
+        backpressure
+            .handle((_, _) -> false)
+            .completeOnTimeout(false, LOG_RECHECK_MILLIS, TimeUnit.MILLISECONDS));
+    coordinator.checkOpen();
   }
 
   /** Keeps the reads so far for the validation of later statements and of the commit. */
@@ -228,6 +280,7 @@ final class StatementRunner {
   private void endStatement() {
     keepReads();
     locks.held.endStatement();
+    statementCount++;
     isSuspended = false;
     rerunsWithoutNewLocks = 0;
     draws.clear();

@@ -50,6 +50,7 @@ public final class LockOwner {
   private final LockGroup group;
   private volatile boolean isReleased;
   private volatile boolean isCommitting;
+  private volatile boolean hasBlockedOthers;
   private int waitCount;
 
   /** The lock for which this owner was woken to compete. Its queue waits for this owner. */
@@ -109,6 +110,17 @@ public final class LockOwner {
 
   long getWaitNumber() {
     return waitNumber;
+  }
+
+  /** Returns whether another transaction has waited for this one, directly or not. */
+  public boolean hasBlockedOthers() {
+    return hasBlockedOthers;
+  }
+
+  void markAsBlocker() {
+    if (!hasBlockedOthers) {
+      hasBlockedOthers = true;
+    }
   }
 
   /** Returns whether {@code number} is lower than this owner's, which it then replaces. */

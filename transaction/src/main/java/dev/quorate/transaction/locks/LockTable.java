@@ -132,6 +132,7 @@ public abstract class LockTable<E extends Lock> {
         if (blocker.getGroup().equals(request.owner().getGroup())) {
           return request.owner().cancelRequest();
         }
+        blocker.markAsBlocker();
         boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
         Lock.Request blockerRequest = blocker.getBlockingRequest();
         if (blockerRequest != null && visited.add(blocker)) {

@@ -1,11 +1,14 @@
 package dev.quorate.transaction.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
 import dev.quorate.transaction.control.MemoryLimits;
 import dev.quorate.transaction.versions.Commit;
 import java.time.Duration;
@@ -60,6 +63,25 @@ class LargeCommitTest extends TransactionFixture {
 
   private Transaction beginLargeTransaction() {
     Transaction transaction = begin();
+    writeRows(transaction);
+    return transaction;
+  }
+
+  @Test
+  void statementThatLeavesTheEventLoopHoldsNoRowLockWhileItQueues() {
+    Transaction writer = begin();
+    put(writer, -1, 1);
+    writer.setBlocking(false);
+    assertThatThrownBy(() -> writeRows(writer)).isInstanceOf(WouldBlockException.class);
+
+    Transaction other = begin();
+    assertThat(other.runStatement(() -> other.tryLock(encodeKey(0), LockMode.UPDATE))).isTrue();
+    assertThat(other.runStatement(() -> other.tryLock(encodeKey(-1), LockMode.UPDATE))).isFalse();
+    other.rollback();
+    writer.rollback();
+  }
+
+  private static void writeRows(Transaction transaction) {
     run(
         transaction,
         () -> {
@@ -67,6 +89,5 @@ class LargeCommitTest extends TransactionFixture {
             transaction.put(encodeKey(id), encodeValue(1), ColumnMasks.ALL);
           }
         });
-    return transaction;
   }
 }

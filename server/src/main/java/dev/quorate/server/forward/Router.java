@@ -47,6 +47,9 @@ public final class Router implements Routes {
   private boolean isAvailable;
   private long unavailableSinceNanos;
 
+  /** A node that can receive but not send follows its successor, and still has no route. */
+  private boolean wasIsolatedInOutage;
+
   public Router(RoutingContext node, ExecutionServices services, EventLoop eventLoop) {
     this.node = node;
     this.services = services;
@@ -95,7 +98,7 @@ public final class Router implements Routes {
 
   @Override
   public boolean isIsolated() {
-    return node.isIsolated();
+    return wasIsolatedInOutage || node.isIsolated();
   }
 
   @Override
@@ -117,7 +120,7 @@ public final class Router implements Routes {
 
   /** Returns whether statements wait for a fault of this node, which other nodes may not have. */
   public boolean isNodeFaulty() {
-    return node.isDiskStalled() || node.isIsolated();
+    return node.isDiskStalled() || isIsolated();
   }
 
   /**
@@ -251,6 +254,7 @@ public final class Router implements Routes {
       unavailableSinceNanos = readNanos();
     }
     isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
+    wasIsolatedInOutage = !isAvailable && isIsolated();
   }
 
   private void failWaiters() {

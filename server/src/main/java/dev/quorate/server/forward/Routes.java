@@ -22,7 +22,9 @@ public interface Routes {
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();
 
-  /** Returns whether this node has tried in vain to reach a majority. */
+  /**
+   * Returns whether this node has tried in vain to reach a majority, and has had no route since.
+   */
   boolean isIsolated();
 
   /** Completes on the event loop after {@code delayMillis}. */

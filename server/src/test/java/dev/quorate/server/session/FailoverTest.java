@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower's session through each point at which its coordinator or channel can be lost. */
 @Timeout(60)
@@ -315,9 +317,15 @@ class FailoverTest {
     assertThat(read.get()).isEqualTo("0");
   }
 
-  @Test
-  void isolatedNodeReportsALostTransactionOnlyOnceItHasACoordinator() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedNodeReportsALostTransactionOnlyOnceItHasARoute(boolean receivesHeartbeats)
+      throws Exception {
     loseTransactionOnIsolatedCoordinator();
+    // Two round trips on the session's event loop, after which its router has seen the election.
+    execute(observer, "SET application_name = 'first'");
+    execute(observer, "SET application_name = 'second'");
+    cluster.getNode(COORDINATOR).setIsolated(!receivesHeartbeats);
     Future<?> update = startInBackground(() -> execute(observer, INCREMENT));
     assertWaiting(update);
 

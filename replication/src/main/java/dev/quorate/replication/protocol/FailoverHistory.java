@@ -1,7 +1,9 @@
 package dev.quorate.replication.protocol;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -49,10 +51,15 @@ final class FailoverHistory {
 
   /**
    * Returns true if exactly one coordinator has just failed. After two, a third would exceed the
-   * fault model, and replacing it early could only start a series of elections.
+   * fault model, and replacing it early could only start a series of elections. A failure that is
+   * over {@code separationMillis} before the last belongs to another outage, and does not count.
    */
-  boolean isFirstSuccession() {
-    return failureMillisByCoordinator.values().stream().filter(this::isRecent).count() == 1;
+  boolean isFirstSuccession(long separationMillis) {
+    List<Long> latestFirst =
+        failureMillisByCoordinator.values().stream().sorted(Comparator.reverseOrder()).toList();
+    return !latestFirst.isEmpty()
+        && isRecent(latestFirst.getFirst())
+        && (latestFirst.size() == 1 || latestFirst.get(0) - latestFirst.get(1) > separationMillis);
   }
 
   private boolean isRecent(long failureMillis) {

@@ -21,7 +21,10 @@ final class Probation {
 
   Probation(ReplicaContext node) {
     this.node = node;
-    isFirstSuccessor = node.failover.isFirstSuccession();
+    // A coordinator that outlasted a takeover and a probation has ended the outage before it.
+    isFirstSuccessor =
+        node.failover.isFirstSuccession(
+            (1 + DURATION_IN_ELECTION_TIMEOUTS) * node.settings.electionTimeoutMillis());
   }
 
   void update(boolean ready) {

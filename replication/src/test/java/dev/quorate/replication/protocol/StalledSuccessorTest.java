@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.simulation.Workload;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A session that waited for a failed coordinator can need the successor's disk and row store, while
@@ -69,6 +71,22 @@ class StalledSuccessorTest {
     assertSurvivesDiskStall(waitForOtherCoordinator(successorId));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_600, 2_500, 3_500})
+  void failureOfARepairedCoordinatorDoesNotCancelTheNextProbation(int delayMillis) {
+    int pausedId = replaceCoordinator(Failure.PAUSE, 100);
+    scenario.getNode(1).setPaused(false);
+    scenario.runFor(delayMillis);
+    scenario.getNode(pausedId).setPaused(true);
+    int successorId = scenario.waitForCoordinator(listNodesExcept(pausedId));
+    scenario.runFor(20);
+
+    scenario.getNode(successorId).setDiskStalled(true);
+    long startMillis = scenario.cluster.scheduler.getNowMillis();
+    scenario.waitForCoordinator(listNodesExcept(pausedId, successorId));
+    assertThat(scenario.cluster.scheduler.getNowMillis() - startMillis).isLessThan(400);
+  }
+
   @Test
   void successorOfHandoverHasNoProbation() throws RequestRefusedException {
     Workload.start(scenario.cluster, 3);
@@ -109,8 +127,11 @@ class StalledSuccessorTest {
   }
 
   private int waitForOtherCoordinator(int successorId) {
-    return scenario.waitForCoordinator(
-        IntStream.rangeClosed(2, 5).filter(nodeId -> nodeId != successorId).toArray());
+    return scenario.waitForCoordinator(listNodesExcept(1, successorId));
+  }
+
+  private static int[] listNodesExcept(Integer... excludedIds) {
+    return IntStream.rangeClosed(1, 5).filter(id -> !List.of(excludedIds).contains(id)).toArray();
   }
 
   private void assertReplacedWithin(int successorId, long maxMillis) {

@@ -14,6 +14,7 @@ current figures.
 | [exit-signal](exit-signal.md) | A socket in a private descriptor table closes before a killed process frees its memory | Outage from 399-568 ms to 86-121 |
 | [outage-bound](outage-bound.md) | Heartbeats carry a timestamp, so that timeouts of consecutive faults do not add up | Simulated fault chains over 3 s: from 274 of 1,440 to 0 |
 | [stalled-successor](stalled-successor.md) | A successor keeps the takeover's short timeouts for 1.5 s | The next coordinator is ready within 400-700 simulated ms; waits had reached 4.7 s |
+| [longest-waits](longest-waits.md) | An isolated node falls silent after 200 ms, and an earlier failover cancels no probation | A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s |
 | [large-commits](large-commits.md) | A large transaction is sorted as its events arrive | Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71 |
 | [takeover-warm-up](takeover-warm-up.md) | A follower runs writes on a scratch database at startup | Median switchover gap from 180 to 114 ms, with noise as large |
 | [old-and-empty-disks](old-and-empty-disks.md) | A restarted node votes only with a high-water mark or after catching up | Without the mark's check, 200 of 2,000 simulator seeds fail |
@@ -73,6 +74,7 @@ current figures.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [catalog-and-schema-changes](catalog-and-schema-changes.md) | The catalog is keys in the row store, held in persistent maps | Creating 1,000 tables from 14.6 s to 3.6-7.9 |
+| [catalog-load-race](catalog-load-race.md) | A load compares the stamp before it decodes, and the cache evicts by recency | Loads on a coordinator fell from 1,685 in four faults to none |
 | [online-schema-changes](online-schema-changes.md) | Validation reads a fixed snapshot, and raising a limit takes no conflicting lock | Under load, no failed transaction, and a longest outage of 93 ms |
 | [stored-definitions](stored-definitions.md) | A literal is stored as the text of its value, and a view keeps its old names | Differences from PostgreSQL: from 72 and 10 in one seed to none |
 | [system-catalogs](system-catalogs.md) | Rows are derived from the catalog when they are read | A lookup of one table costs two to three times PostgreSQL's |
@@ -121,6 +123,7 @@ current figures.
 | [simulator](simulator.md) | Real replicas on a simulated clock, judged by their effects | About 16 ms of CPU for each seed |
 | [routing-simulator](routing-simulator.md) | Real sessions and forwarding, checked against a serial model | Eight defects fixed; all 32 mutations detected |
 | [fault-testing](fault-testing.md) | Recorded histories of real processes are checked against each promise | 13 revealed commits and 12 outages over the limit found in c58b583 |
+| [cost-of-fixes](cost-of-fixes.md) | Each correctness fix is measured by coverage and by CPU samples on its lines | 1.2% of the server's CPU in all, and at most 0.5% for one |
 | [differential-testing](differential-testing.md) | Statements from a typed grammar are compared with PostgreSQL | After the fixes, one difference in 100,000 expressions |
 | [design-review](design-review.md) | Three model reviews of structure, resource use and concurrency | - |
 | [specification-review](specification-review.md) | Three model reviews against the protocol's and the libraries' documents | - |

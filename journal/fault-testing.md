@@ -221,10 +221,7 @@ Four runs of `--failovers 34`, each with two clusters on 32 cores, made 171 fail
 | 63066190 | 0% | 43 | 2,579 | One reader got 42P01 for a table that another transaction drops and creates |
 | 658816169 | 0% | 43 | 2,720 | None |
 
-The histories were not kept, so the cause of the 42P01 was sought by reading. A catalog is loaded by several scans, and on the coordinator a scan
-can advance a writer's snapshot. If the table was replaced in between, the load found neither the old table nor the new one, and cached
-that catalog for every session of the node. `CatalogStoreTest` reproduces the missing table, and a load now starts again if the stamp has changed.
-That this was the cause in that run is not proven. The campaign has not been repeated since.
+The histories were not kept. [The 42P01](catalog-load-race.md) and [the longest waits](longest-waits.md) have entries of their own.
 
 ### Independent review
 
@@ -243,6 +240,18 @@ takes part: the coordinator had replayed 1,108 steps, with 3 mismatches.
 
 The first version of the read rule reported 12 false violations. A coordinator that cannot receive still ships a write, which its successor
 commits and others may read. The rule now covers only readers inside the quorum loss; the revealers always were.
+
+A second model, which wrote none of these three rules, reviewed them. Removing each makes its unit test fail.
+
+| Rule | Verdict |
+|---|---|
+| Reads against durability | Sound, but it did not check every read. The end of the transaction stood in for the read's time, and a reader that also writes ends only after the quorum loss. Each read now records the time of its reply; two runs of every fault passed that rule |
+| Replay of the explicit probe | Sound. An election that no one wins also counts as a term, and then permits one 40001 |
+| No 40P01 for a probe | Sound: a probe shares only the schema lock and intent locks, and takes the schema lock first |
+
+It found the two-core floor weaker than c58b583's in one respect. With 7 contended writers, a node has one, so no two share a node or an event loop
+unless the wrapper puts them there. Restoring 15 was tried outside the suite, twice for each count, with seven faults on two cores that other work shared.
+Contended writers passed 3 s in 7 of 14 rounds with 15, and in 1 of 14 with 7; DDL probes passed it with both. Those cores were too starved to decide it, and the workload is unchanged.
 
 What is weaker than it sounds:
 

@@ -33,7 +33,8 @@ long for the bound in any failover. The successor resigns after 250 ms if its ow
 a node from standing, and otherwise after 500 ms.
 
 Only the first successor of a failed coordinator is on probation. A handover had no outage to add to, and a third faulty
-coordinator is outside the promise. So a false alarm costs one election, and cannot start a series.
+coordinator is outside the promise. So a false alarm costs one election, and cannot start a series. Failures over 2 s apart
+[count as separate outages](longest-waits.md#an-earlier-failover-cancelled-the-probation).
 
 The price: a stall of 0.25 to 2 s in that second now causes an election.
 

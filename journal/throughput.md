@@ -166,7 +166,7 @@ loopback a send includes the delivery and the client's wake-up, which io_uring w
 
 ### The cost of the correctness fixes
 
-The fixes for wrong results were measured together, not one by one. With `quorate.local_execution = off`, spread clients committed 18,615
+The fixes for wrong results [take 1.2% of the server's CPU](cost-of-fixes.md). An earlier run had suggested more: with `quorate.local_execution = off`, spread clients committed 18,615
 writes a second, about 12% under c58b583 in the adjacent run. That single run also includes the replay record and the memory budget.
 
 ## What is left

@@ -232,7 +232,7 @@ public final class SqlEngine {
       }
       return result;
     } catch (WouldBlockException wait) {
-      if (wait.getReadiness() == null && !wait.isDiskRead()) {
+      if (wait.isLongStatement()) {
         compiled.lengthPredictor().recordLongAttempt();
       }
       throw wait;

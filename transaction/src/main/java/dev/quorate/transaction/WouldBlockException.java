@@ -5,26 +5,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a statement attempt in non-blocking mode. The attempt has been discarded, and its locks and
- * its position in a lock queue are kept.
+ * its position in a lock queue are kept, except for the row locks of a long statement.
  */
 public final class WouldBlockException extends RuntimeException {
+  private enum Kind {
+    STATEMENT,
+    DISK_READ,
+    LARGE_COMMIT
+  }
+
   private static final long serialVersionUID = 1;
 
   private final transient @Nullable CompletableFuture<?> readiness;
-  private final boolean diskRead;
+  private final Kind kind;
 
   public WouldBlockException(@Nullable CompletableFuture<?> readiness) {
-    this(readiness, false);
+    this(readiness, Kind.STATEMENT);
   }
 
-  private WouldBlockException(@Nullable CompletableFuture<?> readiness, boolean diskRead) {
+  private WouldBlockException(@Nullable CompletableFuture<?> readiness, Kind kind) {
     super(null, null, false, false);
     this.readiness = readiness;
-    this.diskRead = diskRead;
+    this.kind = kind;
   }
 
   public static WouldBlockException forDiskRead() {
-    return new WouldBlockException(null, true);
+    return new WouldBlockException(null, Kind.DISK_READ);
+  }
+
+  /** The statement may be short, but must sort or merge the changes of another's large commit. */
+  public static WouldBlockException forLargeCommit() {
+    return new WouldBlockException(null, Kind.LARGE_COMMIT);
+  }
+
+  /** Returns whether the statement's own work is too much for an event loop. */
+  public boolean isLongStatement() {
+    return readiness == null && kind == Kind.STATEMENT;
   }
 
   /**
@@ -32,7 +48,7 @@ public final class WouldBlockException extends RuntimeException {
    * mode.
    */
   public boolean isDiskRead() {
-    return diskRead;
+    return kind == Kind.DISK_READ;
   }
 
   /**

@@ -85,7 +85,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   CompletableFuture<Reply> start(boolean isKnownToBeLong) {
     if (isKnownToBeLong) {
-      moveToWorker();
+      moveToWorker(true);
     } else {
       runInline();
     }
@@ -226,7 +226,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
       } else if (isOnEventLoop && wait.isDiskRead()) {
         runWithDiskReads();
       } else {
-        moveToWorker();
+        moveToWorker(wait.isLongStatement());
       }
       return;
     } catch (RuntimeException | Error failure) {
@@ -246,10 +246,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  private void moveToWorker() {
+  private void moveToWorker(boolean isLong) {
     StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
     startSlot = slot;
-    if (interruptReason != null) {
+    if (!isLong || interruptReason != null) {
       slot.startOutOfOrder();
     }
   }

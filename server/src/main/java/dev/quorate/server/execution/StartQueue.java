@@ -46,7 +46,7 @@ final class StartQueue {
       this.onTimeout = onTimeout;
     }
 
-    /** Starts the statement now if it is waiting, because it is about to fail. */
+    /** Starts the statement now if it is waiting, because it is short or about to fail. */
     void startOutOfOrder() {
       if (removeWaiter(this)) {
         start.accept(this);
@@ -122,14 +122,20 @@ final class StartQueue {
     }
   }
 
+  private @Nullable Slot grantLease() {
+    // Outside the monitor, which event loops take: reading the heap's size can wait for a
+    // collection.
+    return hasWaiters() ? grantLease(isSuspended.getAsBoolean()) : null;
+  }
+
   /** Returns the first waiter if it may start. A tick is scheduled while any has to wait. */
-  private synchronized @Nullable Slot grantLease() {
+  private synchronized @Nullable Slot grantLease(boolean isSuspendedNow) {
     if (waiters.isEmpty()) {
       return null;
     }
-    if (leases.size() >= slotCount
-        || (currentTick - lastStartTick < SATURATED_INTERVAL_TICKS && isSaturated.getAsBoolean())
-        || isSuspended.getAsBoolean()) {
+    boolean isTooSoon =
+        currentTick - lastStartTick < SATURATED_INTERVAL_TICKS && isSaturated.getAsBoolean();
+    if (leases.size() >= slotCount || isTooSoon || isSuspendedNow) {
       if (!isTickScheduled) {
         isTickScheduled = true;
         tickScheduler.execute(this::handleTick);
@@ -163,6 +169,10 @@ final class StartQueue {
   private synchronized @Nullable Slot removeOverdueWaiter() {
     boolean isOverdue = !waiters.isEmpty() && waiters.getFirst().deadlineTick <= currentTick;
     return isOverdue ? waiters.removeFirst() : null;
+  }
+
+  private synchronized boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   private synchronized boolean removeWaiter(Slot slot) {

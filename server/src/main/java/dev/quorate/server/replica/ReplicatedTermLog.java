@@ -11,8 +11,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +27,6 @@ final class ReplicatedTermLog implements TermLog {
 
   /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */
   private static final int MAX_GROUP_BYTES = 1 << 20;
-
-  /**
-   * Smaller events are not counted in {@link #queuedBytes}, so short transactions share nothing.
-   */
-  private static final int MIN_COUNTED_EVENT_BYTES = 32 << 10;
-
-  private static final int MAX_QUEUED_BYTES = 4 * MAX_GROUP_BYTES;
 
   // While a catch-up is urgent, large transactions run for a fifth of each period. They are not
   // stopped, since they hold locks and a catch-up by snapshot can take hours.
@@ -73,14 +64,7 @@ final class ReplicatedTermLog implements TermLog {
   private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
   private final Gate allWorkGate = new Gate();
   private final Gate bulkWorkGate = new Gate();
-
-  /** The state machine's backpressure does not include the events that it has not been given. */
-  private final AtomicLong queuedBytes = new AtomicLong();
-
-  /** Not null while {@link #queuedBytes} is at its limit. Appenders set it. */
-  private final AtomicReference<@Nullable CompletableFuture<Void>> queueDrain =
-      new AtomicReference<>();
-
+  private final BulkWindow bulkWindow = new BulkWindow();
   private volatile long holdUntilNanos = System.nanoTime();
 
   private volatile @Nullable TransactionException endReason;
@@ -100,9 +84,7 @@ final class ReplicatedTermLog implements TermLog {
   public void append(long transactionId, EventStatus status, byte[] payload) {
     if (endReason == null) {
       queue.add(new Append(transactionId, status, payload, null));
-      if (payload.length >= MIN_COUNTED_EVENT_BYTES
-          && queuedBytes.addAndGet(payload.length) >= MAX_QUEUED_BYTES) {
-        queueDrain.compareAndSet(null, new CompletableFuture<>());
+      if (bulkWindow.addEvent(payload.length)) {
         protocolThread.requestCycle();
       }
     }
@@ -135,9 +117,8 @@ final class ReplicatedTermLog implements TermLog {
 
   @Override
   public @Nullable CompletableFuture<?> getBulkBackpressure() {
-    // In this order, because the gate closes before the drain ends.
-    CompletableFuture<?> drain = queueDrain.get();
-    return drain != null && endReason == null ? drain : bulkWorkGate.opening;
+    CompletableFuture<?> window = bulkWindow.getBackpressure();
+    return window != null && endReason == null ? window : bulkWorkGate.opening;
   }
 
   // The remaining methods run on the protocol thread.
@@ -157,8 +138,8 @@ final class ReplicatedTermLog implements TermLog {
       long lsn = replica.append(term, append.transactionId(), append.status(), append.payload());
       if (append.durability() != null) {
         commitWaiters.addLast(new CommitWaiter(lsn, append.durability()));
-      } else if (append.payload().length >= MIN_COUNTED_EVENT_BYTES) {
-        queuedBytes.addAndGet(-append.payload().length);
+      } else {
+        bulkWindow.assignLsn(lsn, append.payload().length);
       }
       if (lsn == Replica.NOT_APPENDED || endReason != null) {
         close();
@@ -166,6 +147,7 @@ final class ReplicatedTermLog implements TermLog {
       }
       groupBytes += LogEvent.HEADER_BYTES + append.payload().length;
     }
+    bulkWindow.updateLimit(commitWaiters.size() > waiterCount, nowNanos);
     if (groupBytes >= MAX_GROUP_BYTES) {
       protocolThread.requestCycle();
     } else if (commitWaiters.size() > waiterCount) {
@@ -180,16 +162,12 @@ final class ReplicatedTermLog implements TermLog {
     allWorkGate.setClosed(level == Backpressure.ALL_WORK);
     bulkWorkGate.setClosed(
         level == Backpressure.ALL_WORK || level == Backpressure.ALL_BATCH_WORK || bulkDelayed);
-
-    CompletableFuture<Void> drain = queueDrain.get();
-    if (drain != null && (queuedBytes.get() < MAX_QUEUED_BYTES || endReason != null)) {
-      queueDrain.set(null);
-      drain.complete(null);
-    }
+    bulkWindow.openIfBelowLimit();
   }
 
   /** Acknowledges the events up to {@code commitLsn}, and returns how many were awaited. */
   int acknowledgeEvents(long commitLsn) {
+    bulkWindow.releaseThrough(commitLsn);
     int waiterCount = commitWaiters.size();
     while (!commitWaiters.isEmpty() && commitWaiters.getFirst().lsn() <= commitLsn) {
       commitWaiters.removeFirst().durability().complete(null);
@@ -221,6 +199,7 @@ final class ReplicatedTermLog implements TermLog {
       }
     }
     confirmations.close(reason);
+    bulkWindow.close();
     updateBackpressure(Backpressure.NONE, 0);
   }
 }

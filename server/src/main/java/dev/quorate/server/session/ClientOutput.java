@@ -52,7 +52,15 @@ final class ClientOutput implements RowDestination {
   }
 
   void writeMessages(byte[] messages) {
-    getBuffer().writeBytes(messages);
+    if (messages.length <= OutputBacklog.SLICE_BYTES) {
+      getBuffer().writeBytes(messages);
+    } else {
+      // A copy would take direct memory, which Netty's pool keeps at its peak.
+      boolean wasFlushRequested = isFlushRequested;
+      flush();
+      isFlushRequested = wasFlushRequested;
+      send(Unpooled.wrappedBuffer(messages));
+    }
   }
 
   void writeSignal(BackendEncoder.Signal signal) {

@@ -91,6 +91,12 @@ public final class StatementControl implements DiskPolicy {
     }
   }
 
+  public void requireBlockingForLargeCommit() {
+    if (!blocking) {
+      throw WouldBlockException.forLargeCommit();
+    }
+  }
+
   /** Waits for {@code shared} to complete in any way, without completing it on an interrupt. */
   public void awaitShared(CompletableFuture<?> shared) {
     if (!shared.isDone()) {

@@ -123,7 +123,7 @@ final class StatementRunner {
         if (e instanceof WouldBlockException wait) {
           isSuspended = true;
           discardAttempt();
-          if (wait.getReadiness() == null && !wait.isDiskRead()) {
+          if (wait.isLongStatement()) {
             // A long statement may have to queue, and short ones must not wait with it.
             locks.held.endStatement();
           }

@@ -377,7 +377,7 @@ public final class Snapshot {
     List<Version> versions = new ArrayList<>();
     for (Commit commit : commits) {
       if (commit.needsLongSort()) {
-        control.requireBlocking();
+        control.requireBlockingForLargeCommit();
       }
       commit.collectVersions(from, to, versions);
     }
@@ -386,7 +386,7 @@ public final class Snapshot {
       return collectVersions(from, to, columnMask);
     }
     if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {
-      control.requireBlocking();
+      control.requireBlockingForLargeCommit();
     }
     for (Version version : versions) {
       if (version.conflictsWith(columnMask)) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class MemoryPressureTest {
@@ -112,6 +114,21 @@ class MemoryPressureTest {
     assertThat(client.query(query.formatted(value))).isEqualTo("T C(SELECT 0) Z(I)");
     assertThat(client.query(query.formatted((value + ",").repeat(9) + value)))
         .isEqualTo("E(53200) Z(I)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "regexp_split_to_table(repeat('a,', n), ',')",
+        "string_to_table(repeat('a,', n), ',')",
+        "json_array_elements(('[' || repeat('1,', n) || '1]')::json)"
+      })
+  void elementsOfAShortTextAreReserved(String function) throws IOException {
+    fillBudget();
+    String query = "SELECT count(*) > 0 FROM generate_series(%d, %1$d) n, " + function;
+
+    assertThat(client.query(query.formatted(100))).isEqualTo("T D(t) C(SELECT 1) Z(I)");
+    assertThat(client.query(query.formatted(20_000))).isEqualTo("E(53200) Z(I)");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.quorate.sql.type;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.StatementMemory;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -18,6 +19,8 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
   public static final ArrayValue EMPTY = new ArrayValue(new int[0], new int[0], new Object[0]);
   public static final int MAX_DIMENSION_COUNT = 6;
   public static final int MAX_ELEMENT_COUNT = Values.MAX_BYTES / 64;
+
+  private static final int SMALL_ELEMENT_BYTES = 32;
 
   public ArrayValue {
     for (int dimension = 0; dimension < lengths.length; dimension++) {
@@ -68,13 +71,15 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
         prepend(subarrays.length, first.lengths), prepend(1, first.lowerBounds), elements);
   }
 
-  /** Returns {@code count}, or throws 54000 if it exceeds {@link #MAX_ELEMENT_COUNT}. */
+  /** Reserves memory for {@code count} elements and returns it, or throws 54000 or 53200. */
   public static int checkElementCount(long count) {
     if (count > MAX_ELEMENT_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "array size exceeds the maximum allowed (" + MAX_ELEMENT_COUNT + ")");
     }
+    // Parsers and splitting functions call this for each element, long before they have a value.
+    StatementMemory.reserveValue(count * SMALL_ELEMENT_BYTES);
     return (int) count;
   }
 

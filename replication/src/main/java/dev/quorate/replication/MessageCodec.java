@@ -59,6 +59,11 @@ public final class MessageCodec {
     writeMessage(new WireWriter(target), message);
   }
 
+  /** Returns the bytes of {@link #encode} without copying events, so they must not be modified. */
+  public static List<ByteBuffer> encodeInParts(PeerMessage message) {
+    return WireWriter.encodeInParts(out -> writeMessage(out, message));
+  }
+
   /**
    * Decodes all remaining bytes of {@code source}; the result shares no memory with it.
    *

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.replication.MessageBody.Ballot;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,12 @@ final class WireWriter {
   private final @Nullable ByteBuffer target;
   private int size;
 
+  /** If not null, receives what precedes each event and the event itself, which is not copied. */
+  private @Nullable List<ByteBuffer> parts;
+
+  private int partStart;
+  private int eventBytes;
+
   WireWriter(@Nullable ByteBuffer target) {
     this.target = target;
   }
@@ -22,6 +31,26 @@ final class WireWriter {
     WireWriter counter = new WireWriter(null);
     encoder.accept(counter);
     return counter.size;
+  }
+
+  /** Returns the output of {@code encoder} in parts, some of which are the events' own arrays. */
+  static List<ByteBuffer> encodeInParts(Consumer<WireWriter> encoder) {
+    WireWriter counter = new WireWriter(null);
+    encoder.accept(counter);
+
+    List<ByteBuffer> parts = new ArrayList<>();
+    WireWriter writer = new WireWriter(ByteBuffer.allocate(counter.size - counter.eventBytes));
+    writer.parts = parts;
+    encoder.accept(writer);
+    parts.add(writer.takePart());
+    return parts;
+  }
+
+  private ByteBuffer takePart() {
+    ByteBuffer part =
+        Objects.requireNonNull(target).slice(partStart, target.position() - partStart);
+    partStart = target.position();
+    return part;
   }
 
   WireWriter putByte(int value) {
@@ -69,7 +98,13 @@ final class WireWriter {
   }
 
   WireWriter putEvent(LogEvent event) {
-    return putBytes(event.getEncodedBytes());
+    eventBytes += event.getEncodedSize();
+    if (parts == null) {
+      return putBytes(event.getEncodedBytes());
+    }
+    parts.add(takePart());
+    parts.add(ByteBuffer.wrap(event.getEncodedBytes()));
+    return this;
   }
 
   WireWriter putPosition(LogPosition position) {

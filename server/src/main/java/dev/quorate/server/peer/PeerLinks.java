@@ -6,6 +6,7 @@ import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.MessageCodec;
 import dev.quorate.replication.PeerMessage;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +18,7 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -58,7 +60,11 @@ public final class PeerLinks {
   }
 
   /** An open channel and the hello that the peer sent on it. */
-  private record Connection(Channel channel, Hello hello) {}
+  private record Connection(Channel channel, Hello hello, SlicingWriter writer) {
+    boolean isFull() {
+      return !channel.isWritable() || writer.getQueuedBytes() > LOG_BUFFER_BYTES.high();
+    }
+  }
 
   private static final class Link {
     final Map<ChannelKind, Connection> outbound = new EnumMap<>(ChannelKind.class);
@@ -109,17 +115,26 @@ public final class PeerLinks {
   public void sendMessage(int peerId, PeerMessage message) {
     Connection connection =
         getLink(peerId).outbound.get(message.isBulk() ? ChannelKind.LOG : ChannelKind.CONTROL);
-    if (connection == null || !connection.channel().isWritable()) {
+    if (connection == null || connection.isFull()) {
       return;
     }
     Channel channel = connection.channel();
-    int size = MessageCodec.getEncodedSize(message);
-    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + size).writeInt(size);
-    MessageCodec.encode(message, frame.internalNioBuffer(Integer.BYTES, size));
-    channel.write(frame.writerIndex(Integer.BYTES + size));
+    channel.write(encodeFrame(channel, message));
     if (!unflushedChannels.contains(channel)) {
       unflushedChannels.add(channel);
     }
+  }
+
+  private static ByteBuf encodeFrame(Channel channel, PeerMessage message) {
+    int size = MessageCodec.getEncodedSize(message);
+    if (size >= SlicingWriter.MIN_LARGE_FRAME_BYTES) {
+      return Unpooled.wrappedBuffer(
+          Unpooled.copyInt(size),
+          Unpooled.wrappedBuffer(MessageCodec.encodeInParts(message).toArray(ByteBuffer[]::new)));
+    }
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + size).writeInt(size);
+    MessageCodec.encode(message, frame.internalNioBuffer(Integer.BYTES, size));
+    return frame.writerIndex(Integer.BYTES + size);
   }
 
   public void flushMessages() {
@@ -173,12 +188,11 @@ public final class PeerLinks {
   }
 
   private void addOutbound(Link link, Hello hello, Channel channel) {
-    Connection connection = new Connection(channel, hello);
     channel
         .config()
         .setWriteBufferWaterMark(
             hello.kind() == ChannelKind.LOG ? LOG_BUFFER_BYTES : CONTROL_BUFFER_BYTES);
-    addHandlers(channel, hello.senderId());
+    Connection connection = openConnection(channel, hello);
     link.outbound.put(hello.kind(), connection);
     channel.closeFuture().addListener(_ -> link.outbound.remove(hello.kind(), connection));
     if (signalsExit && hello.kind() == ChannelKind.CONTROL) {
@@ -222,8 +236,7 @@ public final class PeerLinks {
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20));
     channel.config().setMaxMessagesPerRead(1);
-    addHandlers(channel, peerId);
-    Connection connection = new Connection(channel, hello);
+    Connection connection = openConnection(channel, hello);
     Connection replaced = link.inbound.put(hello.kind(), connection);
     if (replaced != null) {
       replaced.channel().close();
@@ -244,13 +257,16 @@ public final class PeerLinks {
     connectPeer(peerId, link);
   }
 
-  private void addHandlers(Channel channel, int peerId) {
+  private Connection openConnection(Channel channel, Hello hello) {
+    SlicingWriter writer = new SlicingWriter();
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(idleTimeoutMillis, idleTimeoutMillis / 4, 0, MILLISECONDS),
             new FrameDecoder(),
-            new MessageReader(peerId));
+            writer,
+            new MessageReader(hello.senderId()));
+    return new Connection(channel, hello, writer);
   }
 
   private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {

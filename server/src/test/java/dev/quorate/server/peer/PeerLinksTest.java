@@ -5,6 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.IncarnationVector;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +22,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -36,6 +42,7 @@ class PeerLinksTest implements PeerLinks.Listener {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
+  private final BlockingQueue<PeerMessage> messages = new LinkedBlockingQueue<>();
   private final BlockingQueue<Integer> disconnectedIds = new LinkedBlockingQueue<>();
 
   @AfterEach
@@ -112,6 +119,58 @@ class PeerLinksTest implements PeerLinks.Listener {
     waitUntil(() -> channels.stream().noneMatch(Channel::isOpen));
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "a cluster secret of sufficient length")
+  void deliversLargeAndSmallMessagesInOrder(String secret) throws Exception {
+    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
+    PeerEndpoint receiver = endpoints.createEndpoint(1, 7, secret);
+    eventLoops.submit(new PeerLinks(receiver, eventLoops.next(), 60_000, this)::start).sync();
+    receiver.startListening(eventLoops);
+    PeerLinks links =
+        new PeerLinks(endpoints.createEndpoint(2, 7, secret), eventLoops.next(), 60_000, this);
+    eventLoops.execute(() -> {
+      links.start();
+      links.setPeers(Set.of(1));
+    });
+    PeerMessage probe = createAppend(0);
+    do {
+      sendMessages(links, List.of(probe));
+    } while (messages.poll(50, MILLISECONDS) == null);
+
+    List<PeerMessage> sent =
+        Stream.of(1, 5 << 20, 2, SlicingWriter.SLICE_BYTES + 1, 3 << 20, 3)
+            .map(PeerLinksTest::createAppend)
+            .toList();
+    sendMessages(links, sent);
+
+    for (PeerMessage expected : sent) {
+      PeerMessage received;
+      do {
+        received = messages.take();
+      } while (received.equals(probe));
+      assertThat(received).isEqualTo(expected);
+    }
+  }
+
+  private void sendMessages(PeerLinks links, List<PeerMessage> sent) {
+    eventLoops.execute(() -> {
+      sent.forEach(message -> links.sendMessage(1, message));
+      links.flushMessages();
+    });
+  }
+
+  private static PeerMessage createAppend(int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    new Random(payloadBytes).nextBytes(payload);
+    List<LogEvent> events =
+        List.of(
+            LogEvent.of(1, 2, 9, EventStatus.ACTIVE, new byte[5]),
+            LogEvent.of(1, 3, 9, EventStatus.ACTIVE, payload));
+    return new PeerMessage(
+        2, 1, IncarnationVector.EMPTY, new MessageBody.Append(1, new LogPosition(1, 1), events, 1));
+  }
+
   private static int countThreadsHolding(Path descriptor, Path socket) throws IOException {
     int count = 0;
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
@@ -133,7 +192,9 @@ class PeerLinksTest implements PeerLinks.Listener {
   }
 
   @Override
-  public void onMessage(PeerMessage message) {}
+  public void onMessage(PeerMessage message) {
+    messages.add(message);
+  }
 
   @Override
   public void onDisconnected(int peerId) {

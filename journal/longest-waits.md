@@ -69,3 +69,6 @@ Both ran once, at `--cores 6` and low priority, at 1,100 to 2,000 transactions a
 |---|---|---|---|
 | 336902652 | With the first two steps for isolated nodes | 21 | Passed. Longest wait 2,305 ms, which showed the cancelled probation |
 | 63066190 | With all changes | 23 | **Failed** in its last round, clock jumps, as a benchmark at normal priority took the machine: 214 transactions a second, three elections and waits of up to 11.8 s. Before it, the longest wait was 2,746 ms |
+
+`FaultsIT` then ran once on the final code, at the two-core scale and low priority, and **all three of its tests failed**, with waits of up to 7.2 s and no other
+violation. Each had one such round, and each of those overlapped a benchmark at normal priority. The other rounds stayed under 2.2 s. It has yet to run on an idle machine.

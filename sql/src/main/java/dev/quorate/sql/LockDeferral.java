@@ -18,10 +18,17 @@ public final class LockDeferral {
   /** So under one execution in this many fails its transaction by a wrong row count. */
   private static final int EXECUTIONS_PER_MISPREDICTION = 200;
 
+  /** The net cost, in statement executions, at which transactions stop running locally. */
+  private static final int MAX_LOCAL_COST = 100;
+
+  /** Long enough that the next local trial costs a few percent of the forwarded runs. */
+  private static final int EXECUTIONS_PER_COSTLY_TRIAL = 2_000;
+
   private record Traits(boolean isAllowed, boolean hasNestedWrite) {}
 
   private final Statement tree;
   private int remainingExecutionCount;
+  private int localCost;
 
   /** Computed on first use, since most statements that are written only once never need it. */
   private @Nullable Traits traits;
@@ -47,9 +54,23 @@ public final class LockDeferral {
     return remainingExecutionCount <= 0 || remainingExecutionCount-- <= 0;
   }
 
-  /** Reports that a local execution gave a wrong reply, or cost more than forwarding would have. */
+  /** Reports that a local execution gave a wrong reply. */
   public void recordMisprediction() {
-    remainingExecutionCount = EXECUTIONS_PER_MISPREDICTION;
+    remainingExecutionCount = Math.max(remainingExecutionCount, EXECUTIONS_PER_MISPREDICTION);
+  }
+
+  /**
+   * Reports a local transaction that began with this statement. {@code netCost} is its repeated
+   * executions less the requests that it saved. See journal/local-execution.md.
+   */
+  public void recordLocalCost(int netCost) {
+    int cost = Math.max(0, localCost + netCost);
+    if (cost > MAX_LOCAL_COST) {
+      remainingExecutionCount = EXECUTIONS_PER_COSTLY_TRIAL;
+      localCost = 0;
+    } else if (cost != localCost) {
+      localCost = cost;
+    }
   }
 
   /** Returns whether {@code tree} may exclude other writers from a row that exists. */

@@ -53,8 +53,11 @@ final class LocalExecution {
    */
   private static final int MAX_REBUILD_COUNT = 3;
 
-  /** Executing a longer scan a second time costs more than the hop that it saved. */
-  private static final int MAX_RESCAN_ROWS = 32;
+  /** Scanning this many rows again costs about as much as repeating a statement by key. */
+  private static final int RESCAN_ROWS_PER_EXECUTION = 8;
+
+  /** The worth, in executions, of holding a row for microseconds instead of round trips. */
+  private static final int DEFERRED_LOCK_CREDIT = 2;
 
   /** One is the norm. More are needed only if the placeholders led the statement astray. */
   private static final int MAX_FETCH_COUNT = 3;
@@ -71,8 +74,14 @@ final class LocalExecution {
 
   private @Nullable SqlStatement firstStatement;
 
-  /** Whether the coordinator will execute a long scan again if the transaction writes. */
-  private boolean hasLongScan;
+  /**
+   * The executions here that the coordinator or a rebuild repeats, less the replies that needed no
+   * request. It starts below zero so that a tie stays local, where locks are held more briefly.
+   */
+  private int netCost = -1;
+
+  /** The statements that have changed stored rows since the coordinator last confirmed one. */
+  private int deferredLockCount;
 
   LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.session = session;
@@ -98,6 +107,13 @@ final class LocalExecution {
   /** Makes the backend's transaction a read-only one with the same snapshot. */
   void continueReadOnly() {
     transaction.forbidWrites();
+  }
+
+  /** Reports the cost of the transaction, unless the coordinator has no part in it. */
+  void finish() {
+    if (firstStatement != null && (link.getRecord().hasWrites() || !link.isUnopened())) {
+      firstStatement.getLockDeferral().recordLocalCost(netCost - DEFERRED_LOCK_CREDIT * deferredLockCount);
+    }
   }
 
   void markDiverged() {
@@ -154,6 +170,7 @@ final class LocalExecution {
     while (steps.hasNext()) {
       ReplayStep step = steps.next();
       if (step.request() instanceof Request.Execute execute) {
+        netCost++;
         session.setSessionSettings(step.settings());
         session.setStatementTimestamp(step.statementTimestamp());
         CompletableFuture<Boolean> isRepeated =
@@ -258,7 +275,10 @@ final class LocalExecution {
       SessionState.Checkpoint checkpoint) {
     ReplayRecord record = link.getRecord();
     SqlStatement statement = requireNonNull(request.source().parsed());
-    avoidRescans(statement, effects);
+    firstStatement = firstStatement == null ? statement : firstStatement;
+    if (effects.accessLog() == null) {
+      netCost += 1 + effects.workCount() / RESCAN_ROWS_PER_EXECUTION;
+    }
     boolean reportsLock =
         statement.getKind() == StatementKind.WRITE
             && effects.readsRows()
@@ -272,19 +292,14 @@ final class LocalExecution {
     if (reportsLock || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {
       SequenceValues sequenceValues = session.getSequenceValues();
       session.restore(checkpoint);
+      netCost += effects.accessLog() == null ? 0 : 1;
+      deferredLockCount = 0;
       return new Unconfirmed(step, reply, sequenceValues);
     }
+    netCost--;
+    deferredLockCount += effects.locksStoredRow() ? 1 : 0;
     record.addUnsent(step, effects.locksStoredRow());
     return new Answered(reply);
-  }
-
-  /** Forwards the next transactions that start like this one, if its replay repeats a long scan. */
-  private void avoidRescans(SqlStatement statement, StatementEffects effects) {
-    firstStatement = firstStatement == null ? statement : firstStatement;
-    hasLongScan |= effects.accessLog() == null && effects.workCount() > MAX_RESCAN_ROWS;
-    if (hasLongScan && (effects.locksKeys() || link.getRecord().hasWrites())) {
-      firstStatement.getLockDeferral().recordMisprediction();
-    }
   }
 
   private ReplayStep addValues(ReplayStep step, long[] values, StatementEffects effects) {

@@ -394,6 +394,7 @@ public final class RoutedTransaction {
       replicaBackend.getReplayCounters().handOvers().increment();
     }
     if (local != null && !isClosed) {
+      local.finish();
       // It releases the snapshot at once.
       var _ = replicaBackend.submit(Step.ROLLBACK);
     }

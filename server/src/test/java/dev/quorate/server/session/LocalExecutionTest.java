@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LocalExecutionTest {
   private static final String INCREMENT = "UPDATE account SET balance = balance + 1 WHERE id = 1";
   private static final String READ = "SELECT balance FROM account WHERE id = 1";
+  private static final int MAX_RUN_COUNT = 30;
 
   @Parameter int nodeId;
 
@@ -441,17 +442,33 @@ class LocalExecutionTest {
   }
 
   @Test
-  void longScanIsForwardedOnceItHasBeenReplayed() throws SQLException {
+  void longScanIsForwardedOnceItsReplaysHaveAddedUp() throws SQLException {
     String scan = "SELECT sum(balance) FROM account";
     execute(session, "INSERT INTO account SELECT n, 0 FROM generate_series(3, 100) n");
-    for (String write : List.of("", INCREMENT)) {
-      execute(session, "BEGIN; SET LOCAL quorate.local_execution = auto; " + scan);
-      assertThat(getOpenTransactionCount()).isZero();
-      execute(session, "SET LOCAL quorate.local_execution = always; " + write + "; COMMIT");
-    }
 
-    execute(session, "BEGIN; SET LOCAL quorate.local_execution = auto; " + scan);
-    assertThat(getOpenTransactionCount()).isOne();
+    assertThat(countLocalRuns(scan, "")).isEqualTo(MAX_RUN_COUNT);
+    assertThat(countLocalRuns(scan, INCREMENT)).isBetween(2, 15);
+  }
+
+  @Test
+  void transactionIsForwardedOnceItRepeatsMoreThanItSaves() throws SQLException {
+    String lock = READ + " FOR UPDATE;";
+
+    assertThat(countLocalRuns(READ, lock + INCREMENT)).isEqualTo(MAX_RUN_COUNT);
+    assertThat(countLocalRuns(READ, lock.repeat(8))).isBetween(2, 20);
+  }
+
+  /** Repeats a transaction until its {@code firstStatement} is forwarded. */
+  private int countLocalRuns(String firstStatement, String laterStatements) throws SQLException {
+    for (int count = 0; count < MAX_RUN_COUNT; count++) {
+      execute(session, "BEGIN; SET LOCAL quorate.local_execution = auto; " + firstStatement);
+      boolean isForwarded = getOpenTransactionCount() > 0;
+      execute(session, "SET LOCAL quorate.local_execution = always;" + laterStatements + ";COMMIT");
+      if (isForwarded) {
+        return count;
+      }
+    }
+    return MAX_RUN_COUNT;
   }
 
   @Test

@@ -87,16 +87,16 @@ public final class Commit {
     return changes.size() > MAX_INLINE_SORT_COUNT && sortedVersions == null;
   }
 
-  /** Adds the versions in [{@code from}, {@code to}); those of one key come in write order. */
-  void collectVersions(byte[] from, byte[] to, List<Version> result) {
+  /** Adds the versions in {@code range}; those of one key come in write order. */
+  void collectVersions(KeyWords.Range range, List<Version> result) {
     List<Change> current = changes;
     if (current.size() <= LINEAR_SEARCH_LIMIT) {
-      collectVersionsLinearly(current, from, to, result);
+      collectVersionsLinearly(current, range, result);
       return;
     }
     Version[] sorted = getSortedVersions();
-    int end = findLowerBound(sorted, to);
-    for (int index = findLowerBound(sorted, from); index < end; index++) {
+    int end = findLowerBound(sorted, range.to());
+    for (int index = findLowerBound(sorted, range.from()); index < end; index++) {
       result.add(sorted[index]);
     }
   }
@@ -130,14 +130,12 @@ public final class Commit {
 
   /** Reads only the keys whose first words are in the range. See journal/large-data.md. */
   private void collectVersionsLinearly(
-      List<Change> current, byte[] from, byte[] to, List<Version> result) {
+      List<Change> current, KeyWords.Range range, List<Version> result) {
     long[] words = getKeyWords(current);
-    for (int index = KeyWords.findInRange(words, 0, from, to);
+    for (int index = range.findCandidate(words, 0);
         index >= 0;
-        index = KeyWords.findInRange(words, index + 1, from, to)) {
-      if (current.get(index) instanceof Version version
-          && Arrays.compareUnsigned(version.key(), from) >= 0
-          && Arrays.compareUnsigned(version.key(), to) < 0) {
+        index = range.findCandidate(words, index + 1)) {
+      if (current.get(index) instanceof Version version && range.contains(version.key())) {
         result.add(version);
       }
     }

@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A summary of {@link #LENGTH} consecutive commits, with which the validation of a scan skips them
- * all. Visiting each commit costs several cache misses, and the number of commits to visit grows
+ * A summary of {@link #LENGTH} consecutive commits, with which a scan and its validation skip
+ * them all. Visiting each commit costs several cache misses, and the number of commits to visit grows
  * with latency, so it would make an overload worse. See journal/large-data.md.
  */
 final class CommitSpan {
@@ -17,7 +17,7 @@ final class CommitSpan {
   /** The {@link KeyWords} of the small commits. */
   private final long[] keyWords;
 
-  private final List<Commit> largeCommits;
+  final List<Commit> largeCommits;
   private final boolean altersTables;
 
   private CommitSpan(List<Commit> commits) {
@@ -50,6 +50,10 @@ final class CommitSpan {
     return new CommitSpan(commits);
   }
 
+  boolean maySmallCommitWriteIn(KeyWords.Range range) {
+    return range.findCandidate(keyWords, 0) >= 0;
+  }
+
   /**
    * Returns false only if no commit alters a table or conflicts with one of {@code reads}. As for
    * {@link Commit#collectVersions}, the caller must check afterwards that none was pruned.
@@ -59,7 +63,7 @@ final class CommitSpan {
       return true;
     }
     for (RangeRead read : reads) {
-      if (KeyWords.findInRange(keyWords, 0, read.from, read.to) >= 0) {
+      if (maySmallCommitWriteIn(read.getRange())) {
         return true;
       }
       for (Commit commit : largeCommits) {

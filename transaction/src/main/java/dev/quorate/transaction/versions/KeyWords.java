@@ -2,6 +2,7 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.storage.rows.ByteStringCodec;
 import dev.quorate.transaction.apply.Change;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -36,24 +37,36 @@ final class KeyWords {
     return words;
   }
 
-  /**
-   * Returns the index of the first key, from {@code startIndex} on, that may be in [{@code from},
-   * {@code to}), or -1 if there is none.
-   */
-  static int findInRange(long[] words, int startIndex, byte[] from, byte[] to) {
-    long fromHigh = ByteStringCodec.readWord(from, 0);
-    long fromLow = ByteStringCodec.readWord(from, Long.BYTES);
-    long toHigh = ByteStringCodec.readWord(to, 0);
-    long toLow = ByteStringCodec.readWord(to, Long.BYTES);
-    for (int offset = startIndex * WORDS_PER_KEY; offset < words.length; offset += WORDS_PER_KEY) {
-      long high = words[offset];
-      // One predictable branch for both bounds. It passes more keys only if the range is empty.
-      if (Long.compareUnsigned(high - fromHigh, toHigh - fromHigh) <= 0
-          && (high != fromHigh || Long.compareUnsigned(words[offset + 1], fromLow) >= 0)
-          && (high != toHigh || Long.compareUnsigned(words[offset + 1], toLow) <= 0)) {
-        return offset / WORDS_PER_KEY;
-      }
+  /** The range [{@code from}, {@code to}), with the words of its bounds. */
+  @SuppressWarnings("ArrayRecordComponent") // Ranges are never compared.
+  record Range(byte[] from, byte[] to, long fromHigh, long fromLow, long toHigh, long toLow) {
+    static Range of(byte[] from, byte[] to) {
+      return new Range(
+          from,
+          to,
+          ByteStringCodec.readWord(from, 0),
+          ByteStringCodec.readWord(from, Long.BYTES),
+          ByteStringCodec.readWord(to, 0),
+          ByteStringCodec.readWord(to, Long.BYTES));
     }
-    return -1;
+
+    boolean contains(byte[] key) {
+      return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
+    }
+
+    /** Returns the index of the first key from {@code startIndex} on that may be in it, or -1. */
+    int findCandidate(long[] words, int startIndex) {
+      for (int index = startIndex; index < words.length / WORDS_PER_KEY; index++) {
+        long high = words[index * WORDS_PER_KEY];
+        long low = words[index * WORDS_PER_KEY + 1];
+        // One predictable branch for both bounds. It passes more keys only if the range is empty.
+        if (Long.compareUnsigned(high - fromHigh, toHigh - fromHigh) <= 0
+            && (high != fromHigh || Long.compareUnsigned(low, fromLow) >= 0)
+            && (high != toHigh || Long.compareUnsigned(low, toLow) <= 0)) {
+          return index;
+        }
+      }
+      return -1;
+    }
   }
 }

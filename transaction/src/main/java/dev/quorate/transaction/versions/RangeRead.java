@@ -14,6 +14,9 @@ public final class RangeRead {
   public long columnMask;
   private final @Nullable RowPredicate predicate;
 
+  /** The bounds as of the last {@link #getRange}. It is immutable, so a race only rebuilds it. */
+  private KeyWords.@Nullable Range range;
+
   public RangeRead(byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate) {
     this.from = from;
     this.to = to;
@@ -36,10 +39,20 @@ public final class RangeRead {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A bound changes only by being replaced.
+  KeyWords.Range getRange() {
+    KeyWords.Range current = range;
+    if (current == null || current.from() != from || current.to() != to) {
+      current = KeyWords.Range.of(from, to);
+      range = current;
+    }
+    return current;
+  }
+
   /** Returns whether {@code commit} changed the scan's result; {@code scratch} is overwritten. */
   boolean conflictsWith(Commit commit, List<Version> scratch) {
     scratch.clear();
-    commit.collectVersions(from, to, scratch);
+    commit.collectVersions(getRange(), scratch);
     for (Version version : scratch) {
       if (version.conflictsWith(columnMask)
           && (matches(version.key(), version.oldValue)

@@ -44,7 +44,7 @@ public record SkippingRead(RangeRead range, long transactionId, LockMode mode) {
 
   private List<Version> listAdditions(Commit commit) {
     List<Version> versions = new ArrayList<>();
-    commit.collectVersions(range.from, range.to, versions);
+    commit.collectVersions(range.getRange(), versions);
     versions.removeIf(version ->
         !version.conflictsWith(range.columnMask) || !range.matches(version.key(), version.value()));
     return versions;

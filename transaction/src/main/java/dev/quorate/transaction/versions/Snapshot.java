@@ -368,18 +368,19 @@ public final class Snapshot {
 
   /** Returns the versions in a range that the view lacks, oldest first. */
   private List<Version> collectVersions(byte[] from, byte[] to, long columnMask) {
-    List<Commit> commits = getView().getCommitsUpTo(position);
+    KeyWords.Range range = KeyWords.Range.of(from, to);
+    List<Commit> commits = getView().findWritersUpTo(position, range);
     while (commits == null) {
       advance();
       pinned.update(position);
-      commits = getView().getCommitsUpTo(position);
+      commits = getView().findWritersUpTo(position, range);
     }
     List<Version> versions = new ArrayList<>();
     for (Commit commit : commits) {
       if (commit.needsLongSort()) {
         control.requireBlockingForLargeCommit();
       }
-      commit.collectVersions(from, to, versions);
+      commit.collectVersions(range, versions);
     }
     // A view is frozen before any commit after it is pruned, and so may have lost its changes.
     if (getView().frozenCommits != null && getView().getCommitsUpTo(position) == null) {

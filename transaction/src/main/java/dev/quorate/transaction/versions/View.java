@@ -47,6 +47,26 @@ public final class View extends ReferenceCounted {
     return count <= frozen.size() ? frozen.subList(0, (int) count) : null;
   }
 
+  /** Is {@link #getCommitsUpTo}, but may omit commits that write no key in {@code range}. */
+  @Nullable List<Commit> findWritersUpTo(Commit snapshot, KeyWords.Range range) {
+    List<Commit> commits = new ArrayList<>();
+    for (Commit commit = base; commit.sequence < snapshot.sequence; ) {
+      CommitSpan span = commit.findNextSpan(snapshot);
+      if (span != null && !span.maySmallCommitWriteIn(range)) {
+        commits.addAll(span.largeCommits);
+        commit = span.last;
+        continue;
+      }
+      commit = commit.next;
+      if (commit == null) {
+        return getCommitsUpTo(snapshot);
+      }
+      commits.add(commit);
+    }
+    // A view is frozen before any commit after it is pruned, and a span can lack a pruned one's keys.
+    return frozenCommits == null ? commits : getCommitsUpTo(snapshot);
+  }
+
   /** Returns the commits after {@code first} up to {@code last}, or null if any is pruned. */
   static @Nullable List<Commit> listCommits(Commit first, Commit last) {
     List<Commit> commits = new ArrayList<>();

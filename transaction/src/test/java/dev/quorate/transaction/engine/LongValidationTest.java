@@ -7,10 +7,11 @@ import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
-/** Validates scans against enough commits that most are skipped in spans. */
+/** Runs and validates scans against enough commits that most are skipped in spans. */
 class LongValidationTest extends TransactionFixture {
   private static final int SCAN_COUNT = 80;
   private static final int LARGE_COMMIT_ROW_COUNT = 100;
@@ -48,6 +49,28 @@ class LongValidationTest extends TransactionFixture {
       put(writer, UNSCANNED_ID, 0);
       writer.commit().join();
     });
+  }
+
+  @Test
+  void scansTheRowsOfAnyUnappliedCommit() {
+    database.setStalled(true);
+    for (int index = 0; index < SCAN_COUNT; index++) {
+      Transaction writer = begin();
+      put(writer, getRangeStart(index), index);
+      for (int row = 0; index % 3 == 0 && row < LARGE_COMMIT_ROW_COUNT; row++) {
+        put(writer, getRangeStart(index) + RANGE_ROW_COUNT + row, 0);
+      }
+      var _ = writer.commit();
+    }
+
+    Transaction reader = begin();
+    for (int index = 0; index < SCAN_COUNT; index++) {
+      int start = getRangeStart(index);
+      assertThat(scan(reader, start, start + RANGE_ROW_COUNT, false))
+          .isEqualTo(Map.of(start, (long) index));
+    }
+    database.setStalled(false);
+    reader.commit().join();
   }
 
   /** Opens a scan for each index, runs {@code commitWrite} for each, and commits the scans. */

@@ -112,7 +112,9 @@ final class LocalExecution {
   /** Reports the cost of the transaction, unless the coordinator has no part in it. */
   void finish() {
     if (firstStatement != null && (link.getRecord().hasWrites() || !link.isUnopened())) {
-      firstStatement.getLockDeferral().recordLocalCost(netCost - DEFERRED_LOCK_CREDIT * deferredLockCount);
+      firstStatement
+          .getLockDeferral()
+          .recordLocalCost(netCost - DEFERRED_LOCK_CREDIT * deferredLockCount);
     }
   }
 

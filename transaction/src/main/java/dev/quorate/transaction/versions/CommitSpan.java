@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A summary of {@link #LENGTH} consecutive commits, with which a scan and its validation skip
- * them all. Visiting each commit costs several cache misses, and the number of commits to visit grows
+ * A summary of {@link #LENGTH} consecutive commits, with which a scan and its validation skip them
+ * all. Visiting each commit costs several cache misses, and the number of commits to visit grows
  * with latency, so it would make an overload worse. See journal/large-data.md.
  */
 final class CommitSpan {

@@ -63,7 +63,8 @@ public final class View extends ReferenceCounted {
       }
       commits.add(commit);
     }
-    // A view is frozen before any commit after it is pruned, and a span can lack a pruned one's keys.
+    // A view is frozen before any commit after it is pruned, and a span can lack a pruned one's
+    // keys.
     return frozenCommits == null ? commits : getCommitsUpTo(snapshot);
   }
 

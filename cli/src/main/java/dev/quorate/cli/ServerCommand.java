@@ -39,13 +39,13 @@ final class ServerCommand implements Callable<Integer> {
   /** bin/quorate makes half of the memory heap. The collector and network buffers add a fifth. */
   private static final int HEAP_AND_BUFFERS_PERCENT = 60;
 
-  /** Compiled code, classes, thread stacks and the collector's fixed tables. */
-  private static final long JVM_BYTES = 320L << 20;
+  /** Compiled code, classes, thread stacks, the collector's fixed tables and Netty's pool. */
+  private static final long JVM_BYTES = 448L << 20;
 
   /** The row store's part of the rest. Its compactions and malloc's waste take the remainder. */
   private static final int ROW_STORE_PERCENT = 80;
 
-  /** It applies to a node with under 1 GB, which can therefore exceed its limit. */
+  /** It applies up to about 2 GiB, so a smaller node can exceed its limit under load. */
   private static final int MIN_ROW_STORE_PERCENT = 15;
 
   /** Part of the heap. It matters only for a node with under 1 GB. */

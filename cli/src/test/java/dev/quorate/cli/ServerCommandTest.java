@@ -15,11 +15,11 @@ import picocli.CommandLine;
 class ServerCommandTest {
   @Test
   void derivesThePeerPortAndTheRowStoreBudget() {
-    NodeConfig config = parse("--cluster=1=[::1]:7001,2=db_2:7002 --memory=2000m");
+    NodeConfig config = parse("--cluster=1=[::1]:7001,2=db_2:7002 --memory=4020m");
 
     assertThat(config.getPeerPort()).isEqualTo(7001);
     assertThat(config.cluster().get(1).getHostString()).isEqualTo("::1");
-    assertThat(config.offHeapBytes()).isEqualTo(384L << 20);
+    assertThat(config.offHeapBytes()).isEqualTo(928L << 20);
     // The row store gets at least 15% of --memory.
     assertThat(parse("--cluster=1=db1:7001 --memory=1000m").offHeapBytes()).isEqualTo(150L << 20);
   }

@@ -1,10 +1,8 @@
 package dev.quorate.server.session;
 
 import dev.quorate.transaction.MemoryBudget;
-import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
-import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Replaces a session that was refused memory, until its client has read the error. Closing at once
@@ -23,19 +22,23 @@ import java.util.concurrent.TimeUnit;
  */
 // Closing a channel needs no handling.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class LingeringClose extends ChannelInboundHandlerAdapter implements MemoryConsumer {
+final class LingeringClose extends ChannelInboundHandlerAdapter {
   /** How long a client may take to finish sending a message that was refused. */
   private static final Duration SENDER_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a client that has stopped reading may take to read up to the error. */
   private static final Duration READER_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Half of the network's share. Shedding would free a slice or two, and lose the error. */
+  private static final long MAX_TOTAL_BYTES = MemoryBudget.PROCESS.getCapacityBytes() / 8;
+
+  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
   private final Channel channel;
   private final OutputBacklog backlog;
   private final SessionServices services;
   private final MemoryReservation memory =
-      MemoryBudget.PROCESS.createReservation(MemoryUse.NETWORK, this);
-  private final long startNanos = System.nanoTime();
+      MemoryBudget.PROCESS.createReservation(MemoryUse.NETWORK, null);
 
   /** Until it completes, on the event loop, the backlog belongs to a worker. */
   private CompletableFuture<?> spilling = Steps.DONE;
@@ -70,7 +73,7 @@ final class LingeringClose extends ChannelInboundHandlerAdapter implements Memor
         .closeFuture()
         .addListener(_ -> {
           timer.cancel(false);
-          memory.close();
+          resizeMemory(0);
           spilling.whenComplete((_, _) -> backlog.close());
         });
     channel.config().setAutoRead(true);
@@ -93,16 +96,6 @@ final class LingeringClose extends ChannelInboundHandlerAdapter implements Memor
     channel.close();
   }
 
-  @Override
-  public void shed(TransactionException reason) {
-    channel.close();
-  }
-
-  @Override
-  public long getIdleNanos() {
-    return System.nanoTime() - startNanos;
-  }
-
   private CompletableFuture<Boolean> startSpilling() {
     return services
         .execution()
@@ -115,12 +108,23 @@ final class LingeringClose extends ChannelInboundHandlerAdapter implements Memor
             channel.eventLoop());
   }
 
+  /** Returns what all such connections hold, if this one has grown, and otherwise 0. */
+  private long resizeMemory(long sizeBytes) {
+    long addedBytes = sizeBytes - memory.getSizeBytes();
+    memory.forceResize(sizeBytes);
+    long totalBytes = TOTAL_BYTES.addAndGet(addedBytes);
+    return addedBytes > 0 ? totalBytes : 0;
+  }
+
   private void sendBacklog() {
     backlog.sendSlices();
     if (!channel.isOpen()) {
       return;
     }
-    memory.forceResize(channel.bytesBeforeWritable());
+    if (resizeMemory(channel.bytesBeforeWritable()) > MAX_TOTAL_BYTES) {
+      channel.close();
+      return;
+    }
     if (backlog.isEmpty() && !isOutputEnded && channel instanceof DuplexChannel socket) {
       isOutputEnded = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());

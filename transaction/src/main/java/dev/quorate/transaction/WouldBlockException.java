@@ -11,7 +11,7 @@ public final class WouldBlockException extends RuntimeException {
   private enum Kind {
     STATEMENT,
     DISK_READ,
-    LARGE_COMMIT
+    SHARED_WORK
   }
 
   private static final long serialVersionUID = 1;
@@ -33,9 +33,9 @@ public final class WouldBlockException extends RuntimeException {
     return new WouldBlockException(null, Kind.DISK_READ);
   }
 
-  /** The statement may be short, but must sort or merge the changes of another's large commit. */
-  public static WouldBlockException forLargeCommit() {
-    return new WouldBlockException(null, Kind.LARGE_COMMIT);
+  /** The statement may be short, but must load the catalog or sort another's large commit. */
+  public static WouldBlockException forSharedWork() {
+    return new WouldBlockException(null, Kind.SHARED_WORK);
   }
 
   /** Returns whether the statement's own work is too much for an event loop. */

@@ -57,6 +57,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile @Nullable Thread worker;
   private long sliceStartNanos;
 
+  /** False if the statement is on a worker only for work that all statements share. */
+  private boolean isLong;
+
   private volatile boolean isShed;
   private volatile boolean hasEnded;
 
@@ -247,6 +250,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void moveToWorker(boolean isLong) {
+    this.isLong = isLong;
     StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
     startSlot = slot;
     if (!isLong || interruptReason != null) {
@@ -288,8 +292,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void pauseIfOverloaded(StartQueue.Slot slot) {
-    if (transaction.hasEffects() && StatementMemory.isSmallStatement()) {
-      // Short transactions may be waiting for its locks, and it has waited before it took them.
+    if ((!isLong || transaction.hasEffects()) && StatementMemory.isSmallStatement()) {
+      // It is part of a short transaction, or such may be waiting for its locks.
       sliceStartNanos = System.nanoTime();
       return;
     }

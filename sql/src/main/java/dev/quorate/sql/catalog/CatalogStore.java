@@ -7,6 +7,7 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -172,6 +173,14 @@ public final class CatalogStore {
     if (catalog != null) {
       return catalog;
     }
+    try {
+      return load(transaction, stamp);
+    } catch (WouldBlockException wait) {
+      throw wait.isLongStatement() ? WouldBlockException.forSharedWork() : wait;
+    }
+  }
+
+  private Catalog load(Transaction transaction, String stamp) {
     Changes changes = tryReadChanges(transaction, stamp);
     Map<ByteBuffer, byte[]> values = changes != null ? changes.values() : readAll(transaction);
     // Any scan can advance a writer's snapshot. Values from both sides of a schema change belong to

@@ -91,9 +91,9 @@ public final class StatementControl implements DiskPolicy {
     }
   }
 
-  public void requireBlockingForLargeCommit() {
+  public void requireBlockingForSharedWork() {
     if (!blocking) {
-      throw WouldBlockException.forLargeCommit();
+      throw WouldBlockException.forSharedWork();
     }
   }
 

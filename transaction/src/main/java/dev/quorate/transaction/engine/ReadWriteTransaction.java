@@ -114,6 +114,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     statements.getSnapshot().catchUpIfLagging();
   }
 
+  /** An unrelated schema change must not rerun a statement, or a stream of them would fail it. */
+  @Override
+  public void refreshSerializableSnapshot() {
+    statements.getSnapshot().advancePastSchemaChanges();
+    statements.getSnapshot().catchUpIfLagging();
+  }
+
   @Override
   public void requestRerun() {
     statements.getSnapshot().markStale();

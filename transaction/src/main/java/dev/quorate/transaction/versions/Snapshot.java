@@ -378,7 +378,7 @@ public final class Snapshot {
     List<Version> versions = new ArrayList<>();
     for (Commit commit : commits) {
       if (commit.needsLongSort()) {
-        control.requireBlockingForLargeCommit();
+        control.requireBlockingForSharedWork();
       }
       commit.collectVersions(range, versions);
     }
@@ -387,7 +387,7 @@ public final class Snapshot {
       return collectVersions(from, to, columnMask);
     }
     if (versions.size() > MAX_INLINE_OVERLAY_COUNT) {
-      control.requireBlockingForLargeCommit();
+      control.requireBlockingForSharedWork();
     }
     for (Version version : versions) {
       if (version.conflictsWith(columnMask)) {

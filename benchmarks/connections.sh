@@ -6,7 +6,7 @@
 #
 # Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 30) before the
 # measurement, and rises to its full rate over RAMP_SECONDS (20). With "kill", the coordinator gets SIGKILL in the first
-# batch of the measurement, and all its clients reconnect at once. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
+# batch of the measurement, and all its clients reconnect at once. DRIVER is lightweight (the default) or jdbc. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
 # clients, and QUORATE_JAVA_OPTIONS to the nodes. MEMORY is that of each node, and SHIPMENTS (1000000) the ledger's size.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
@@ -14,8 +14,14 @@ root=$(dirname "$(readlink -f "$0")")/..
 source "$root/scripts/find-jdk.sh"
 connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
 first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-30}
-read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-20} ${BENCH_OPTIONS:-}"
+driver_options=
 client_java_options=${CLIENT_JAVA_OPTIONS:-}
+if [[ ${DRIVER:-lightweight} == lightweight ]]; then
+    driver_options=--lightweight
+    # The event loops do most of the work. More threads of other kinds would only take cores from the nodes.
+    client_java_options="-Xms3g -Xmx3g -XX:CICompilerCount=2 -Djdk.virtualThreadScheduler.parallelism=3 $client_java_options"
+fi
+read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-20} $driver_options ${BENCH_OPTIONS:-}"
 nodes=(1 2 3 4 5)
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((5 * connection_count + 16999) / 17000))
@@ -25,7 +31,8 @@ export QUORATE_PASSWORD=benchmark
 # With a fixed, resident heap, growth of the resident set is native memory. A failover runs with the defaults.
 heap_options=
 [[ $fault == kill ]] || heap_options="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch" MEMORY=${MEMORY:-7g}
-QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
+# Real clients have their own cores, so these get theirs before the nodes do.
+QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" nice -n 7 "$root/bin/quorate" dev \
     --data-dir "$directory/data" --sql-port "$first_port" ${MEMORY:+--memory "$MEMORY"} >"$directory/dev.log" &
 cluster_pid=$!
 declare -a heap resident client_pids

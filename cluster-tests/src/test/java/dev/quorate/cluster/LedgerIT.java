@@ -55,6 +55,8 @@ class LedgerIT {
         "--protocol=pipelined --retain-shipments=16",
         "--protocol=pipelined --retain-shipments=16 --transaction-ids",
         "--protocol=pipelined --retain-shipments=16 --read-committed --transaction-ids",
+        "--lightweight --retain-shipments=16",
+        "--lightweight --read-committed --transaction-ids",
         "--protocol=simple --single-hot-row --rate=20 --read-rate=20 --wrapper"
       })
   void benchVerifiesItsTransactions(String options) throws Exception {

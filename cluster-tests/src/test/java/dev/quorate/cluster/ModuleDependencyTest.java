@@ -50,7 +50,7 @@ class ModuleDependencyTest {
         .whereLayer("jdbc")
         .mayNotAccessAnyLayer()
         .whereLayer("cli")
-        .mayOnlyAccessLayers("replication", "storage", "transaction", "server", "jdbc")
+        .mayOnlyAccessLayers("replication", "storage", "transaction", "pgwire", "server", "jdbc")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);

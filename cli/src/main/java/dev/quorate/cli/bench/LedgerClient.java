@@ -150,9 +150,9 @@ final class LedgerClient implements AutoCloseable {
     for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
       backOff(attempt);
       try {
-        String outcome = connect().queryOutcome(transactionId);
-        if (outcome.equals("committed") || outcome.equals("aborted")) {
-          return outcome.equals("committed");
+        Boolean isCommitted = connect().queryOutcome(transactionId);
+        if (isCommitted != null) {
+          return isCommitted;
         }
       } catch (SQLException e) {
         measurements.recordError(e, false);

@@ -1,6 +1,8 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.cli.bench.CommitHistory.ExpectedRow;
+import dev.quorate.cli.bench.driver.DriverConnection;
+import dev.quorate.cli.bench.driver.JdbcConnection;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -85,14 +87,13 @@ final class LedgerVerifier {
    * Checks that the host reports the outcome that the client saw for each interrupted transaction.
    */
   void checkOutcomes(String host, CommitHistory history) throws SQLException {
-    try (Connection connection = Target.of(List.of(host)).connect()) {
+    try (DriverConnection connection = new JdbcConnection(Target.of(List.of(host)).connect())) {
       for (Map.Entry<Long, Boolean> entry : history.interruptedTransactions.entrySet()) {
-        String expected = entry.getValue() ? "committed" : "aborted";
-        String actual = StatementPipeline.queryOutcome(connection, entry.getKey());
-        if (!actual.equals(expected)) {
+        Boolean isCommitted = StatementPipeline.queryOutcome(connection, entry.getKey());
+        if (!entry.getValue().equals(isCommitted)) {
           violations.add(
-              "transaction %d was %s for its client and is %s on %s"
-                  .formatted(entry.getKey(), expected, actual, host));
+              "transaction %d has committed=%s for its client and committed=%s on %s"
+                  .formatted(entry.getKey(), entry.getValue(), isCommitted, host));
         }
       }
     }

@@ -1,40 +1,40 @@
 package dev.quorate.cli.bench;
 
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
+import dev.quorate.cli.bench.driver.DriverConnection;
+import dev.quorate.cli.bench.driver.DriverConnection.Result;
+import dev.quorate.cli.bench.driver.DriverConnection.Statement;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs statements on one connection and checks how many rows each changed. When pipelined, it holds
- * statements back until a result is needed, and then sends them in one round trip.
+ * Runs statements on one connection and checks how many rows each changed. When pipelined, and for
+ * the lightweight driver, it holds statements back until a result is needed.
  */
 final class StatementPipeline implements AutoCloseable {
   /** The SQLSTATE of a wrong result (data_corrupted), which is never retried. */
   private static final String WRONG_RESULT = "XX001";
 
   private static final String SELECT_TRANSACTION_ID = "SELECT pg_current_xact_id()::text::bigint";
+  private static final String SELECT_OUTCOME =
+      "SELECT CASE pg_xact_status(?::text::xid8) WHEN 'committed' THEN 1 WHEN 'aborted' THEN -1"
+          + " ELSE 0 END";
   private static final int ANY_ROW_COUNT = -1;
   private static final int VALIDATION_TIMEOUT_SECONDS = 1;
 
-  private final Connection connection;
-  private final boolean pipelined;
+  private final DriverConnection connection;
+  private final boolean defersUpdates;
   private final boolean requestsTransactionIds;
-  private final Map<String, PreparedStatement> preparedStatements = new HashMap<>();
-  private final List<String> pendingSql = new ArrayList<>();
+  private List<Statement> pendingStatements = new ArrayList<>();
   private final List<Integer> pendingRowCounts = new ArrayList<>();
-  private final List<Object> pendingParameters = new ArrayList<>();
   private long transactionId;
 
-  StatementPipeline(Connection connection, Workload workload) {
+  StatementPipeline(DriverConnection connection, Workload workload) {
     this.connection = connection;
-    pipelined = workload.protocol == Workload.Protocol.PIPELINED;
+    defersUpdates =
+        workload.protocol == Workload.Protocol.PIPELINED || workload.usesLightweightDriver;
     requestsTransactionIds = workload.requestsTransactionIds;
   }
 
@@ -44,18 +44,15 @@ final class StatementPipeline implements AutoCloseable {
   }
 
   boolean isValid() {
-    try {
-      return connection.isValid(VALIDATION_TIMEOUT_SECONDS);
-    } catch (SQLException _) {
-      return false;
-    }
+    return connection.isValid(VALIDATION_TIMEOUT_SECONDS);
   }
 
   void begin() throws SQLException {
     transactionId = 0;
     connection.setAutoCommit(false);
     if (requestsTransactionIds) {
-      update(SELECT_TRANSACTION_ID, ANY_ROW_COUNT);
+      enqueue(SELECT_TRANSACTION_ID, 1, ANY_ROW_COUNT);
+      flushUnlessDeferred();
     }
   }
 
@@ -64,15 +61,13 @@ final class StatementPipeline implements AutoCloseable {
     connection.setAutoCommit(true);
   }
 
-  void update(String sql, int expectedRowCount, Object... parameters) throws SQLException {
-    enqueue(sql, expectedRowCount, parameters);
-    if (!pipelined) {
-      flush();
-    }
+  void update(String sql, int expectedRowCount, Number... parameters) throws SQLException {
+    enqueue(sql, 0, expectedRowCount, parameters);
+    flushUnlessDeferred();
   }
 
   /** Returns the integer columns of the statement's first row, which must exist. */
-  long[] query(String sql, int columnCount, Object... parameters) throws SQLException {
+  long[] query(String sql, int columnCount, Number... parameters) throws SQLException {
     long[] values = queryOptional(sql, columnCount, parameters);
     if (values == null) {
       throw createMissingRowError(sql, parameters);
@@ -80,112 +75,83 @@ final class StatementPipeline implements AutoCloseable {
     return values;
   }
 
-  static SQLException createMissingRowError(String sql, Object... parameters) {
+  static SQLException createMissingRowError(String sql, Number... parameters) {
     return new SQLException("no row for " + List.of(parameters) + " from " + sql, WRONG_RESULT);
   }
 
   /** Returns the integer columns of the statement's first row, or null if it has no rows. */
-  long @Nullable [] queryOptional(String sql, int columnCount, Object... parameters)
+  long @Nullable [] queryOptional(String sql, int columnCount, Number... parameters)
       throws SQLException {
-    enqueue(sql, ANY_ROW_COUNT, parameters);
-    try (ResultSet rows = send().getResultSet()) {
-      if (!rows.next()) {
-        return null;
-      }
-      long[] values = new long[columnCount];
-      for (int index = 0; index < columnCount; index++) {
-        values[index] = rows.getLong(index + 1);
-      }
-      return values;
-    }
+    enqueue(sql, columnCount, ANY_ROW_COUNT, parameters);
+    return send().firstRow();
   }
 
   void commit() throws SQLException {
-    if (!pendingSql.isEmpty()) {
-      enqueue("COMMIT", ANY_ROW_COUNT);
+    if (!pendingStatements.isEmpty()) {
+      enqueue("COMMIT", 0, ANY_ROW_COUNT);
       flush();
     }
     connection.commit();
   }
 
   void rollback() throws SQLException {
-    if (!connection.getAutoCommit()) {
-      connection.rollback();
-    }
+    connection.rollback();
   }
 
   void flush() throws SQLException {
-    if (!pendingSql.isEmpty()) {
+    if (!pendingStatements.isEmpty()) {
       send();
     }
   }
 
-  /** Returns {@code committed}, {@code aborted} or {@code in progress}. */
-  String queryOutcome(long id) throws SQLException {
+  /** Returns whether transaction {@code id} committed, or null if that is not known yet. */
+  @Nullable Boolean queryOutcome(long id) throws SQLException {
     connection.setAutoCommit(true);
     return queryOutcome(connection, id);
   }
 
-  static String queryOutcome(Connection connection, long id) throws SQLException {
-    try (PreparedStatement query = connection.prepareStatement("SELECT pg_xact_status(?::xid8)")) {
-      query.setString(1, Long.toString(id));
-      try (ResultSet rows = query.executeQuery()) {
-        rows.next();
-        return String.valueOf(rows.getString(1));
-      }
-    }
+  static @Nullable Boolean queryOutcome(DriverConnection connection, long id) throws SQLException {
+    Result result =
+        connection.execute(List.of(new Statement(SELECT_OUTCOME, List.of(id), 1))).getFirst();
+    long outcome = Objects.requireNonNull(result.firstRow())[0];
+    return outcome == 0 ? null : outcome > 0;
   }
 
-  private void enqueue(String sql, int expectedRowCount, Object... parameters) {
-    pendingSql.add(sql);
+  private void enqueue(String sql, int columnCount, int expectedRowCount, Number... parameters) {
+    pendingStatements.add(new Statement(sql, List.of(parameters), columnCount));
     pendingRowCounts.add(expectedRowCount);
-    Collections.addAll(pendingParameters, parameters);
   }
 
-  /** Sends the pending statements, and leaves the returned statement on the last one's result. */
-  private PreparedStatement send() throws SQLException {
-    try {
-      PreparedStatement statement =
-          prepare(pendingSql.size() == 1 ? pendingSql.getFirst() : String.join(";", pendingSql));
-      for (int index = 0; index < pendingParameters.size(); index++) {
-        statement.setObject(index + 1, pendingParameters.get(index));
-      }
-      statement.execute();
-      for (int index = 0; index < pendingSql.size(); index++) {
-        if (index > 0) {
-          statement.getMoreResults();
-        }
-        readResult(statement, pendingSql.get(index), pendingRowCounts.get(index));
-      }
-      return statement;
-    } finally {
-      pendingSql.clear();
-      pendingRowCounts.clear();
-      pendingParameters.clear();
+  private void flushUnlessDeferred() throws SQLException {
+    if (!defersUpdates) {
+      flush();
     }
   }
 
-  private void readResult(PreparedStatement statement, String sql, int expectedRowCount)
-      throws SQLException {
+  /** Sends the pending statements, and returns the last one's result. */
+  private Result send() throws SQLException {
+    List<Statement> statements = pendingStatements;
+    // After a timeout, the driver may still read the old list.
+    pendingStatements = new ArrayList<>();
+    try {
+      List<Result> results = connection.execute(statements);
+      for (int index = 0; index < results.size(); index++) {
+        readResult(results.get(index), statements.get(index).sql(), pendingRowCounts.get(index));
+      }
+      return results.getLast();
+    } finally {
+      pendingRowCounts.clear();
+    }
+  }
+
+  private void readResult(Result result, String sql, int expectedRowCount) throws SQLException {
     if (sql.equals(SELECT_TRANSACTION_ID)) {
-      ResultSet rows = statement.getResultSet();
-      rows.next();
-      transactionId = rows.getLong(1);
-    } else if (expectedRowCount != ANY_ROW_COUNT
-        && statement.getUpdateCount() != expectedRowCount) {
+      transactionId = Objects.requireNonNull(result.firstRow())[0];
+    } else if (expectedRowCount != ANY_ROW_COUNT && result.rowCount() != expectedRowCount) {
       throw new SQLException(
-          "expected " + expectedRowCount + " rows, got " + statement.getUpdateCount() + ": " + sql,
+          "expected " + expectedRowCount + " rows, got " + result.rowCount() + ": " + sql,
           WRONG_RESULT);
     }
-  }
-
-  private PreparedStatement prepare(String sql) throws SQLException {
-    PreparedStatement statement = preparedStatements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      preparedStatements.put(sql, statement);
-    }
-    return statement;
   }
 
   @Override

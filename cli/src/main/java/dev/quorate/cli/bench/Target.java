@@ -1,5 +1,8 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.bench.driver.DriverConnection;
+import dev.quorate.cli.bench.driver.JdbcConnection;
+import dev.quorate.cli.bench.driver.LightweightDriver;
 import dev.quorate.cli.local.ConnectionOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -8,9 +11,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The servers that a benchmark connects to. */
 public final class Target extends ConnectionOptions {
+  private @Nullable LightweightDriver lightweightDriver;
+
   Target() {
     super("quorate-bench");
   }
@@ -32,7 +38,7 @@ public final class Target extends ConnectionOptions {
   }
 
   /** Connects one of the workload's clients to {@code host}. The wrapper chooses its own. */
-  Connection connectClient(String host, Workload workload) throws SQLException {
+  DriverConnection connectClient(String host, Workload workload) throws SQLException {
     Map<String, String> properties = new HashMap<>();
     if (workload.protocol == Workload.Protocol.SIMPLE) {
       properties.put("preferQueryMode", "simple");
@@ -45,9 +51,20 @@ public final class Target extends ConnectionOptions {
       properties.put("socketTimeout", "10");
     }
     properties.putAll(workload.driverProperties);
-    return workload.useWrapper
-        ? connect("quorate", String.join(",", hosts), properties)
-        : connect("postgresql", host, properties);
+    if (workload.usesLightweightDriver) {
+      return getLightweightDriver(properties).connect(host);
+    }
+    return new JdbcConnection(
+        workload.useWrapper
+            ? connect("quorate", String.join(",", hosts), properties)
+            : connect("postgresql", host, properties));
+  }
+
+  private synchronized LightweightDriver getLightweightDriver(Map<String, String> properties) {
+    if (lightweightDriver == null) {
+      lightweightDriver = new LightweightDriver(createProperties(properties));
+    }
+    return lightweightDriver;
   }
 
   /** Connects to the first host that answers, with no socket timeout, for loading and checking. */

@@ -100,6 +100,14 @@ final class Workload {
   boolean useWrapper;
 
   @Option(
+      names = "--lightweight",
+      description = {
+        "Connect through a built-in driver that needs far less CPU than pgjdbc, for runs in which"
+            + " tens of thousands of clients share a few cores."
+      })
+  boolean usesLightweightDriver;
+
+  @Option(
       names = "--reconnect-idle",
       description =
           "When a connection fails, idle clients of its host check theirs and reconnect at once.")
@@ -118,6 +126,9 @@ final class Workload {
     }
     if (!(rate >= 0 && readRate >= 0 && batchRate >= 0 && retainedShipmentCount >= 0)) {
       throw new IllegalArgumentException("rates and --retain-shipments must not be negative");
+    }
+    if (usesLightweightDriver && (useWrapper || protocol != Protocol.PREPARED)) {
+      throw new IllegalArgumentException("--lightweight excludes --wrapper and --protocol");
     }
     if (hotPercent < 0 || hotPercent > 100) {
       throw new IllegalArgumentException("--hot-percent " + hotPercent + " is not from 0 to 100");

@@ -73,12 +73,7 @@ public abstract class ConnectionOptions {
       Map<String, String> driverProperties,
       @Nullable String password)
       throws SQLException {
-    Properties properties = new Properties();
-    properties.setProperty("user", user);
-    properties.setProperty("PGDBNAME", database);
-    properties.setProperty("ApplicationName", applicationName);
-    properties.putAll(driverProperties);
-    addSecurityProperties(properties, password);
+    Properties properties = createProperties(driverProperties, password);
     try {
       return DriverManager.getConnection("jdbc:" + scheme + "://" + addresses + "/", properties);
     } catch (SQLException e) {
@@ -96,6 +91,22 @@ public abstract class ConnectionOptions {
           e.getSQLState(),
           e);
     }
+  }
+
+  /** Returns the properties with which pgjdbc would connect. */
+  protected Properties createProperties(Map<String, String> driverProperties) {
+    return createProperties(driverProperties, NodeConfig.Secrets.readPassword(System.getenv()));
+  }
+
+  private Properties createProperties(
+      Map<String, String> driverProperties, @Nullable String password) {
+    Properties properties = new Properties();
+    properties.setProperty("user", user);
+    properties.setProperty("PGDBNAME", database);
+    properties.setProperty("ApplicationName", applicationName);
+    properties.putAll(driverProperties);
+    addSecurityProperties(properties, password);
+    return properties;
   }
 
   /**

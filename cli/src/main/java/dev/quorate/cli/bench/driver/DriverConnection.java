@@ -1,0 +1,37 @@
+package dev.quorate.cli.bench.driver;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that runs prepared statements for one thread. Its methods are those of JDBC. */
+public interface DriverConnection extends AutoCloseable {
+  /**
+   * @param sql has a question mark for each of {@code parameters}, which are integers
+   * @param columnCount how many leading integer columns of the first row to return
+   */
+  record Statement(String sql, List<Number> parameters, int columnCount) {}
+
+  /**
+   * @param rowCount the number of changed rows, if the statement returns no columns
+   * @param firstRow null if the statement returned none
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
+  record Result(long rowCount, long @Nullable [] firstRow) {}
+
+  void setAutoCommit(boolean autoCommit) throws SQLException;
+
+  /** Runs {@code statements} in order, until one fails. */
+  List<Result> execute(List<Statement> statements) throws SQLException;
+
+  /** Commits the open transaction, if there is one. */
+  void commit() throws SQLException;
+
+  /** Rolls back the open transaction, if there is one. */
+  void rollback() throws SQLException;
+
+  boolean isValid(int timeoutSeconds);
+
+  @Override
+  void close() throws SQLException;
+}

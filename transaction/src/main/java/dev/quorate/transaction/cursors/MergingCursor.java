@@ -54,6 +54,10 @@ public final class MergingCursor implements KeyCursor {
     number = openCursors.add(this);
   }
 
+  byte @Nullable [] findForwardScanEnd(byte[] candidate) {
+    return reverse ? null : storedRows.findEndAfter(candidate);
+  }
+
   long getNumber() {
     return number;
   }

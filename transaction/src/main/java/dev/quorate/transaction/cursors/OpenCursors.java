@@ -8,6 +8,7 @@ import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.versions.Overlay;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The open cursors of one reader, and all else that holds native iterators for it. */
 public final class OpenCursors {
@@ -89,6 +90,17 @@ public final class OpenCursors {
 
   void remove(MergingCursor cursor) {
     cursors.remove(cursors.lastIndexOf(cursor));
+  }
+
+  /** Returns the end of an ascending cursor's range that contains {@code key}, or null. */
+  public byte @Nullable [] findForwardScanEnd(byte[] key) {
+    for (MergingCursor cursor : cursors) {
+      byte[] end = cursor.findForwardScanEnd(key);
+      if (end != null) {
+        return end;
+      }
+    }
+    return null;
   }
 
   public boolean isEmpty() {

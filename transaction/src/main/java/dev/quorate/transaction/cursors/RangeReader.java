@@ -54,6 +54,11 @@ public final class RangeReader {
     return mismatch < 0 || mismatch >= Keys.TABLE_PREFIX_BYTES;
   }
 
+  /** Returns the end of the range if {@code otherKey} is of its table and before that end. */
+  byte @Nullable [] findEndAfter(byte[] otherKey) {
+    return hasSamePrefix(otherKey) && Arrays.compareUnsigned(otherKey, to) < 0 ? to : null;
+  }
+
   void startRange(RowSnapshot newSnapshot, byte[] from, byte[] newTo, boolean reverse) {
     if (!reverse && newSnapshot.equals(snapshot) && Arrays.compareUnsigned(from, to) >= 0) {
       ascendingRangeCount = Math.min(ascendingRangeCount + 1, MIN_ASCENDING_RANGE_COUNT);

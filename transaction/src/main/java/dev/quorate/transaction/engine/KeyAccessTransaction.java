@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations on keys of a {@link ReadWriteTransaction}: snapshot reads, locks and writes. */
 abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadWriteTransaction {
+  /** A statement needs too long for more rows to keep others waiting for those that it may skip. */
+  private static final int MAX_CLAIMED_KEY_COUNT = 50_000;
+
   final Coordinator coordinator;
   final long id;
   final MemoryAccount memory;
@@ -40,10 +43,16 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     this.isolation = isolation;
     memory = coordinator.createMemoryAccount();
     locks = new LockOwner(id, lockGroup, coordinator.rows, control, memory);
+    locks.setBatchEndFinder(this::findBatchEnd);
     writes = new WriteSet(id, coordinator.log, memory);
   }
 
   abstract StatementRunner getStatements();
+
+  private byte @Nullable [] findBatchEnd(byte[] key) {
+    byte[] end = cursors.findForwardScanEnd(key);
+    return end != null && estimateKeyCount(key, end) <= MAX_CLAIMED_KEY_COUNT ? end : null;
+  }
 
   @Override
   public byte @Nullable [] get(byte[] key, long columnMask) {

@@ -125,7 +125,7 @@ final class StatementRunner {
           discardAttempt();
           if (wait.isLongStatement()) {
             // A long statement may have to queue, and short ones must not wait with it.
-            locks.held.endStatement();
+            locks.endStatement();
           }
           throw e;
         } else if (rerun && !(e instanceof TransactionException)) {
@@ -279,7 +279,7 @@ final class StatementRunner {
 
   private void endStatement() {
     keepReads();
-    locks.held.endStatement();
+    locks.endStatement();
     statementCount++;
     isSuspended = false;
     rerunsWithoutNewLocks = 0;

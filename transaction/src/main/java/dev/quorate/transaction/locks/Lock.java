@@ -169,7 +169,7 @@ public abstract class Lock {
     if (queue == null
         || queue.size() <= MAX_FIFO_LENGTH
         || isUpgrade(request)
-        || request.competes()) {
+        || (request.competes() && !request.owner().hasLostRepeatedly())) {
       return;
     }
     ListIterator<Request> requests = queue.listIterator(queue.size());

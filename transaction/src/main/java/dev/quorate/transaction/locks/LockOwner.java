@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,14 @@ public final class LockOwner {
    */
   private static final long MAX_SPIN_NANOS = 50_000;
 
+  /** After this many waits, a commit no longer starts at the end of a queue. */
+  private static final int MAX_UNORDERED_WAIT_COUNT = 2;
+
   /** After this many waits, a commit takes its turn in the queue, so that it cannot starve. */
   private static final int MAX_COMPETING_WAIT_COUNT = 32;
+
+  /** A transaction with fewer locks is no batch. */
+  private static final int MIN_LOCKS_TO_CLAIM = 16;
 
   public final HeldLocks held;
 
@@ -40,6 +47,9 @@ public final class LockOwner {
   private final StatementControl control;
   private final MemoryAccount memory;
 
+  private Function<byte[], byte @Nullable []> batchEndFinder = _ -> null;
+  private @Nullable CompletableFuture<Void> claim;
+  private boolean hasAwaitedClaim;
   private long timeoutMillis;
   private boolean hasRequestedStrongTableLock;
   private boolean hasWaitedForTable;
@@ -88,9 +98,22 @@ public final class LockOwner {
     this.timeoutMillis = timeoutMillis;
   }
 
+  /**
+   * Sets what returns the end of the short range whose rows the statement is locking in key order,
+   * given the current key; or null if there is none.
+   */
+  public void setBatchEndFinder(Function<byte[], byte @Nullable []> finder) {
+    batchEndFinder = finder;
+  }
+
   /** Declares that the transaction will commit without waiting for its client. */
   public void expectCommit() {
     isCommitting = true;
+  }
+
+  /** Returns whether this commit has been woken in vain so often that it keeps its position. */
+  boolean hasLostRepeatedly() {
+    return waitCount > MAX_UNORDERED_WAIT_COUNT;
   }
 
   boolean isRunningCommit() {
@@ -133,12 +156,44 @@ public final class LockOwner {
   }
 
   public Lock acquire(Key key, int mode) {
+    if (held.getLockCount() == 0) {
+      awaitClaim(key);
+    }
     while (true) {
       Lock entry = request(key, mode, true);
       if (entry != null) {
         return entry;
       }
+      claimRemainingRange(key);
       waitForGrant();
+    }
+  }
+
+  /** A commit holds its locks too briefly to delay a batch, and a lock timeout must be kept. */
+  private void awaitClaim(Key key) {
+    CompletableFuture<?> claimEnd = table.claims.findClaimEnd(key.bytes);
+    if (claimEnd != null && !hasAwaitedClaim && !isCommitting && timeoutMillis == 0) {
+      hasAwaitedClaim = true;
+      control.awaitShared(claimEnd);
+    }
+  }
+
+  private void claimRemainingRange(Key key) {
+    if (held.getLockCount() >= MIN_LOCKS_TO_CLAIM && (claim == null || claim.isDone())) {
+      byte[] end = batchEndFinder.apply(key.bytes);
+      claim = end == null ? null : table.claims.claim(key.bytes, end);
+    }
+  }
+
+  public void endStatement() {
+    held.endStatement();
+    endClaim();
+  }
+
+  private void endClaim() {
+    if (claim != null) {
+      claim.complete(null);
+      claim = null;
     }
   }
 
@@ -300,6 +355,7 @@ public final class LockOwner {
 
   public void releaseAll() {
     isReleased = true;
+    endClaim();
     cancelRequest();
     held.releaseAll();
     List<Lock> moved;

@@ -28,6 +28,8 @@ public abstract class LockTable<E extends Lock> {
   /** Lists the owners of the open transactions. */
   final Supplier<Stream<LockOwner>> openOwners;
 
+  final RangeClaims claims = new RangeClaims();
+
   private final ConcurrentHashMap<Key, E> entries = new ConcurrentHashMap<>(1 << 15);
 
   /** Serializes detection, so that a cycle has one victim. Taken before any entry's monitor. */

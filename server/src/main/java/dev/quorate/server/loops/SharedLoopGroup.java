@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -24,17 +25,23 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** The pause of a thread whose loops were all idle. */
-  static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(50);
+  static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(150);
 
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final List<SharedLoop> loops = new ArrayList<>();
 
-  /** Thread {@code i} of these runs the loops whose index is {@code i} modulo their number. */
+  /**
+   * Thread {@code i} of these runs the loops whose index is {@code i} modulo their number, and any
+   * other while those are idle.
+   */
   private volatile int threadCount;
+
+  /** How often a sharing thread has found no work in any loop. */
+  private final LongAdder idleCount = new LongAdder();
 
   // Confined to the first loop.
   private final ThreadCountPolicy policy;
@@ -83,7 +90,8 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
     for (int count; (count = threadCount) < loops.size() && !home.isShuttingDown(); ) {
       if (threadIndex >= count) {
         LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
-      } else if (!pollLoops(threadIndex, count)) {
+      } else if (!pollLoops(threadIndex, count) && !pollLoops(0, 1)) {
+        idleCount.increment();
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
     }
@@ -108,7 +116,10 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
               : policy.chooseThreadCount(
                   threadCount,
                   ThreadCountPolicy.Load.between(
-                      lastStatistics, statistics, nowNanos - lastSampleNanos)));
+                      lastStatistics,
+                      statistics,
+                      nowNanos - lastSampleNanos,
+                      idleCount.sumThenReset())));
     }
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;

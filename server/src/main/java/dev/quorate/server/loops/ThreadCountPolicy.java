@@ -7,17 +7,7 @@ import java.util.List;
 final class ThreadCountPolicy {
   // Contention is the time that threads waited for a core, over the time that they ran.
   private static final double CONTENTION_TO_SHARE = 0.5;
-  private static final double CONTENTION_TO_SHRINK = 0.1;
-  private static final double CONTENTION_TO_GROW = 0.02;
-
-  /**
-   * Above this, other programs cause the contention. The kernel divides cores among threads, so
-   * fewer threads would only get a smaller part.
-   */
-  private static final double MAX_CONTENTION_WHILE_SHARING = 0.75;
-
-  /** The samples to skip after sharing has ended for that reason. */
-  static final int BACKOFF_SAMPLE_COUNT = 15;
+  private static final double MIN_CONTENTION_WHILE_SHARING = 0.02;
 
   // Below these loads, in cores, polling would cost more than the wake-ups that it saves.
   private static final double MIN_CORES_TO_SHARE = 1.0;
@@ -32,86 +22,68 @@ final class ThreadCountPolicy {
   /** With the 8 loops of an 8-core host, sharing measured slower than a thread for each loop. */
   private static final int MIN_LOOPS_TO_SHARE = 9;
 
-  private static final double TARGET_UTILIZATION = 0.85;
-  private static final double SATURATED_UTILIZATION = 0.96;
+  /** The rest of a thread's time goes to waits for a core and to bursts, or latency multiplies. */
+  private static final double TARGET_UTILIZATION = 0.55;
 
-  /** The threads' load over an interval, in cores. */
-  record Load(double running, double queued, double busiestThread) {
+  /** The part of its estimate of the demand that the policy keeps from one sample to the next. */
+  private static final double DEMAND_DECAY = 0.97;
+
+  /**
+   * The threads' load over an interval, in cores.
+   *
+   * @param hasBacklog whether sharing threads never ran out of work. Their CPU time cannot tell,
+   *     since it lacks what a hypervisor or other threads take.
+   */
+  record Load(double running, double queued, boolean hasBacklog) {
     static Load between(
-        List<SchedulerStatistics> before, List<SchedulerStatistics> after, long intervalNanos) {
+        List<SchedulerStatistics> before,
+        List<SchedulerStatistics> after,
+        long intervalNanos,
+        long idleCount) {
       long runNanos = 0;
       long queuedNanos = 0;
-      long maxRunNanos = 0;
       for (int index = 0; index < after.size(); index++) {
-        long threadRunNanos = after.get(index).runNanos() - before.get(index).runNanos();
-        runNanos += threadRunNanos;
-        maxRunNanos = Math.max(maxRunNanos, threadRunNanos);
+        runNanos += after.get(index).runNanos() - before.get(index).runNanos();
         queuedNanos += after.get(index).queuedNanos() - before.get(index).queuedNanos();
       }
       return new Load(
-          (double) runNanos / intervalNanos,
-          (double) queuedNanos / intervalNanos,
-          (double) maxRunNanos / intervalNanos);
+          (double) runNanos / intervalNanos, (double) queuedNanos / intervalNanos, idleCount == 0);
     }
   }
 
   private final int loopCount;
-  private final int maxSharedCount;
-  private int remainingBackoffSamples;
+
+  /** The number of threads that the recent peak of the load needed. */
+  private double demand;
 
   ThreadCountPolicy(int loopCount) {
     this.loopCount = loopCount;
-    maxSharedCount = loopCount >= MIN_LOOPS_TO_SHARE ? loopCount / 2 : 0;
   }
 
-  /**
-   * Returns {@code loopCount}, for one thread to each loop, or at most half of it. Between the two,
-   * some threads would have twice the loops of others.
-   */
+  /** Returns {@code loopCount}, for one thread to each loop, or the number that share them. */
   int chooseThreadCount(int threadCount, Load load) {
-    int count =
-        threadCount == loopCount ? chooseFirstCount(load) : chooseNextCount(threadCount, load);
-    return count <= maxSharedCount ? count : loopCount;
+    boolean isSharing = threadCount < loopCount;
+    double neededCount = load.running() / TARGET_UTILIZATION;
+    if (isSharing && load.hasBacklog()) {
+      // The demand is unknown, and too few threads cost more than too many.
+      neededCount = Math.max(neededCount, Math.min(1.5 * threadCount, loopCount - 1));
+    }
+    demand = isSharing ? Math.max(neededCount, DEMAND_DECAY * demand) : neededCount;
+    boolean shouldShare =
+        isSharing
+            ? load.running() >= MIN_CORES_WHILE_SHARING
+                && load.queued() >= MIN_CONTENTION_WHILE_SHARING * load.running()
+            : loopCount >= MIN_LOOPS_TO_SHARE
+                && load.running() >= MIN_CORES_TO_SHARE
+                && load.queued() >= CONTENTION_TO_SHARE * load.running();
+    return shouldShare ? Math.clamp(Math.round(demand), 1, loopCount) : loopCount;
   }
 
   /**
    * Returns whether this process does so much of the host's work that it must not share threads.
-   * Its waits then come from its own bursts and from interrupts, and hide that the threads are
-   * saturated.
+   * Its waits then come from its own bursts and from interrupts, which sharing does not reduce.
    */
   static boolean isHostDedicated(double processCpuLoad, double hostCpuLoad) {
     return processCpuLoad >= MIN_DEDICATED_SHARE * hostCpuLoad;
-  }
-
-  private int chooseFirstCount(Load load) {
-    if (remainingBackoffSamples > 0) {
-      remainingBackoffSamples--;
-      return loopCount;
-    }
-    boolean shouldShare =
-        load.running() >= MIN_CORES_TO_SHARE
-            && load.running() <= TARGET_UTILIZATION * maxSharedCount
-            && load.queued() >= CONTENTION_TO_SHARE * load.running();
-    return shouldShare ? (int) Math.ceil(load.running()) : loopCount;
-  }
-
-  private int chooseNextCount(int threadCount, Load load) {
-    if (load.queued() > MAX_CONTENTION_WHILE_SHARING * load.running()) {
-      remainingBackoffSamples = BACKOFF_SAMPLE_COUNT;
-      return loopCount;
-    }
-    if (load.running() < MIN_CORES_WHILE_SHARING) {
-      return loopCount;
-    }
-    double contention = load.queued() / load.running();
-    if (load.running() > SATURATED_UTILIZATION * threadCount) {
-      // The demand is unknown, and too few threads cost more than too many.
-      return threadCount + Math.ceilDiv(threadCount, 2);
-    }
-    if (load.busiestThread() > SATURATED_UTILIZATION || contention < CONTENTION_TO_GROW) {
-      return threadCount + 1;
-    }
-    boolean fitsFewerThreads = load.running() < TARGET_UTILIZATION * (threadCount - 1);
-    return fitsFewerThreads && contention > CONTENTION_TO_SHRINK ? threadCount - 1 : threadCount;
   }
 }

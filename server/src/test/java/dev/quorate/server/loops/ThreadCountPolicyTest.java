@@ -12,20 +12,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ThreadCountPolicyTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "no statistics,                 14, 14, 0.0, 0.00, 0.00, 14",
-    "free cores,                    14, 14, 2.7, 0.30, 0.20, 14",
-    "contended but nearly idle,     14, 14, 0.4, 2.00, 0.03, 14",
-    "contended,                     14, 14, 2.7, 3.10, 0.20,  3",
-    "too busy for half the threads, 14, 14, 6.5, 5.30, 0.50, 14",
-    "eight loops never share,        8,  8, 2.7, 3.10, 0.35,  8",
-    "steady,                        14,  3, 2.3, 0.13, 0.80,  3",
-    "one thread saturated,          14,  3, 2.3, 0.13, 0.99,  4",
-    "all threads saturated,         14,  3, 2.9, 0.10, 0.99,  5",
-    "contention has ended,          14,  3, 2.3, 0.01, 0.80,  4",
-    "grows past half,               14,  7, 6.9, 0.10, 0.99, 14",
-    "fits fewer threads,            14,  4, 2.4, 0.70, 0.65,  3",
-    "the last thread stays,         14,  1, 0.6, 0.30, 0.60,  1",
-    "the load has ended,            14,  3, 0.2, 0.10, 0.07, 14"
+    "no statistics,             14, 14, 0.0, 0.00, false, 14",
+    "free cores,                14, 14, 2.7, 0.30, false, 14",
+    "contended but nearly idle, 14, 14, 0.4, 2.00, false, 14",
+    "contended,                 14, 14, 2.7, 3.10, true,   5",
+    "too busy to share,         14, 14, 8.0, 5.30, false, 14",
+    "eight loops never share,    8,  8, 2.7, 3.10, false,  8",
+    "steady,                    14,  4, 2.2, 0.30, false,  4",
+    "the load has grown,        14,  4, 3.3, 0.30, false,  6",
+    "backlog at low CPU time,   14,  2, 0.9, 0.10, true,   3",
+    "backlog on a busy host,    14, 12, 4.0, 8.00, true,  13",
+    "contention has ended,      14,  4, 2.3, 0.01, false, 14",
+    "the last thread stays,     14,  1, 0.6, 0.30, false,  1",
+    "the load has ended,        14,  3, 0.2, 0.10, false, 14"
   })
   void choosesThreadCount(
       String scenario,
@@ -33,23 +32,24 @@ class ThreadCountPolicyTest {
       int threadCount,
       double running,
       double queued,
-      double busiestThread,
+      boolean hasBacklog,
       int expectedCount) {
-    Load load = new Load(running, queued, busiestThread);
+    Load load = new Load(running, queued, hasBacklog);
     assertThat(new ThreadCountPolicy(loopCount).chooseThreadCount(threadCount, load))
         .as(scenario)
         .isEqualTo(expectedCount);
   }
 
   @Test
-  void backsOffWhenSharingDoesNotEndTheContention() {
+  void givesUpThreadsSlowly() {
     ThreadCountPolicy policy = new ThreadCountPolicy(14);
-    assertThat(policy.chooseThreadCount(3, new Load(1.2, 1.8, 0.4))).isEqualTo(14);
-    Load contended = new Load(2.7, 3.1, 0.2);
-    for (int sample = 0; sample < ThreadCountPolicy.BACKOFF_SAMPLE_COUNT; sample++) {
-      assertThat(policy.chooseThreadCount(14, contended)).isEqualTo(14);
+    int threadCount = policy.chooseThreadCount(4, new Load(4.4, 1, false));
+    Load low = new Load(1.1, 0.3, false);
+    assertThat(policy.chooseThreadCount(threadCount, low)).isEqualTo(8);
+    for (int sample = 0; sample < 50; sample++) {
+      threadCount = policy.chooseThreadCount(threadCount, low);
     }
-    assertThat(policy.chooseThreadCount(14, contended)).isEqualTo(3);
+    assertThat(threadCount).isEqualTo(2);
   }
 
   @Test
@@ -58,8 +58,9 @@ class ThreadCountPolicyTest {
             Load.between(
                 List.of(new SchedulerStatistics(100, 10), new SchedulerStatistics(900, 20)),
                 List.of(new SchedulerStatistics(850, 260), new SchedulerStatistics(1_400, 270)),
-                1_000))
-        .isEqualTo(new Load(1.25, 0.5, 0.75));
+                1_000,
+                0))
+        .isEqualTo(new Load(1.25, 0.5, true));
   }
 
   @Test

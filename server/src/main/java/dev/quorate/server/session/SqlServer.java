@@ -28,6 +28,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
@@ -47,6 +48,12 @@ public final class SqlServer implements AutoCloseable {
 
   /** The kernel lowers this to net.core.somaxconn. */
   private static final int ACCEPT_BACKLOG = 65_535;
+
+  /**
+   * By default, Netty's epoll transport accepts one connection in each iteration, so a busy loop
+   * would leave the clients of a failed node waiting for seconds.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
 
   // The kernel closes the connection of a vanished host after 10 + 4 * 5 seconds.
   private static final int TCP_KEEP_ALIVE_IDLE_SECONDS = 10;
@@ -201,6 +208,11 @@ public final class SqlServer implements AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, ClientInput.createReadAllocator())
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)

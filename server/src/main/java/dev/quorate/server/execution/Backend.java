@@ -12,8 +12,10 @@ public interface Backend {
   /**
    * Makes the next request the first of a new transaction, whose isolation level and timestamp are
    * those of the session's state. It sends nothing by itself.
+   *
+   * @param waitedNanos see {@link TransactionPacer#awaitStart}
    */
-  void beginTransaction();
+  void beginTransaction(long waitedNanos);
 
   /** Starts {@code request}. The result never fails; an error is a kind of reply. */
   CompletableFuture<Reply> submit(Request request);

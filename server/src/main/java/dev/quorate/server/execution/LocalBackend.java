@@ -3,7 +3,6 @@ package dev.quorate.server.execution;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.quorate.server.execution.AdmissionGate.Permit;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
@@ -43,13 +42,13 @@ public final class LocalBackend implements Backend {
   private final SessionState session;
   private final @Nullable Coordinator coordinator;
   private final LockGroup lockGroup;
+  private final Admission admission;
 
   /** The savepoints that answered steps have created, which the session knows by their order. */
   private final List<Integer> replayedSavepoints = new ArrayList<>(0);
 
   private boolean isBeginPending;
-  private @Nullable CompletableFuture<Permit> pendingAdmission;
-  private @Nullable Permit permit;
+  private long waitedNanos;
 
   /** An interrupt of the current request, which may come while none of its statements runs. */
   private @Nullable SqlException interruptReason;
@@ -74,8 +73,10 @@ public final class LocalBackend implements Backend {
   public LocalBackend(
       ExecutionServices services,
       Executor eventLoop,
+      TransactionPacer pacer,
       SessionState session,
       @Nullable Coordinator coordinator) {
+    admission = new Admission(pacer, services.admissionGate(), eventLoop);
     this.services = services;
     this.engine = services.engine();
     this.eventLoop = eventLoop;
@@ -91,7 +92,8 @@ public final class LocalBackend implements Backend {
   }
 
   @Override
-  public void beginTransaction() {
+  public void beginTransaction(long waitedNanos) {
+    this.waitedNanos = waitedNanos;
     isBeginPending = true;
   }
 
@@ -107,8 +109,8 @@ public final class LocalBackend implements Backend {
     interruptReason = reason;
     if (running != null) {
       running.interrupt(reason);
-    } else if (pendingAdmission != null) {
-      pendingAdmission.completeExceptionally(reason);
+    } else {
+      admission.interrupt(reason);
     }
   }
 
@@ -170,7 +172,7 @@ public final class LocalBackend implements Backend {
       return null;
     } else if (wait != null) {
       return BackendActivity.createLockWait(processId, transactionId, wait);
-    } else if (pendingAdmission != null) {
+    } else if (admission.isWaiting()) {
       return BackendActivity.create(processId, 0, "Admission");
     } else if (transaction != null) {
       return BackendActivity.create(processId, transactionId, null);
@@ -209,29 +211,25 @@ public final class LocalBackend implements Backend {
       transaction = services.database().beginReadOnly(isolation);
       return dispatch(request);
     }
-    CompletableFuture<Permit> admission = services.admissionGate().acquire();
-    pendingAdmission = admission;
-    return handleOnEventLoop(
-            admission,
-            (granted, refusal) -> {
-              pendingAdmission = null;
-              if (granted == null) {
-                return completedFuture(Errors.toReply(refusal));
-              }
-              if (interruptReason != null) {
-                granted.release();
-                return completedFuture(Errors.toReply(interruptReason));
-              }
-              permit = granted;
-              transactionId =
-                  request instanceof Request.Replay replay
-                      ? replay.transactionId()
-                      : takeTransactionId(coordinator);
-              transaction = coordinator.begin(transactionId, isolation, lockGroup);
-              ((CoordinatedTransaction) transaction)
-                  .setMemoryConsumer(new OpenTransaction(transaction));
-              return dispatch(request);
-            })
+    return admission
+        .acquire(waitedNanos)
+        .handle((_, refusal) -> {
+          if (refusal != null) {
+            return completedFuture(Errors.toReply(refusal));
+          }
+          if (interruptReason != null) {
+            admission.release();
+            return completedFuture(Errors.toReply(interruptReason));
+          }
+          transactionId =
+              request instanceof Request.Replay replay
+                  ? replay.transactionId()
+                  : takeTransactionId(coordinator);
+          transaction = coordinator.begin(transactionId, isolation, lockGroup);
+          ((CoordinatedTransaction) transaction)
+              .setMemoryConsumer(new OpenTransaction(transaction));
+          return dispatch(request);
+        })
         .thenCompose(Function.identity());
   }
 
@@ -354,14 +352,10 @@ public final class LocalBackend implements Backend {
   private CompletableFuture<Reply> trackStatement(
       Transaction open, int positionOffset, CompletableFuture<Reply> pendingReply) {
     idleStartNanos = 0;
-    if (permit != null) {
-      permit.renewForStatement();
-    }
+    admission.renewForStatement();
     return pendingReply.thenApply(reply -> {
       idleStartNanos = System.nanoTime();
-      if (permit != null) {
-        permit.renewForIdleTime();
-      }
+      admission.renewForIdleTime();
       if (reply.isIntermediate()) {
         return reply;
       }
@@ -402,10 +396,7 @@ public final class LocalBackend implements Backend {
   private CompletableFuture<Reply> endTransaction(CompletableFuture<?> end) {
     ending = end;
     transaction = null;
-    if (permit != null) {
-      permit.release();
-      permit = null;
-    }
+    admission.release();
     return handleOnEventLoop(
         end,
         (_, failure) ->

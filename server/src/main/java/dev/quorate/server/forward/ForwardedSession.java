@@ -56,11 +56,12 @@ final class ForwardedSession {
 
   void handleRequest(int flags, ByteBuf body) {
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
+    long waitedNanos = (flags & RemoteBackend.HAS_WAITED) != 0 ? body.readLong() : 0;
     state.readModes(body, beginsTransaction);
     state.readChanges(body);
     Request request = ForwardingCodec.readRequest(body, state);
     if (beginsTransaction) {
-      backend.beginTransaction();
+      backend.beginTransaction(waitedNanos);
       isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     }
     areRepliesPredictable = true;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ final class RemoteBackend implements Backend {
 
   /** A request's flag: a {@link CommitPrediction} follows. */
   static final int PREDICTS_COMMIT = 4;
+
+  /** A request's flag, from cluster version 2 on: the transaction's wait so far follows. */
+  static final int HAS_WAITED = 8;
+
+  private static final long MIN_REPORTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A pipeline that the coordinator may commit, which it does only after {@code replies}. */
   private record PredictedPipeline(
@@ -45,6 +51,7 @@ final class RemoteBackend implements Backend {
   private final Deque<CompletableFuture<Reply>> prefetchedReplies = new ArrayDeque<>(1);
 
   private int nextRequestFlags = OPENS_SESSION;
+  private long waitedNanos;
   private @Nullable Request lastSentRequest;
   private @Nullable CommitPrediction prediction;
   private @Nullable PredictedPipeline predictedPipeline;
@@ -65,8 +72,10 @@ final class RemoteBackend implements Backend {
   }
 
   @Override
-  public void beginTransaction() {
-    nextRequestFlags |= BEGINS_TRANSACTION;
+  public void beginTransaction(long waitedNanos) {
+    this.waitedNanos = waitedNanos;
+    nextRequestFlags |=
+        BEGINS_TRANSACTION | (waitedNanos >= MIN_REPORTED_WAIT_NANOS ? HAS_WAITED : 0);
   }
 
   @Override
@@ -231,6 +240,9 @@ final class RemoteBackend implements Backend {
     frames.writeByte(nextRequestFlags | (prediction == null ? 0 : PREDICTS_COMMIT));
     if ((nextRequestFlags & OPENS_SESSION) != 0) {
       state.writeIdentity(frames);
+    }
+    if ((nextRequestFlags & HAS_WAITED) != 0) {
+      frames.writeLong(waitedNanos);
     }
     state.writeModes(frames, isFirst);
     state.writeChanges(frames);

@@ -4,6 +4,7 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -29,9 +30,13 @@ public final class Router implements Routes {
   /** Bounds the wait where a coordinator is known but its forwarding channel cannot be opened. */
   private static final long ROUTE_TIMEOUT_SECONDS = 10;
 
+  /** The clients of a failed node have noticed and reconnected by then. */
+  private static final long RECENT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final RoutingContext node;
   private final ExecutionServices services;
   private final EventLoop eventLoop;
+  private final TransactionPacer pacer;
   private final Set<ForwardingServer> servers = new LinkedHashSet<>();
   private List<CompletableFuture<Route>> waiters = new ArrayList<>();
   private CoordinatorView view =
@@ -46,6 +51,7 @@ public final class Router implements Routes {
   private long waitRound;
   private boolean isAvailable;
   private long unavailableSinceNanos;
+  private long outageEndNanos;
 
   /** A node that can receive but not send follows its successor, and still has no route. */
   private boolean wasIsolatedInOutage;
@@ -54,6 +60,7 @@ public final class Router implements Routes {
     this.node = node;
     this.services = services;
     this.eventLoop = eventLoop;
+    pacer = new TransactionPacer(eventLoop);
     unavailableSinceNanos = readNanos();
   }
 
@@ -84,6 +91,21 @@ public final class Router implements Routes {
     CompletableFuture<Route> waiter = new CompletableFuture<>();
     waiters.add(waiter);
     return waiter;
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos) {
+    return pacer.awaitStart(work, waitedNanos);
+  }
+
+  @Override
+  public boolean hadRecentOutage() {
+    return !isAvailable || readNanos() - outageEndNanos < RECENT_OUTAGE_NANOS;
+  }
+
+  @Override
+  public LocalBackend openReplicaBackend(SessionState state) {
+    return new LocalBackend(services, eventLoop, pacer, state, null);
   }
 
   @Override
@@ -178,7 +200,7 @@ public final class Router implements Routes {
   }
 
   LocalBackend openLocalBackend(SessionState state, Coordinator coordinator) {
-    return new LocalBackend(services, eventLoop, state, coordinator);
+    return new LocalBackend(services, eventLoop, pacer, state, coordinator);
   }
 
   void removeServer(ForwardingServer server) {
@@ -252,6 +274,8 @@ public final class Router implements Routes {
   private void updateAvailability() {
     if (isAvailable) {
       unavailableSinceNanos = readNanos();
+    } else {
+      outageEndNanos = readNanos();
     }
     isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
     wasIsolatedInOutage = !isAvailable && isIsolated();

@@ -1,5 +1,8 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.TransactionPacer;
+import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,15 @@ public interface Routes {
    * has no quorum; the caller may also fail it, to stop waiting.
    */
   CompletableFuture<Route> awaitRoute();
+
+  /** See {@link TransactionPacer#awaitStart}. */
+  CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos);
+
+  /** Returns whether there is no route, or was none in the last few seconds. */
+  boolean hadRecentOutage();
+
+  /** Returns a backend that runs transactions on this node's replica. */
+  LocalBackend openReplicaBackend(SessionState state);
 
   /** Returns whether every member understands {@link Request.Replay}. */
   boolean supportsReplay();

@@ -58,9 +58,10 @@ final class CoordinatorLink {
   }
 
   /** One request, through all of its attempts. */
-  private static final class Call {
+  private final class Call {
     final Scope scope;
     final SessionState.Checkpoint checkpoint;
+    final long startNanos = routes.readNanos();
     @Nullable ReplayStep step;
     int retryCount;
     int conflictCount;
@@ -90,6 +91,9 @@ final class CoordinatorLink {
   /** The ID of the open transaction, or 0 while it has no effects and the coordinator chose it. */
   private long transactionId;
 
+  /** How long the transaction waited to start on this node. */
+  private long queuedNanos;
+
   /** Whether the transaction's first statement commits parts of its work as it runs. */
   private boolean commitsInSteps;
 
@@ -100,6 +104,10 @@ final class CoordinatorLink {
   CoordinatorLink(SessionState session, Routes routes) {
     this.session = session;
     this.routes = routes;
+  }
+
+  void setQueuedNanos(long queuedNanos) {
+    this.queuedNanos = queuedNanos;
   }
 
   ReplayRecord getRecord() {
@@ -249,7 +257,10 @@ final class CoordinatorLink {
       }
     }
     state = State.OPEN;
-    getBackend().beginTransaction();
+    // A coordinator of cluster version 1 cannot be told of the wait.
+    getBackend()
+        .beginTransaction(
+            routes.supportsReplay() ? queuedNanos + routes.readNanos() - call.startNanos : 0);
     return submit(call, true);
   }
 

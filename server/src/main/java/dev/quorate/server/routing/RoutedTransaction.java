@@ -3,6 +3,7 @@ package dev.quorate.server.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.ReplayStep;
@@ -10,6 +11,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.execution.TransactionPacer.Work;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
@@ -17,6 +19,8 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +55,16 @@ public final class RoutedTransaction {
 
   private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
 
+  /** What a session that begins just after an outage has probably lost on the node that failed. */
+  private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final SessionState session;
   private final Routes routes;
   private final LocalBackend replicaBackend;
   private final CoordinatorLink link;
 
   private State state = State.IDLE;
+  private @Nullable CompletableFuture<?> pendingStart;
 
   /** Present in states {@code LOCAL} and {@code STALE}. */
   private @Nullable LocalExecution local;
@@ -67,13 +75,13 @@ public final class RoutedTransaction {
   /** Set by a conflict, so that the retry takes real locks and cannot lose the same race. */
   private boolean forwardsNextTransaction;
 
+  private boolean isFirstTransaction = true;
   private boolean isClosed;
 
-  /** {@code replicaBackend} has no coordinator. */
-  public RoutedTransaction(SessionState session, Routes routes, LocalBackend replicaBackend) {
+  public RoutedTransaction(SessionState session, Routes routes) {
     this.session = session;
     this.routes = routes;
-    this.replicaBackend = replicaBackend;
+    replicaBackend = routes.openReplicaBackend(session);
     link = new CoordinatorLink(session, routes);
   }
 
@@ -132,10 +140,23 @@ public final class RoutedTransaction {
     if (state != State.IDLE) {
       return submit(request);
     }
-    if (isClosed) {
-      return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
+    long earlierWaitNanos = isFirstTransaction && routes.hadRecentOutage() ? RECONNECTION_NANOS : 0;
+    isFirstTransaction = false;
+    CompletableFuture<Long> start =
+        routes.awaitStart(
+            session.isInTransactionBlock() ? Work.BLOCK : Work.REQUEST, earlierWaitNanos);
+    if (start.isDone()) {
+      return start(request, expectsNoWrites, earlierWaitNanos);
     }
-    return expectsNoWrites ? startReadOnly(request) : startReadWrite(request);
+    pendingStart = start;
+    return start
+        .handle((waitedNanos, failure) -> {
+          pendingStart = null;
+          return failure == null
+              ? start(request, expectsNoWrites, earlierWaitNanos + waitedNanos)
+              : completedFuture(Reply.createFailure(Status.FAILED, Errors.toSqlException(failure)));
+        })
+        .thenCompose(Function.identity());
   }
 
   /** See {@link Backend#prefetch}. */
@@ -152,7 +173,7 @@ public final class RoutedTransaction {
   /** Runs {@code request} in a read-only transaction of its own; none may be open. */
   public CompletableFuture<Reply> submitOutsideTransaction(Request request) {
     state = State.READ_ONLY;
-    replicaBackend.beginTransaction();
+    replicaBackend.beginTransaction(0);
     return submit(request).thenCompose(reply -> rollback().thenApply(_ -> reply));
   }
 
@@ -223,6 +244,10 @@ public final class RoutedTransaction {
 
   /** Fails the running or waiting request, unless it has appended a commit record. */
   public void interrupt(SqlException reason) {
+    if (pendingStart != null) {
+      pendingStart.completeExceptionally(reason);
+      return;
+    }
     replicaBackend.interrupt(reason);
     link.interrupt(reason);
   }
@@ -240,9 +265,18 @@ public final class RoutedTransaction {
     link.close();
   }
 
+  private CompletableFuture<Reply> start(
+      Request request, boolean expectsNoWrites, long waitedNanos) {
+    if (isClosed) {
+      return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
+    }
+    link.setQueuedNanos(waitedNanos);
+    return expectsNoWrites ? startReadOnly(request) : startReadWrite(request);
+  }
+
   private CompletableFuture<Reply> startReadOnly(Request request) {
     state = State.READ_ONLY;
-    replicaBackend.beginTransaction();
+    replicaBackend.beginTransaction(0);
     return submit(request)
         // Only planning finds that a read writes, as through a view that calls nextval.
         .thenCompose(reply ->

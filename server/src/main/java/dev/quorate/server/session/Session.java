@@ -3,7 +3,6 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.execution.Errors;
-import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.forward.Router;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
@@ -89,9 +88,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     input =
         new ClientInput(channel, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
-    transaction =
-        new RoutedTransaction(
-            state, router, new LocalBackend(services.execution(), eventLoop, state, null));
+    transaction = new RoutedTransaction(state, router);
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);
     messages = new MessageHandler(this, isSuperuser);

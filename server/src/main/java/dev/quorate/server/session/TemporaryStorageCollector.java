@@ -2,7 +2,6 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.ExecutionServices;
-import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.StatementSource;
@@ -99,8 +98,7 @@ final class TemporaryStorageCollector implements AutoCloseable {
             Identifiers.DATABASE_NAME,
             registry.getFirstProcessId(),
             SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
-    RoutedTransaction transaction =
-        new RoutedTransaction(state, router, new LocalBackend(execution, eventLoop, state, null));
+    RoutedTransaction transaction = new RoutedTransaction(state, router);
     StatementSource source = new StatementSource(sql, new int[0], 0, null);
     return transaction
         .submitOrStart(

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.ExecutionServices;
-import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.StatementSource;
@@ -23,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Runs transactions as a client's session would. It is confined to its event loop. */
 final class ScratchSession {
@@ -33,13 +31,12 @@ final class ScratchSession {
   private final SessionState state;
   private final RoutedTransaction transaction;
 
-  ScratchSession(ExecutionServices services, Routes routes, Executor eventLoop, int processId) {
+  ScratchSession(ExecutionServices services, Routes routes, int processId) {
     engine = services.engine();
     state =
         new SessionState(
             "quorate", processId, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
-    transaction =
-        new RoutedTransaction(state, routes, new LocalBackend(services, eventLoop, state, null));
+    transaction = new RoutedTransaction(state, routes);
   }
 
   /**

@@ -195,7 +195,7 @@ public final class WriteWarmUp {
   }
 
   private CompletableFuture<?> createSchema() {
-    ScratchSession session = new ScratchSession(services, coordinatorRouter, eventLoop, 0);
+    ScratchSession session = new ScratchSession(services, coordinatorRouter, 0);
     return session.runTransaction(SCHEMA, 0, true).whenComplete((_, _) -> session.close());
   }
 
@@ -212,7 +212,7 @@ public final class WriteWarmUp {
       return;
     }
     Router router = processId % 4 == 0 ? coordinatorRouter : followerRouter;
-    ScratchSession session = new ScratchSession(services, router, eventLoop, processId);
+    ScratchSession session = new ScratchSession(services, router, processId);
     CompletableFuture<?> last = CompletableFuture.completedFuture(null);
     for (int count = 0; count < TRANSACTIONS_PER_SESSION && remainingCount > 0; count++) {
       remainingCount--;

@@ -29,9 +29,8 @@ class RoutedTransactionTest {
           new ExecutionServices(null, node.getDatabase(), null, null, null, null, null);
       SessionState state =
           new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
-      LocalBackend readBackend = new LocalBackend(services, eventLoop, state, null);
       RoutedTransaction transaction =
-          new RoutedTransaction(state, new Router(node, services, eventLoop), readBackend);
+          new RoutedTransaction(state, new Router(node, services, eventLoop));
       transaction.close();
 
       assertThat(transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, false))
@@ -47,7 +46,7 @@ class RoutedTransactionTest {
     AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
     ExecutionServices services = new ExecutionServices(null, null, null, null, null, null, null);
 
-    new LocalBackend(services, Runnable::run, state, null).close();
+    new LocalBackend(services, Runnable::run, null, state, null).close();
     assertThat(state.findResource(AdvisoryLocks.class)).isSameAs(locks);
   }
 }

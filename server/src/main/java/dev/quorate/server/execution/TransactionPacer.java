@@ -1,0 +1,141 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import io.netty.channel.EventLoop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Starts only a few transactions in each iteration of an event loop, while every open one advances
+ * by a request. A loop that has time iterates at once, so nothing waits. On a saturated loop the
+ * backlog waits here, where it holds no lock, and open transactions stay short. It is confined to
+ * its loop. See journal/transaction-pacing.md.
+ */
+public final class TransactionPacer {
+  /** What a start leads to on this loop. */
+  public enum Work {
+    /** One request, or a transaction that another node runs most of. */
+    REQUEST(1),
+    /** The statements of a transaction block. */
+    BLOCK(6);
+
+    private final int cost;
+
+    Work(int cost) {
+      this.cost = cost;
+    }
+  }
+
+  static final int COST_PER_ITERATION = 16;
+
+  /** Of the 3 s that a client may wait in a failover, the transaction itself needs the rest. */
+  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_400);
+
+  /** A transaction that has used up its timeout elsewhere, as in an election, gets this much. */
+  static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** A longer iteration is a pause of the process, which is no reason to refuse anything. */
+  private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final CompletableFuture<Long> STARTED = CompletableFuture.completedFuture(0L);
+
+  /** The times are those of {@link #clockNanos}. */
+  private static final class Waiter extends CompletableFuture<Long> {
+    final Work work;
+    final long arrivalNanos;
+    final long deadlineNanos;
+
+    Waiter(Work work, long arrivalNanos, long deadlineNanos) {
+      this.work = work;
+      this.arrivalNanos = arrivalNanos;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final Executor nextIteration;
+  private final LongSupplier clock;
+  private final Runnable iterationTask = this::runIteration;
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadlineNanos));
+  private int remainingCost = COST_PER_ITERATION;
+  private boolean isIterationScheduled;
+
+  /** Advances only while transactions wait, and not during a pause. */
+  private long clockNanos;
+
+  private long lastIterationNanos;
+
+  public TransactionPacer(EventLoop eventLoop) {
+    // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets again.
+    this(
+        task -> {
+          var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+        },
+        eventLoop.ticker()::nanoTime);
+  }
+
+  TransactionPacer(Executor nextIteration, LongSupplier clock) {
+    this.nextIteration = nextIteration;
+    this.clock = clock;
+  }
+
+  /**
+   * Completes on the event loop, with the nanoseconds that it waited, when a transaction may start;
+   * or fails with 53000. To leave the queue, fail the result.
+   *
+   * @param waitedNanos how long the transaction has waited elsewhere, which it need not wait again
+   */
+  public CompletableFuture<Long> awaitStart(Work work, long waitedNanos) {
+    if (remainingCost > 0 && waiters.isEmpty()) {
+      remainingCost -= work.cost;
+      return STARTED;
+    }
+    if (!isIterationScheduled) {
+      lastIterationNanos = clock.getAsLong();
+      scheduleIteration();
+    }
+    long timeoutNanos = Math.max(TIMEOUT_NANOS - waitedNanos, MIN_TIMEOUT_NANOS);
+    // The increment keeps the arrivals of one iteration in order.
+    Waiter waiter = new Waiter(work, ++clockNanos, clockNanos + timeoutNanos);
+    waiters.add(waiter);
+    return waiter;
+  }
+
+  private void scheduleIteration() {
+    isIterationScheduled = true;
+    nextIteration.execute(iterationTask);
+  }
+
+  private void runIteration() {
+    long nowNanos = clock.getAsLong();
+    clockNanos += Math.min(nowNanos - lastIterationNanos, MAX_ITERATION_NANOS);
+    lastIterationNanos = nowNanos;
+    remainingCost = COST_PER_ITERATION;
+    while (remainingCost > 0 && !waiters.isEmpty()) {
+      Waiter waiter = waiters.remove();
+      remainingCost -= waiter.work.cost;
+      waiter.complete(clockNanos - waiter.arrivalNanos);
+    }
+    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= clockNanos) {
+      waiters.remove().completeExceptionally(createRefusal());
+    }
+    isIterationScheduled = false;
+    if (!waiters.isEmpty()) {
+      scheduleIteration();
+    }
+  }
+
+  private static SqlException createRefusal() {
+    return new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the cluster is overloaded: the transaction waited %d ms for its turn"
+                .formatted(TimeUnit.NANOSECONDS.toMillis(TIMEOUT_NANOS)))
+        .with(SqlException.Field.HINT, "It has no effect. Retry after a delay.");
+  }
+}

@@ -1,0 +1,84 @@
+package dev.quorate.server.execution;
+
+import static dev.quorate.server.execution.TransactionPacer.COST_PER_ITERATION;
+import static dev.quorate.server.execution.TransactionPacer.TIMEOUT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.execution.TransactionPacer.Work;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TransactionPacerTest {
+  private final Queue<Runnable> iterations = new ArrayDeque<>();
+  private long nowNanos;
+  private final TransactionPacer queue = new TransactionPacer(iterations::add, () -> nowNanos);
+
+  private List<CompletableFuture<Long>> request(int count, Work work) {
+    return Stream.generate(() -> queue.awaitStart(work, 0)).limit(count).toList();
+  }
+
+  private void runIterations(int count, long durationMillis) {
+    for (int index = 0; index < count; index++) {
+      nowNanos += Duration.ofMillis(durationMillis).toNanos();
+      iterations.remove().run();
+    }
+  }
+
+  @Test
+  void startsABoundedNumberInEachIterationInArrivalOrder() {
+    List<CompletableFuture<Long>> starts = request(3 * COST_PER_ITERATION, Work.REQUEST);
+    for (int startedCount = COST_PER_ITERATION;
+        startedCount < starts.size();
+        startedCount += COST_PER_ITERATION) {
+      assertThat(starts.subList(0, startedCount)).allMatch(CompletableFuture::isDone);
+      assertThat(starts.subList(startedCount, starts.size())).noneMatch(CompletableFuture::isDone);
+      runIterations(1, 10);
+    }
+    assertThat(Duration.ofNanos(starts.getLast().resultNow()).toMillis()).isEqualTo(20);
+    assertThat(iterations).isEmpty();
+  }
+
+  @Test
+  void startsFewerBlocksThanRequests() {
+    assertThat(request(COST_PER_ITERATION, Work.BLOCK))
+        .filteredOn(CompletableFuture::isDone)
+        .hasSize(3);
+  }
+
+  @Test
+  void transactionThatWaitedElsewhereGoesFirst() {
+    List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
+    CompletableFuture<Long> delayed = queue.awaitStart(Work.REQUEST, 2 * TIMEOUT_NANOS);
+    runIterations(1, 10);
+    assertThat(delayed).isCompleted();
+    assertThat(starts.getLast()).isNotDone();
+  }
+
+  @Test
+  void refusesWhatCannotStartBeforeTheTimeout() {
+    CompletableFuture<Long> last = request(100 * COST_PER_ITERATION, Work.REQUEST).getLast();
+    runIterations((int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() / 100 - 1, 100);
+    assertThat(last).isNotDone();
+    runIterations(1, 100);
+    assertThat(last.exceptionNow())
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            refusal -> assertThat(refusal.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+    assertThat(iterations).isEmpty();
+  }
+
+  @Test
+  void pauseOfTheProcessRefusesNothing() {
+    List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
+    runIterations(1, 10_000);
+    runIterations(2, 1);
+    assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
+  }
+}

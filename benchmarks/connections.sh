@@ -31,8 +31,7 @@ export QUORATE_PASSWORD=benchmark
 # With a fixed, resident heap, growth of the resident set is native memory. A failover runs with the defaults.
 heap_options=
 [[ $fault == kill ]] || heap_options="-Xms4g -Xmx4g -XX:SoftMaxHeapSize=3g -XX:+AlwaysPreTouch" MEMORY=${MEMORY:-7g}
-# Real clients have their own cores, so these get theirs before the nodes do.
-QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" nice -n 7 "$root/bin/quorate" dev \
+QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
     --data-dir "$directory/data" --sql-port "$first_port" ${MEMORY:+--memory "$MEMORY"} >"$directory/dev.log" &
 cluster_pid=$!
 declare -a heap resident client_pids

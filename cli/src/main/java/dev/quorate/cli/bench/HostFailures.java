@@ -2,6 +2,7 @@ package dev.quorate.cli.bench;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostFailures {
   private final Map<String, Long> failureNanosByHost = new ConcurrentHashMap<>();
-  private final Runnable listener;
+  private final Consumer<String> listener;
 
   /** {@code listener} runs once for each failure of a host, however many connections report it. */
-  HostFailures(Runnable listener) {
+  HostFailures(Consumer<String> listener) {
     this.listener = listener;
   }
 
@@ -25,7 +26,7 @@ final class HostFailures {
       }
       failureNanosByHost.put(host, System.nanoTime());
     }
-    listener.run();
+    listener.accept(host);
   }
 
   /** Returns the time of the last failure of {@code host}, if it is after {@code sinceNanos}. */

@@ -24,7 +24,7 @@ final class LedgerClient implements AutoCloseable {
   private final CommitHistory history = new CommitHistory();
   private final HostFailures hostFailures;
   private final List<String> hosts;
-  private int hostIndex = -1;
+  private volatile int hostIndex = -1;
 
   /** When the connection was last known to work, apart from its transactions. */
   private long verifiedNanos;
@@ -42,6 +42,11 @@ final class LedgerClient implements AutoCloseable {
     this.measurements = measurements;
     this.hostFailures = hostFailures;
     hosts = target.orderHosts(clientIndex);
+  }
+
+  /** Returns the host of the last connection. Any thread may call this. */
+  String getHost() {
+    return hosts.get(hostIndex);
   }
 
   CommitHistory getHistory() {
@@ -63,7 +68,7 @@ final class LedgerClient implements AutoCloseable {
 
   /** Replaces the idle connection if it has failed with another connection to its host. */
   void reconnectIfHostFailed() throws InterruptedException {
-    Long failureNanos = hostFailures.findFailureAfter(hosts.get(hostIndex), verifiedNanos);
+    Long failureNanos = hostFailures.findFailureAfter(getHost(), verifiedNanos);
     if (pipeline == null || failureNanos == null) {
       return;
     }
@@ -171,9 +176,9 @@ final class LedgerClient implements AutoCloseable {
 
   private StatementPipeline connect() throws SQLException {
     if (pipeline == null) {
-      hostIndex = (hostIndex + 1) % hosts.size();
-      pipeline =
-          new StatementPipeline(target.connectClient(hosts.get(hostIndex), workload), workload);
+      int nextIndex = (hostIndex + 1) % hosts.size();
+      hostIndex = nextIndex;
+      pipeline = new StatementPipeline(target.connectClient(getHost(), workload), workload);
       verifiedNanos = System.nanoTime();
     }
     return pipeline;
@@ -193,7 +198,7 @@ final class LedgerClient implements AutoCloseable {
       failure.addSuppressed(e);
     }
     if (workload.reconnectsIdleClients) {
-      hostFailures.reportFailure(hosts.get(hostIndex), verifiedNanos);
+      hostFailures.reportFailure(getHost(), verifiedNanos);
     }
     close();
   }

@@ -12,9 +12,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -43,9 +43,8 @@ final class LedgerRun {
   private final Measurements measurements = new Measurements();
   private final WriteAttempts writeAttempts = new WriteAttempts();
   private final List<Worker> workers = new ArrayList<>();
-  private final Queue<Thread> workerThreads = new ConcurrentLinkedQueue<>();
-  private final HostFailures hostFailures =
-      new HostFailures(() -> workerThreads.forEach(LockSupport::unpark));
+  private final Map<LedgerClient, Thread> workerThreads = new ConcurrentHashMap<>();
+  private final HostFailures hostFailures = new HostFailures(this::wakeClientsOf);
   private volatile long originNanos;
   private volatile Runnable batchListener = () -> {};
   private BiConsumer<Long, Long> writeListener = (_, _) -> {};
@@ -181,7 +180,7 @@ final class LedgerRun {
   }
 
   private void runWorker(Worker worker) {
-    workerThreads.add(Thread.currentThread());
+    workerThreads.put(worker.client(), Thread.currentThread());
     try {
       long arrivalNanos;
       while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
@@ -201,6 +200,14 @@ final class LedgerRun {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void wakeClientsOf(String host) {
+    workerThreads.forEach((client, thread) -> {
+      if (client.getHost().equals(host)) {
+        LockSupport.unpark(thread);
+      }
+    });
   }
 
   private long idleUntil(LedgerClient client, long arrivalNanos) throws InterruptedException {

@@ -97,6 +97,9 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
 
   @Override
   public boolean isValid(int timeoutSeconds) {
+    if (!getChannel().isActive()) {
+      return false;
+    }
     try {
       execute(EMPTY, false, Duration.ofSeconds(timeoutSeconds));
       return true;

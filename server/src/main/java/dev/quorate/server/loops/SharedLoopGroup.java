@@ -32,11 +32,14 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
 
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** Some threads have more loops than others, so the loops take turns at being among those. */
+  private static final long ROTATION_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
   private final List<SharedLoop> loops = new ArrayList<>();
 
   /**
-   * Thread {@code i} of these runs the loops whose index is {@code i} modulo their number, and any
-   * other while those are idle.
+   * Thread {@code i} of these runs the loops whose rotated index is {@code i} modulo their number,
+   * and any other while those are idle.
    */
   private volatile int threadCount;
 
@@ -98,9 +101,10 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   private boolean pollLoops(int firstIndex, int stride) {
+    int offset = Math.floorMod(System.nanoTime() / ROTATION_INTERVAL_NANOS, loops.size());
     boolean hadWork = false;
     for (int index = firstIndex; index < loops.size(); index += stride) {
-      hadWork |= loops.get(index).poll();
+      hadWork |= loops.get((index + offset) % loops.size()).poll();
     }
     return hadWork;
   }

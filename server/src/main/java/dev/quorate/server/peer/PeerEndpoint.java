@@ -18,16 +18,20 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -48,7 +52,17 @@ public final class PeerEndpoint {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 2_000;
   private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
 
-  private record Acceptor(EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {}
+  private record Acceptor(
+      EventLoopGroup eventLoops,
+      BiConsumer<Hello, Channel> initializer,
+      AtomicInteger channelCount) {
+    /** The group's own turn also counts clients, whose logins would spread these unevenly. */
+    EventLoop chooseLoop() {
+      List<EventExecutor> loops = new ArrayList<>();
+      eventLoops.forEach(loops::add);
+      return (EventLoop) loops.get(Math.floorMod(channelCount.getAndIncrement(), loops.size()));
+    }
+  }
 
   private final NodeConfig config;
   private final PeerDirectory directory;
@@ -92,7 +106,7 @@ public final class PeerEndpoint {
   /** Moves accepted channels of {@code kind} to {@code eventLoops}, and initializes them there. */
   public void setAcceptor(
       ChannelKind kind, EventLoopGroup eventLoops, BiConsumer<Hello, Channel> initializer) {
-    acceptors.put(kind, new Acceptor(eventLoops, initializer));
+    acceptors.put(kind, new Acceptor(eventLoops, initializer, new AtomicInteger()));
   }
 
   /** Listens until {@code handshakeLoops} shut down. Unauthenticated channels stay on them. */
@@ -148,7 +162,7 @@ public final class PeerEndpoint {
       channel
           .deregister()
           .addListener(
-              _ -> acceptor.eventLoops().register(channel).addListener(_ -> initialize.run()));
+              _ -> acceptor.chooseLoop().register(channel).addListener(_ -> initialize.run()));
     }
   }
 

@@ -27,7 +27,9 @@ final class Admission {
   CompletableFuture<?> acquire(long waitedNanos) {
     CompletableFuture<Long> start = pacer.awaitStart(TransactionPacer.Work.REQUEST, waitedNanos);
     wait = start;
-    return start.thenCompose(_ -> acquirePermit()).whenComplete((_, _) -> wait = null);
+    return start
+        .thenCompose(queuedNanos -> acquirePermit(waitedNanos + queuedNanos))
+        .whenComplete((_, _) -> wait = null);
   }
 
   boolean isWaiting() {
@@ -59,8 +61,8 @@ final class Admission {
     }
   }
 
-  private CompletableFuture<?> acquirePermit() {
-    CompletableFuture<Permit> granted = gate.acquire();
+  private CompletableFuture<?> acquirePermit(long waitedNanos) {
+    CompletableFuture<Permit> granted = gate.acquire(waitedNanos);
     wait = granted;
     return (granted.isDone() ? granted : granted.whenCompleteAsync((_, _) -> {}, eventLoop))
         .thenAccept(acquired -> permit = acquired);

@@ -29,6 +29,9 @@ public final class AdmissionGate {
    */
   static final int QUEUE_TIMEOUT_TICKS = 20;
 
+  /** For a transaction that has used up the timeout elsewhere. It exceeds the idle lease. */
+  static final int MIN_QUEUE_TIMEOUT_TICKS = 6;
+
   /** How long a permit outlasts the last reply to its transaction's client. */
   static final int IDLE_LEASE_TICKS = 5;
 
@@ -108,13 +111,14 @@ public final class AdmissionGate {
   }
 
   /**
-   * Returns a permit, or fails with 53000 after the queue timeout. To leave the queue, fail the
-   * result. Its callbacks may run under this monitor, so they must only hand off to another thread.
+   * Returns a permit, or fails with 53000 after the queue timeout, less the {@code waitedNanos}
+   * before. To leave the queue, fail the result. Its callbacks may run under this monitor, so they
+   * must only hand off to another thread.
    */
-  CompletableFuture<Permit> acquire() {
+  CompletableFuture<Permit> acquire(long waitedNanos) {
     return queueLength == 0 && freePermits.tryAcquire()
         ? completedFuture(createPermit())
-        : enqueue();
+        : enqueue(TimeUnit.NANOSECONDS.toMillis(waitedNanos) / TICK_MILLIS);
   }
 
   private Permit createPermit() {
@@ -123,9 +127,10 @@ public final class AdmissionGate {
     return permit;
   }
 
-  private synchronized CompletableFuture<Permit> enqueue() {
+  private synchronized CompletableFuture<Permit> enqueue(long waitedTicks) {
     CompletableFuture<Permit> admission = new CompletableFuture<>();
-    waiters.add(new Waiter(admission, currentTick + QUEUE_TIMEOUT_TICKS));
+    long timeoutTicks = Math.max(QUEUE_TIMEOUT_TICKS - waitedTicks, MIN_QUEUE_TIMEOUT_TICKS);
+    waiters.add(new Waiter(admission, currentTick + timeoutTicks));
     // Published first: either a concurrent release sees the waiter, or this sees its permit.
     queueLength = waiters.size();
     admitWaiters();
@@ -166,12 +171,16 @@ public final class AdmissionGate {
 
   private synchronized void refuseOverdueWaiters() {
     currentTick++;
-    while (!waiters.isEmpty() && waiters.element().deadlineTick() <= currentTick) {
-      waiters.remove().admission().completeExceptionally(createRefusal());
-    }
+    List<Waiter> overdue = waiters.stream().filter(this::isOverdue).toList();
+    waiters.removeIf(this::isOverdue);
+    overdue.forEach(waiter -> waiter.admission().completeExceptionally(createRefusal()));
     queueLength = waiters.size();
     isTickScheduled = false;
     scheduleTickIfWaiting();
+  }
+
+  private boolean isOverdue(Waiter waiter) {
+    return waiter.deadlineTick() <= currentTick;
   }
 
   private SqlException createRefusal() {

@@ -37,6 +37,12 @@ public final class TransactionPacer {
   /** Of the 3 s that a client may wait in a failover, the transaction itself needs the rest. */
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_400);
 
+  /** A backlog that lasts this long is no failover's, and will not end by waiting. */
+  static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The timeout then. Sessions that wait cost keep-alive messages, and slow the others down. */
+  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A transaction that has used up its timeout elsewhere, as in an election, gets this much. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -66,7 +72,7 @@ public final class TransactionPacer {
   private int remainingCost = COST_PER_ITERATION;
   private boolean isIterationScheduled;
 
-  /** Advances only while transactions wait, and not during a pause. */
+  /** The time since the queue was last empty, without pauses. */
   private long clockNanos;
 
   private long lastIterationNanos;
@@ -98,13 +104,18 @@ public final class TransactionPacer {
     }
     if (!isIterationScheduled) {
       lastIterationNanos = clock.getAsLong();
+      clockNanos = 0;
       scheduleIteration();
     }
-    long timeoutNanos = Math.max(TIMEOUT_NANOS - waitedNanos, MIN_TIMEOUT_NANOS);
+    long timeoutNanos = Math.max(getTimeoutNanos() - waitedNanos, MIN_TIMEOUT_NANOS);
     // The increment keeps the arrivals of one iteration in order.
     Waiter waiter = new Waiter(work, ++clockNanos, clockNanos + timeoutNanos);
     waiters.add(waiter);
     return waiter;
+  }
+
+  private long getTimeoutNanos() {
+    return clockNanos < OVERLOAD_NANOS ? TIMEOUT_NANOS : OVERLOAD_TIMEOUT_NANOS;
   }
 
   private void scheduleIteration() {
@@ -123,7 +134,8 @@ public final class TransactionPacer {
       waiter.complete(clockNanos - waiter.arrivalNanos);
     }
     while (!waiters.isEmpty() && waiters.element().deadlineNanos <= clockNanos) {
-      waiters.remove().completeExceptionally(createRefusal());
+      Waiter overdue = waiters.remove();
+      overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
     }
     isIterationScheduled = false;
     if (!waiters.isEmpty()) {
@@ -131,11 +143,11 @@ public final class TransactionPacer {
     }
   }
 
-  private static SqlException createRefusal() {
+  private static SqlException createRefusal(long waitedNanos) {
     return new SqlException(
             SqlState.INSUFFICIENT_RESOURCES,
             "the cluster is overloaded: the transaction waited %d ms for its turn"
-                .formatted(TimeUnit.NANOSECONDS.toMillis(TIMEOUT_NANOS)))
+                .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos)))
         .with(SqlException.Field.HINT, "It has no effect. Retry after a delay.");
   }
 }

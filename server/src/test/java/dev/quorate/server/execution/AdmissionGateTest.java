@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionGateTest {
   private final Queue<Runnable> scheduledTicks = new ArrayDeque<>();
   private final AdmissionGate gate = new AdmissionGate(1, scheduledTicks::add);
-  private final Permit holder = gate.acquire().resultNow();
+  private final Permit holder = gate.acquire(0).resultNow();
 
   private void runTicks(int tickCount) {
     for (int tick = 0; tick < tickCount; tick++) {
@@ -22,9 +22,9 @@ class AdmissionGateTest {
 
   @Test
   void admitsInArrivalOrderAndSkipsWaitersThatLeft() {
-    CompletableFuture<Permit> left = gate.acquire();
-    CompletableFuture<Permit> second = gate.acquire();
-    CompletableFuture<Permit> third = gate.acquire();
+    CompletableFuture<Permit> left = gate.acquire(0);
+    CompletableFuture<Permit> second = gate.acquire(0);
+    CompletableFuture<Permit> third = gate.acquire(0);
     left.cancel(false);
 
     holder.release();
@@ -36,7 +36,7 @@ class AdmissionGateTest {
 
   @Test
   void refusesAWaiterWhileTheHolderMakesProgress() {
-    CompletableFuture<Permit> waiter = gate.acquire();
+    CompletableFuture<Permit> waiter = gate.acquire(0);
     for (int tick = 0; tick < AdmissionGate.QUEUE_TIMEOUT_TICKS; tick++) {
       assertThat(waiter).isNotDone();
       holder.renewForIdleTime();
@@ -51,18 +51,18 @@ class AdmissionGateTest {
   @Test
   void idleTransactionLosesItsPermitOnlyOnce() {
     holder.renewForIdleTime();
-    CompletableFuture<Permit> waiter = gate.acquire();
+    CompletableFuture<Permit> waiter = gate.acquire(0);
     runTicks(AdmissionGate.IDLE_LEASE_TICKS);
     assertThat(waiter).isCompleted();
 
     holder.release();
-    assertThat(gate.acquire()).isNotDone();
+    assertThat(gate.acquire(0)).isNotDone();
   }
 
   @Test
   void blockedStatementLosesItsPermitEarlyIfNoTransactionEnds() {
     holder.renewForStatement();
-    CompletableFuture<Permit> waiter = gate.acquire();
+    CompletableFuture<Permit> waiter = gate.acquire(0);
     runTicks(AdmissionGate.IDLE_LEASE_TICKS);
 
     assertThat(waiter).isCompleted();
@@ -71,8 +71,8 @@ class AdmissionGateTest {
   @Test
   void blockedStatementKeepsItsPermitWhileOtherTransactionsEnd() {
     holder.release();
-    gate.acquire().resultNow().renewForStatement();
-    CompletableFuture<Permit> waiter = gate.acquire();
+    gate.acquire(0).resultNow().renewForStatement();
+    CompletableFuture<Permit> waiter = gate.acquire(0);
     for (int tick = 0; tick < AdmissionGate.STATEMENT_LEASE_TICKS; tick++) {
       assertThat(waiter).isNotDone();
       // Like the end of a transaction whose permit has expired, this frees nothing.

@@ -75,6 +75,20 @@ class TransactionPacerTest {
   }
 
   @Test
+  void lastingBacklogShortensTheTimeout() {
+    for (long elapsedNanos = 0;
+        elapsedNanos < TransactionPacer.OVERLOAD_NANOS;
+        elapsedNanos += 100_000_000) {
+      request(3 * COST_PER_ITERATION, Work.REQUEST);
+      runIterations(1, 100);
+    }
+    CompletableFuture<Long> last = request(100 * COST_PER_ITERATION, Work.REQUEST).getLast();
+    runIterations(
+        (int) Duration.ofNanos(TransactionPacer.OVERLOAD_TIMEOUT_NANOS).toMillis() / 100, 100);
+    assertThat(last).isCompletedExceptionally();
+  }
+
+  @Test
   void pauseOfTheProcessRefusesNothing() {
     List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
     runIterations(1, 10_000);

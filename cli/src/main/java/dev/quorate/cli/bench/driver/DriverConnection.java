@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
 /** A connection that runs prepared statements for one thread. Its methods are those of JDBC. */
 public interface DriverConnection extends AutoCloseable {
   /**
+   * A statement with its arguments.
+   *
    * @param sql has a question mark for each of {@code parameters}, which are integers
    * @param columnCount how many leading integer columns of the first row to return
    */
   record Statement(String sql, List<Number> parameters, int columnCount) {}
 
   /**
+   * What a statement returned.
+   *
    * @param rowCount the number of changed rows, if the statement returns no columns
    * @param firstRow null if the statement returned none
    */

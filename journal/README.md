@@ -31,7 +31,7 @@ current figures.
 | [empty-ranges](empty-ranges.md) | Each table remembers the ranges that hold only tombstones | A priority queue after 12 s: from 3,038-3,535 µs a job to 518-611 |
 | [short-scans](short-scans.md) | Inline key prefixes for validation; no iterator pool and no C API | Validation from 10.5% of the profile to 4.2% |
 | [key-and-row-encodings](key-and-row-encodings.md) | Variable-length ordered keys, length-prefixed fields and binary jsonb | A jsonb member lookup from 391-438 ms to 51-174 |
-| [large-data](large-data.md) | One cold read in eight fills the block cache, and a purge marks no file for compaction | From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too |
+| [large-data](large-data.md) | One cold read in eight fills the block cache, a purge marks no file for compaction, and scans skip spans of commits | From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too. Spans, on five machines: from 7,000 to 11,300 |
 | [bulk-and-scan-speed](bulk-and-scan-speed.md) | A multiplied key hash, and a reused JNI buffer | A lock table insertion from 963-1,319 ns to 546-652 |
 | [bulk-writes](bulk-writes.md) | New storage takes no locks, and ordered input is not sorted | `pgbench -i` from 20.1 s to 8.7, with the write buffer |
 

@@ -111,6 +111,14 @@ alternating runs: 20,700 writes a second, against 7,800 for c58b583. Hot rows no
   machine carried half of what the others did, so the clients' network may be the limit. The coordinator was not profiled in these runs.
 - **READ COMMITTED** is 1.8 times c58b583 with 1,200 clients, where both are overloaded, and was 1.35 times in a single run with 900.
 
+The two [contended applications](../benchmarks/contended/schema.sql), in transactions a second, with 256 clients, in single runs of 5 s.
+A session on a follower holds its locks across two hops for each statement, so this network costs Quorate more than PostgreSQL.
+
+| Application | Quorate, SERIALIZABLE | PostgreSQL, SERIALIZABLE | Quorate, READ COMMITTED | PostgreSQL, READ COMMITTED |
+|---|---|---|---|---|
+| Checkout | 1,012-1,305 | 253, with 75% retried | 833 | 1,358 |
+| Metering | 1,105-1,769 | 1,747, with 8% retried | 1,112 | 2,080 |
+
 ### The storm after local execution
 
 34,000 TLS connections, 12,000 writes a second, and SIGKILL in the middle of a batch. The longest delay was 12 to 19 s in five trials, on

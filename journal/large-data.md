@@ -142,10 +142,80 @@ of a second fell from 32 ms in the first 50 s to 17 ms in the last 25. No run ha
 With clients spread over all five nodes, so that four in five are forwarded, the same 18 cores carried about 9,000
 writes a second. SIGKILL of the coordinator under that overload gave an outage of 98 ms.
 
+## Five machines, with local execution
+
+Five 8-core servers with `--memory 3g` and two 6-core clients, with pipelined pgjdbc over TLS, spread over all nodes.
+[Performance](../docs/performance.md#data-larger-than-memory) has the setup and the 30-minute run. Every row here is one run of 20 to 25 s.
+
+**The network, not the data, sets the latency.** The same load on 300,000 cached shipments separates the two:
+
+| Load | 110 million shipments | 300,000 shipments | The coordinator's steal |
+|---|---|---|---|
+| 4,000 writes a second: p50 and p99, ms | 51 and 96 | 47 and 90 | 17%, 14% |
+| 800 clients in a closed loop: writes a second | 8,700 and 8,900 | 10,500 | 7% and 5%, 2% |
+| 2,400 clients in a closed loop | 11,500 | 15,500 | 3%, 4% |
+
+A write is about eight round trips in sequence, and the 3 ms round trip grows under load, because each machine's packets pass one
+tunnel thread. At 2,000 writes a second, in a quieter minute, p50 was 24 to 26 ms. Each disk served 2,100 to 2,300 reads a second in 0.15 to 0.3 ms.
+
+**The limit is the coordinator's CPU.** At 11,000 writes a second it is 87% busy, where a follower is 50 to 60% busy. In cores:
+
+| Event loops | Tunnels and interrupts | Workers that read the disk | G1 | Compaction | Replication and apply |
+|---|---|---|---|---|---|
+| 2.7 | 1.5 | 0.9 | 0.7 | 0.5 | 0.6 |
+
+The profile has no disk read on an event loop.
+
+### Validation grew with latency
+
+A purge deletes a shipment's events by a range, and its commit checked that range against every commit since its snapshot. Each
+commit cost several cache misses, because other cores had written it. With 1,400 clients that was 28% of the coordinator's event loops.
+It also fed back: a slower coordinator has older snapshots, and so more commits to check for each.
+
+| Option | Verdict |
+|---|---|
+| A table of write stamps by key prefix | Not built: prefixes have no fixed length, and every commit would pay for it |
+| An ordered index of recent versions | Not built: every commit would pay for it |
+| **Summarize each 16 commits on first use** | Chosen. A `CommitSpan` is one array of key prefixes. A workload without scans builds none |
+
+| Clients | Without spans | With them |
+|---|---|---|
+| 800, where latency is the limit | 9,300 writes a second, with 4.5 cores in the coordinator | 8,900, with 4.3 |
+| 2,400 | 7,000, at a p99 of 1,360 ms | 11,300, at 480 ms |
+
+Validation fell to 9% of the loops at 2,400 clients. A scan's search of the unapplied commits was another 8%, and now skips spans too.
+That gain is lost in the noise: the build with it gave 10,400 at 4.7% steal, against the 11,300 above at 1.6%.
+
+### Options that did not become defaults
+
+The first guesses were the hand-off to a worker and the number of loops. They were tried with 800 clients, where nothing could matter.
+
+| Option | Clients | Writes a second | The default's | The coordinator's steal and resident MiB |
+|---|---|---|---|---|
+| Inline reads | 800 | 8,300 | 8,700-8,900 | 7%, 1,329 |
+| Four event loops | 800 | 9,000 | 8,700-8,900 | 9%, 1,825 |
+| ZGC in the same 1,536 MiB | 2,400 | 9,200 | 10,400-11,300, with 2,300 MiB | 8%, 2,178 |
+| `G1NewSizePercent=25` | 2,400 | 10,700 | | 7%, 1,773 |
+| `MaxGCPauseMillis=40` | 2,400 | 11,800 | | 3%, 1,496 |
+| `-Xms1536m -Xmn600m` | 2,400 | 13,400 | | 2%, 1,950 |
+| Clients on the servers' machines | 1,000 | 10,900 | | Not recorded |
+
+**G1's pause goal works against a saturated coordinator.** The open transactions and their history take over 10 ms to copy, whatever the
+size of the young generation. G1 shrinks it to its minimum, collects five times a second for 15 to 25 ms, and promotes nearly every commit.
+A fixed young generation gains a fifth, and is the only setting that passed 12,000. It is not the default, because a bulk load's young objects
+all survive, so its pauses would approach the election timeout. A goal of 40 ms is the next thing to try, with the [resource mix](resource-mix.md),
+whose pacing was tuned for 10.
+
+### The load
+
+It had one election. Minor collections of ZGC took 2 to 4 s, the heap of 8 GB filled during one, and the protocol thread stalled for 593 ms.
+Long statements have since been made to wait for such a cycle; this load was not repeated. The coordinator's files peaked at 17,200 MiB,
+twice their final size, because its compaction competes with the loader's statements.
+
 ## What is left
 
 - A miss is attempted on the event loop first. Those attempts and the hand-off are about a tenth of the SQL threads'
   time. A statement that usually misses could start on a worker.
 - Accounts and stock miss the row cache, whose log holds about 20 s of writes. Their lookups are another tenth.
-- The load had 12 elections. Its coordinator had ZGC allocation stalls of up to 725 ms on saturated cores, the likely
-  cause. Bulk writers have since been given a smaller limit on unapplied log; the full load was not repeated.
+- A scan that runs locally is executed again on the coordinator. That marks its transaction as diverged even if it wrote the same keys, so
+  each purge is also rebuilt on its node.

@@ -72,7 +72,26 @@ With every transaction on one row, throughput went from 13,300 to 16,400 a secon
 
 **Long scans.** sysbench's transaction scans 400 rows before it writes, and lost 2 to 24% in three comparisons with the previous release, because
 each scan ran twice. Handing over at such a scan still lost 7 to 29% in five comparisons, since the transaction paid for a read round, a
-replay and the hops. Now the statement that began a transaction with a replayed scan of over 32 rows is forwarded for its next 200 runs.
+replay and the hops. The next rule forwarded, for 200 runs, the statement that began a transaction with a replayed scan of over 32 rows.
+sysbench runs that statement ten times in a transaction, so one transaction in twenty was still a local trial.
+
+**Transactions that gain nothing.** On one 32-core host with 128 spread clients, in windows of 4 s at 1 to 3% steal, order entry then gave 6,710, 7,966 and 7,993
+against the previous release's 8,135, 9,476 and 9,676. sysbench gave 3,796, 4,348 and 4,124 against 4,238, 4,988 and 4,777. A payment confirms three of
+its six statements, and its warehouse has usually changed, so it is also rebuilt twice while it holds that row.
+
+One balance for each first statement now replaces the rule for scans. It adds the executions that are repeated, with eight scanned rows as one,
+and subtracts the replies that needed no request, and two for each row lock that was deferred to the commit. Past 100, the statement is forwarded for 2,000 runs.
+Without the credit for locks, the ledger's purge would by that count be forwarded, and would hold hot rows across round trips.
+
+| Order entry, in adjacent windows of one cluster | 15% steal | 2% | 2% |
+|---|---|---|---|
+| Always local | 4,520 | 7,455 | 7,642 |
+| **By the balance** | 5,037 | 8,174 | 7,855 |
+| Always forwarded | 5,689 | 8,013 | 8,639 |
+| By the balance, in another cluster whose [loops never share threads](shared-loops.md) | 6,685 (11%) | 8,514 | 8,108 |
+
+The balance gains 3 to 11%. Forwarding everything gains a little more here, at 40 to 60% more CPU in the coordinator's loops.
+Four-second windows are also harder on the larger code: after 30 s of sysbench on a small cluster, the compiler still took 0.6 cores, against 0.25.
 
 ### Sequences
 

@@ -165,7 +165,21 @@ median of the write p99s of a period's 100 ms intervals, in milliseconds. There 
 
 ## Data larger than memory
 
-[Performance](../docs/performance.md#data-larger-than-memory) has the setup.
+110 million shipments are 50 GB of rows, and 8,800 MiB on each replica's disk
+after the load. Five nodes and 256 pipelined JDBC clients shared 18 cores.
+Unrelated work used the other 14 and the disk (load average 50 to 110).
+
+Each node ran in a control group of 2,750 MiB with a fixed heap of 1,024 MiB. That leaves 1,726 MiB, just under a
+fifth of its data, for the page cache, 742 MiB of caches and memtables, and the rest of the JVM.
+
+```sh
+benchmarks/large-data.sh load data 110000000
+export LD_PRELOAD=libjemalloc.so.2 MEMORY_PERCENT=90
+export QUORATE_JAVA_OPTIONS="-Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages"
+COORDINATOR_CPUS=0-9 OTHER_CPUS=10-17 benchmarks/large-data.sh run data 2750 1800
+RATE=7500 benchmarks/large-data.sh faults data 2750 115
+```
+
 At 12,000 writes a second, a third of them purges, beside 3,000 tracking reads and one batch:
 
 | Run | Writes a second | p50 | p99 | Steal |
@@ -177,3 +191,29 @@ At 12,000 writes a second, a third of them purges, beside 3,000 tracking reads a
 **The goal of a 25 ms p99 is missed.** No transaction failed. That rate is the capacity of the 18 cores, so their latency is mostly queueing in the client.
 The last run also set `MALLOC_CONF=narenas:8,dirty_decay_ms:1000`: on 32 cores, with the documented settings, the
 coordinator exceeded its control group's limit and was killed.
+
+| Measurement | Result |
+|---|---|
+| Resident memory over 30 minutes, with compaction under `SCHED_IDLE` | Coordinator 2,224-2,316 MiB. Followers rose from 1,620 MiB for 13 minutes, then stayed at 2,010-2,100 |
+| Page cache | Coordinator 440-530 MiB, followers 490-1,150 |
+| Log size | 593-641 MiB, constant on each node |
+| Row files | 9,400-13,300 MiB, depending on pending compaction |
+| Load, with `--memory 8g` and no limit | 1,031 s, with 12 elections that the loader did not notice |
+| Restart of all nodes, until all are ready | 5-7 s |
+| SIGKILL of the coordinator, with 6,000 writes a second spread over all nodes | Outage 121 ms, longest wait 640 ms; the backlog cleared in 12 s |
+| Restart of that node under that load, until it has caught up | 11 s |
+| Rebuild of an empty replica | 71 s under that load, 87 s at saturation |
+| Afterwards | Every acknowledged transaction was stored, and the ledger's invariants held |
+
+## Other workloads
+
+Single runs of 10 s on a quiet host, with every client on the coordinator.
+
+| Transactions a second | Quorate | PostgreSQL |
+|---|---|---|
+| TPC-B, scale 30 | 24,957 | 7,764 |
+| Order entry, with composite and foreign keys | 13,598 | 7,046 |
+| Queue with SKIP LOCKED and deletes | 9,287 | 6,829 |
+| The same with priorities | 8,764 | 6,296 |
+| Point reads | 159,278 | 173,296 |
+| sysbench `oltp_read_write`, uniform keys | 7,653 | 9,670 |

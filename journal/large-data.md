@@ -219,3 +219,5 @@ twice their final size, because its compaction competes with the loader's statem
 - Accounts and stock miss the row cache, whose log holds about 20 s of writes. Their lookups are another tenth.
 - A scan that runs locally is executed again on the coordinator. That marks its transaction as diverged even if it wrote the same keys, so
   each purge is also rebuilt on its node.
+- The coordinator's files grew from 9,100 to 13,300 MiB over the 30 minutes, with 12% of its CPU idle. Followers peaked at 11,400 to 13,100, and three of
+  the four came back to about 9,300. Whether a saturated coordinator's compaction keeps up for hours is not known.

@@ -127,7 +127,7 @@ final class ReadSet {
 
   private boolean conflictsWithPrunedCommits(Commit from, History history) {
     PrunedWrites writes = history.prunedWrites;
-    return tableIds.stream().anyMatch(tableId -> history.mayBeAlteredAfter(from, tableId))
+    return tableIds.stream().anyMatch(tableId -> writes.mayBeAlteredAfter(from, tableId))
         || keyReads.stream()
             .map(read -> read.key().bytes)
             .anyMatch(key -> writes.mayBeWrittenAfter(from, key, key))

@@ -12,6 +12,7 @@ import dev.quorate.transaction.control.MemoryLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,17 +89,31 @@ class LostHistoryTest extends TransactionFixture {
   @Test
   void failsIfAPrunedCommitAlteredItsTable() {
     Transaction writer = beginWriter(false);
+    commitAlterations(LongStream.of(TABLE_ID));
+    pruneHistory();
+
+    assertFails(Reason.SERIALIZATION_FAILURE, () -> writer.commit().join());
+  }
+
+  @Test
+  void commitsIfAPrunedCommitAlteredManyOtherObjects() {
+    Transaction writer = beginWriter(false);
+    commitAlterations(LongStream.range(TABLE_ID + 1, 50_000));
+    pruneHistory();
+    writer.commit().join();
+
+    assertThat(readCommittedRows()).containsEntry(10, 10L);
+  }
+
+  private void commitAlterations(LongStream objectIds) {
     Transaction alter = begin();
     run(
         alter,
         () -> {
           alter.lockSchema();
-          alter.markAltered(TABLE_ID);
+          objectIds.forEach(alter::markAltered);
           alter.markSchemaChanged();
         });
     alter.commit().join();
-    pruneHistory();
-
-    assertFails(Reason.SERIALIZATION_FAILURE, () -> writer.commit().join());
   }
 }

@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
 final class NativeHeapTrimmer implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NativeHeapTrimmer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final int TRIM_PERCENT = 94;
+
+  /** Rows of tens of megabytes can add an eighth of a small node's memory between two checks. */
+  private static final int TRIM_PERCENT = 85;
 
   /** A process that trimming does not shrink spends at most a twentieth of its time on it. */
   private static final int PAUSE_FACTOR = 20;

@@ -1,5 +1,7 @@
 package dev.quorate.cli.bench;
 
+import static dev.quorate.cli.bench.driver.DriverConnection.WRONG_RESULT;
+
 import dev.quorate.cli.bench.driver.DriverConnection;
 import dev.quorate.cli.bench.driver.DriverConnection.Result;
 import dev.quorate.cli.bench.driver.DriverConnection.Statement;
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * the lightweight driver, it holds statements back until a result is needed.
  */
 final class StatementPipeline implements AutoCloseable {
-  /** The SQLSTATE of a wrong result (data_corrupted), which is never retried. */
-  private static final String WRONG_RESULT = "XX001";
-
   private static final String SELECT_TRANSACTION_ID = "SELECT pg_current_xact_id()::text::bigint";
   private static final String SELECT_OUTCOME =
       "SELECT CASE pg_xact_status(?::text::xid8) WHEN 'committed' THEN 1 WHEN 'aborted' THEN -1"
@@ -111,9 +110,9 @@ final class StatementPipeline implements AutoCloseable {
   }
 
   static @Nullable Boolean queryOutcome(DriverConnection connection, long id) throws SQLException {
-    Result result =
-        connection.execute(List.of(new Statement(SELECT_OUTCOME, List.of(id), 1))).getFirst();
-    long outcome = Objects.requireNonNull(result.firstRow())[0];
+    List<Result> results = new ArrayList<>(1);
+    connection.execute(List.of(new Statement(SELECT_OUTCOME, List.of(id), 1)), results);
+    long outcome = Objects.requireNonNull(results.getFirst().firstRow())[0];
     return outcome == 0 ? null : outcome > 0;
   }
 
@@ -133,10 +132,21 @@ final class StatementPipeline implements AutoCloseable {
     List<Statement> statements = pendingStatements;
     // After a timeout, the driver may still read the old list.
     pendingStatements = new ArrayList<>();
+    List<Result> results = new ArrayList<>(statements.size());
+    SQLException failure = null;
     try {
-      List<Result> results = connection.execute(statements);
+      connection.execute(statements, results);
+    } catch (SQLException e) {
+      failure = e;
+    }
+
+    try {
+      // A wrong result takes precedence over a later failure, whose retry would hide it.
       for (int index = 0; index < results.size(); index++) {
         readResult(results.get(index), statements.get(index).sql(), pendingRowCounts.get(index));
+      }
+      if (failure != null) {
+        throw failure;
       }
       return results.getLast();
     } finally {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
@@ -54,7 +55,10 @@ abstract class BackendMessageHandler extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    handleFailure(cause);
+    handleFailure(
+        cause instanceof DecoderException && cause.getCause() instanceof SQLException reported
+            ? reported
+            : cause);
     var _ = context.close();
   }
 

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that runs prepared statements for one thread. Its methods are those of JDBC. */
 public interface DriverConnection extends AutoCloseable {
+  /** The SQLSTATE of a wrong result (data_corrupted), which is never retried. */
+  String WRONG_RESULT = "XX001";
+
   /**
    * A statement with its arguments.
    *
@@ -25,8 +28,11 @@ public interface DriverConnection extends AutoCloseable {
 
   void setAutoCommit(boolean autoCommit) throws SQLException;
 
-  /** Runs {@code statements} in order, until one fails. */
-  List<Result> execute(List<Statement> statements) throws SQLException;
+  /**
+   * Runs {@code statements} in order, until one fails. The empty list {@code results} receives the
+   * result of each, and keeps those that arrived before a failure.
+   */
+  void execute(List<Statement> statements, List<Result> results) throws SQLException;
 
   /** Commits the open transaction, if there is one. */
   void commit() throws SQLException;

@@ -6,7 +6,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ public final class JdbcConnection implements DriverConnection {
   }
 
   @Override
-  public List<Result> execute(List<Statement> statements) throws SQLException {
+  public void execute(List<Statement> statements, List<Result> results) throws SQLException {
     PreparedStatement prepared =
         prepare(
             statements.size() == 1
@@ -39,14 +38,12 @@ public final class JdbcConnection implements DriverConnection {
       }
     }
     prepared.execute();
-    List<Result> results = new ArrayList<>(statements.size());
     for (Statement statement : statements) {
       if (!results.isEmpty()) {
         prepared.getMoreResults();
       }
       results.add(readResult(prepared, statement.columnCount()));
     }
-    return results;
   }
 
   @Override

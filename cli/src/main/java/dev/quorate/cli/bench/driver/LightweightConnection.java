@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each statement in a round trip of its own, from the event loop, so that the calling thread
- * wakes once for a call. The messages are those of pgjdbc with {@code prepareThreshold=1}.
+ * wakes once for a call. The messages are those of pgjdbc with {@code prepareThreshold=1}, except
+ * that COMMIT is described and the first result of a statement is binary too.
  */
 final class LightweightConnection extends BackendMessageHandler implements DriverConnection {
   private static final List<Statement> COMMIT = List.of(new Statement("COMMIT", List.of(), 0));
@@ -31,7 +32,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
   private static final int BIGINT_OID = 20;
 
   /** One call of {@link #execute}. */
-  private static final class Call extends CompletableFuture<List<Result>> {
+  private static final class Call extends CompletableFuture<Void> {
     final List<Statement> statements;
     final List<Result> results;
     int pendingReadyCount;
@@ -39,9 +40,9 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
     long @Nullable [] firstRow;
     @Nullable SQLException error;
 
-    Call(List<Statement> statements) {
+    Call(List<Statement> statements, List<Result> results) {
       this.statements = statements;
-      results = new ArrayList<>(statements.size());
+      this.results = results;
     }
 
     Statement getCurrentStatement() {
@@ -77,21 +78,21 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
   }
 
   @Override
-  public List<Result> execute(List<Statement> statements) throws SQLException {
-    return execute(statements, !autoCommit && !isInTransaction, socketTimeout);
+  public void execute(List<Statement> statements, List<Result> results) throws SQLException {
+    runCall(new Call(statements, results), !autoCommit && !isInTransaction, socketTimeout);
   }
 
   @Override
   public void commit() throws SQLException {
     if (isInTransaction) {
-      execute(COMMIT);
+      execute(COMMIT, new ArrayList<>());
     }
   }
 
   @Override
   public void rollback() throws SQLException {
     if (isInTransaction) {
-      execute(ROLLBACK);
+      execute(ROLLBACK, new ArrayList<>());
     }
   }
 
@@ -101,7 +102,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
       return false;
     }
     try {
-      execute(EMPTY, false, Duration.ofSeconds(timeoutSeconds));
+      runCall(new Call(EMPTY, new ArrayList<>()), false, Duration.ofSeconds(timeoutSeconds));
       return true;
     } catch (SQLException _) {
       return false;
@@ -114,7 +115,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
   }
 
   @Override
-  void handleMessage(ChannelHandlerContext context, char type, ByteBuf body) {
+  void handleMessage(ChannelHandlerContext context, char type, ByteBuf body) throws SQLException {
     Call current = call;
     if (current == null) {
       return;
@@ -147,7 +148,8 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
   @Override
   void handleFailure(Throwable cause) {
     if (call != null) {
-      call.completeExceptionally(cause);
+      // The connection closes after a FATAL error, which is the failure to report.
+      call.completeExceptionally(call.error != null ? call.error : cause);
       call = null;
     }
   }
@@ -156,9 +158,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
     return requireNonNull(context, "context").channel();
   }
 
-  private List<Result> execute(List<Statement> statements, boolean begins, Duration timeout)
-      throws SQLException {
-    Call started = new Call(statements);
+  private void runCall(Call started, boolean begins, Duration timeout) throws SQLException {
     getChannel()
         .eventLoop()
         .execute(() -> {
@@ -170,7 +170,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
             handleFailure(new ClosedChannelException());
           }
         });
-    return await(started);
+    await(started);
   }
 
   private void finishStatement(Call current) {
@@ -184,7 +184,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
       sendStatement(current, false);
     } else {
       call = null;
-      current.complete(current.results);
+      current.complete(null);
     }
   }
 
@@ -254,7 +254,7 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
     endMessage(output.writeShort(1).writeShort(BINARY_FORMAT), lengthIndex);
   }
 
-  private static long[] readRow(ByteBuf body, int columnCount) {
+  private static long[] readRow(ByteBuf body, int columnCount) throws SQLException {
     body.skipBytes(Short.BYTES);
     long[] values = new long[columnCount];
     for (int index = 0; index < columnCount; index++) {
@@ -265,8 +265,9 @@ final class LightweightConnection extends BackendMessageHandler implements Drive
             case Integer.BYTES -> body.readInt();
             case Long.BYTES -> body.readLong();
             default ->
-                throw new IllegalStateException(
-                    "column " + index + " has length " + length + ", which no integer has");
+                throw new SQLException(
+                    "column " + index + " has length " + length + ", which no integer has",
+                    WRONG_RESULT);
           };
     }
     return values;

@@ -68,6 +68,9 @@ public final class LightweightDriver {
       startupParameters.put("options", properties.getProperty("options"));
     }
     tls = createTlsContext(properties.getProperty("sslmode"));
+    if (tls == null && "require".equals(properties.getProperty("channelBinding"))) {
+      throw new IllegalArgumentException("--lightweight needs sslmode=require for channel binding");
+    }
     String password = properties.getProperty("password");
     scram = password == null ? null : new ScramClient(password);
     socketTimeout = readSeconds(properties, "socketTimeout");

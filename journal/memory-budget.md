@@ -94,12 +94,23 @@ threshold was the suspect, so a second run of 60 s added a node with a threshold
 | With it, and the high threshold | 7,281 | 198 | 10,016 |
 
 There the difference was RocksDB's background work, which depends on when a memtable of random size fills. The threshold may cost
-2%, which one run cannot tell from noise. Peak throughput was not measured.
+2%, which one run cannot tell from noise.
+
+Throughput was measured later, on 32 cores with nothing else running: five nodes, 256 clients in a closed loop, 300,000 shipments, and 22 s after a warm-up of 15.
+The baseline was commit 91f97cb6 with every hook removed: reservations, the watchdog, the trimmer, the malloc thresholds, the rounds of tasks and the window of large events.
+
+| Writes a second, alternating | 1 | 2 | 3 | 4 | 5 | Median |
+|---|---|---|---|---|---|---|
+| Without | 19,416 | 21,505 | 22,125 | 22,462 | 20,791 | 21,505 |
+| With | 21,407 | 21,587 | 21,328 | 20,982 | 11,501 | 21,328 |
+
+The last run had 22% steal, and the others at most 0.2%. The medians differ by 0.8%, but the pairs range from +10% to -7%, so five runs cannot exclude 2%.
+A profile at 3,000 transactions a second put 1.5% of the Java samples in the hooks. The largest were the thread-local of `StatementMemory`, at 0.4%, and taking tasks, at 0.3%.
+Neither was reduced.
 
 ## Left
 
-- 600 concurrent `SELECT DISTINCT` on the coordinator caused an election in each of three runs, and in one run of the previous
-  build. In the run with a safepoint log no pause exceeded 205 ms, so the likely cause is CPU and not memory.
+- [Pacing](overload-pacing.md) has since replaced the wait at 80%, and ended the elections that 600 concurrent `SELECT DISTINCT` caused.
 - A follower's buffers of undecided transactions, and requests that are queued on the coordinator for forwarded
   pipelines, are not in the budget. Neither is the direct memory of forwarding channels.
 - The parser has no point at which it waits for the collector.

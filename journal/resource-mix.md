@@ -24,6 +24,7 @@ All have seed 1 and `--memory 2g`, on 32 shared cores, and all failed. None gave
 
 In the last run, the ledger found 20,418 more transactions than it had committed. The stopped run's `quorate bench` had been left running, on the same
 ports, with about 255 s to go at 80 writes a second, which explains that number. It now ends with the test. The ledger's other checks passed.
+The count was exact in every later run of ten minutes.
 
 ## Fixed
 
@@ -33,7 +34,9 @@ ports, with about 255 s to go at 80 writes a second, which explains that number.
 | A client that was sending a refused message got 08006, an unknown outcome | Closing with unread input resets the connection | Input is discarded for up to 10 s |
 | A deposed coordinator held about 980 MiB for 20 s, and exited | An ended term stays reachable, with its unpruned commits outside the budget. That this was the whole cause is inferred; there was no heap dump | The term prunes everything with its last transaction. After one large `UPDATE` and a deposition, the live heap fell from 248 MB to 24 |
 
-## Not fixed
+## Not fixed at first
+
+[Pacing](overload-pacing.md) has what became of each.
 
 **Full collections.** Starvation was the first guess. But at a load average of 13 to 40, both elections fell within a full collection on the
 coordinator, of 533 and 830 ms. Many transactions fill the budget, are shed, and are replaced, so G1 promotes 300 MB a second or more, and a

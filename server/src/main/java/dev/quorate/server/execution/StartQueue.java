@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts long statements a few at a time, in arrival order. {@link WorkerThrottle} charges work
  * after it is done, so it cannot keep hundreds that arrive together from all creating threads and
- * allocating at once. It is thread-safe. See journal/resource-mix.md.
+ * allocating at once. It is thread-safe. See journal/overload-pacing.md.
  */
 final class StartQueue {
   private static final int TICK_MILLIS = 5;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the large events that are appended and not yet committed, since every commit waits behind
  * them. The state machine's own backpressure comes a cycle late, when many writers have appended.
- * See journal/resource-mix.md.
+ * See journal/overload-pacing.md.
  */
 final class BulkWindow {
   /** Smaller events are not counted, so short transactions write nothing here. */

@@ -18,7 +18,7 @@ import org.rocksdb.SstFileWriter;
 /**
  * Adds a large batch to RocksDB as table files, atomically and in constant memory. As a write batch
  * it would take its own size in native memory, and then as much again in one memtable. See
- * journal/resource-mix.md.
+ * journal/overload-pacing.md.
  */
 final class FileIngester {
   /** RocksDB's own target for the files of a compaction. */

@@ -4,8 +4,8 @@
 #
 #   connections.sh [CONNECTIONS_PER_NODE] [TRANSACTIONS_PER_SECOND] [SECONDS] [kill]    default 6800 15000 20
 #
-# Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 30) before the
-# measurement, and rises to its full rate over RAMP_SECONDS (20). With "kill", the coordinator gets SIGKILL in the first
+# Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 35) before the
+# measurement, and rises to its full rate over RAMP_SECONDS (22). With "kill", the coordinator gets SIGKILL in the first
 # batch of the measurement, and all its clients reconnect at once. DRIVER is lightweight (the default) or jdbc. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
 # clients, and QUORATE_JAVA_OPTIONS to the nodes. MEMORY is that of each node, and SHIPMENTS (1000000) the ledger's size.
 set -euo pipefail
@@ -13,7 +13,7 @@ root=$(dirname "$(readlink -f "$0")")/..
 # shellcheck source=scripts/find-jdk.sh
 source "$root/scripts/find-jdk.sh"
 connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
-first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-30}
+first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-35}
 driver_options=
 client_java_options=${CLIENT_JAVA_OPTIONS:-}
 if [[ ${DRIVER:-lightweight} == lightweight ]]; then
@@ -21,7 +21,7 @@ if [[ ${DRIVER:-lightweight} == lightweight ]]; then
     # The event loops do most of the work. More threads of other kinds would only take cores from the nodes.
     client_java_options="-Xms3g -Xmx3g -XX:CICompilerCount=2 -Djdk.virtualThreadScheduler.parallelism=3 $client_java_options"
 fi
-read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-20} $driver_options ${BENCH_OPTIONS:-}"
+read -ra bench_options <<<"--ramp ${RAMP_SECONDS:-22} $driver_options ${BENCH_OPTIONS:-}"
 nodes=(1 2 3 4 5)
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((5 * connection_count + 16999) / 17000))

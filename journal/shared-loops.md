@@ -70,3 +70,27 @@ as long as they run, and ends when the load or the contention does. It uses at m
 
 Each loop still has its own forwarding channel, so 56 channels carry about one frame in each send. The coordinator's
 loops take 4.8 to 5.2 cores, against 3.6 with four fixed loops.
+
+## Sizing for latency
+
+The policy above was tuned in closed loops, where saturated threads cost nothing. At a fixed 12,000 writes a second over 34,000 connections, it was the
+unexplained p99 of hundreds of milliseconds on a host that was a quarter idle.
+
+| Policy | p99 before the kill, ms | Host |
+|---|---|---|
+| Threads at 85%, saturation judged by CPU time | 404-1,147 | Quiet |
+| Threads at 80%, and growth when no poll finds the loops idle | 176-709; 49-1,252 | Quiet |
+| The same, without polling the loops of other threads | 414-1,481 | 3% steal |
+| Four loops, no sharing | 28-54 | Quiet |
+| **Threads at 55% of the recent peak** | 18-58; 12-52; 12-37 | Quiet |
+| Six loops, no sharing | 18-45 | Quiet |
+
+Each cell is one trial's range over ten seconds. From the fourth row on, the load generator also had its optimizing compiler.
+
+- **CPU time hides saturation.** Under steal, a node stayed on one thread that ran 90% of the time, and its queue grew for 20 s. A backlog is now a sample in which no
+  thread found all loops idle.
+- **Shrinking to the limit oscillates.** Each cycle built a backlog for one sample of 100 ms or more.
+- **The longest queue sets the longest wait.** With 13 threads, two of 14 loops got half the service, so the assignment now rotates. Forwarding channels took their
+  loops in turn with logins, and so at random in a storm; they now have their own turn.
+
+A fixed six loops is as good for spread clients, and would delete this package. It was not chosen because a node that takes all the clients of a host needs 13 cores.

@@ -28,7 +28,12 @@ public final class Router implements Routes {
   private static final long RECONNECT_DELAY_MILLIS = 50;
 
   /** Bounds the wait where a coordinator is known but its forwarding channel cannot be opened. */
-  private static final long ROUTE_TIMEOUT_SECONDS = 10;
+  private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The same for a node that has found itself isolated. It equals the timeout of a lost quorum. */
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final long WAIT_CHECK_INTERVAL_MILLIS = 250;
 
   /** The clients of a failed node have noticed and reconnected by then. */
   private static final long RECENT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -78,15 +83,7 @@ public final class Router implements Routes {
       return CompletableFuture.failedFuture(createUnavailableError());
     }
     if (waiters.isEmpty()) {
-      long timedRound = waitRound;
-      eventLoop.schedule(
-          () -> {
-            if (waitRound == timedRound) {
-              failWaiters();
-            }
-          },
-          ROUTE_TIMEOUT_SECONDS,
-          TimeUnit.SECONDS);
+      scheduleWaitCheck(waitRound, readNanos());
     }
     CompletableFuture<Route> waiter = new CompletableFuture<>();
     waiters.add(waiter);
@@ -279,6 +276,26 @@ public final class Router implements Routes {
     }
     isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
     wasIsolatedInOutage = !isAvailable && isIsolated();
+  }
+
+  /**
+   * A node that can hear but not send learns of a coordinator, and so never reports a lost quorum.
+   */
+  private void scheduleWaitCheck(long round, long startNanos) {
+    eventLoop.schedule(
+        () -> {
+          if (waitRound != round) {
+            return;
+          }
+          if (readNanos() - startNanos >= ROUTE_TIMEOUT.toNanos()
+              || (isIsolated() && getOutageNanos() >= ISOLATION_TIMEOUT.toNanos())) {
+            failWaiters();
+          } else {
+            scheduleWaitCheck(round, startNanos);
+          }
+        },
+        WAIT_CHECK_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   private void failWaiters() {

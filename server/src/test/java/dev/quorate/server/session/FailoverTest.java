@@ -338,8 +338,16 @@ class FailoverTest {
     execute(observer, "SET statement_timeout = 500");
     loseTransactionOnIsolatedCoordinator();
     Future<?> update = startInBackground(() -> execute(observer, INCREMENT));
-    // Without the interrupt, the router would end the wait after 10 s.
-    assertSqlState("40001", () -> update.get(8, TimeUnit.SECONDS));
+    // Without the interrupt, the router would end the wait after 5 s.
+    assertSqlState("40001", () -> update.get(4, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void isolatedNodeEndsAWaitAlthoughItReportsNoLostQuorum() throws Exception {
+    loseTransactionOnIsolatedCoordinator();
+    Future<?> update = startInBackground(() -> execute(observer, INCREMENT));
+    // The timeout of a node that is not isolated is 10 s.
+    assertSqlState("40001", () -> update.get(9, TimeUnit.SECONDS));
   }
 
   private void loseTransactionOnIsolatedCoordinator() throws Exception {

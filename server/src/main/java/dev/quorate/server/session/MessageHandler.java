@@ -138,7 +138,7 @@ final class MessageHandler {
         isReadyDue = true;
       }
       case FLUSH -> output.requestFlush();
-      case TERMINATE -> session.disconnect();
+      case TERMINATE -> session.disconnectAfterOutput();
       case COPY_DONE -> {}
     }
     return Steps.DONE;

@@ -11,6 +11,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Session extends ChannelInboundHandlerAdapter implements SessionTimer.Listener {
   /** How long a session that is being terminated may take to finish its step. */
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long a client that has sent Terminate may take to read the rest of its replies. */
+  private static final Duration FINAL_OUTPUT_TIMEOUT = Duration.ofSeconds(10);
 
   /** A longer pipeline yields to the other sessions of the event loop. */
   private static final int MAX_STEPS_PER_TASK = 256;
@@ -162,6 +166,21 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   void clearCancel() {
     pendingCancel = terminationReason;
+  }
+
+  /** A client may send Terminate before it has read its replies, and closing drops unsent ones. */
+  void disconnectAfterOutput() {
+    output.flush();
+    releaseAll();
+    Future<?> timeout =
+        eventLoop.schedule(
+            () -> channel.close(), FINAL_OUTPUT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> {
+          timeout.cancel(false);
+          channel.close();
+        });
   }
 
   void disconnect() {

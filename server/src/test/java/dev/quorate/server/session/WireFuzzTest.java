@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +101,24 @@ class WireFuzzTest {
             .as("seed " + seed)
             .doesNotContain("XX000")
             .endsWith("T D(end) C(SELECT 1) Z(I) EOF");
+      }
+    }
+  }
+
+  /** One of these sizes fills the sockets, and leaves the end of the result in the server. */
+  @Test
+  void terminateDropsNoUnsentReply() throws Exception {
+    List<WireClient> clients = new ArrayList<>();
+    for (int rowCount = 1; rowCount <= 40; rowCount++) {
+      WireClient client = new WireClient(cluster.getPort(TestCluster.FOLLOWER));
+      clients.add(client);
+      client.add('Q', "SELECT repeat('x', 20000) FROM generate_series(1, " + rowCount + ")");
+      client.add('X').flush();
+    }
+    Thread.sleep(500);
+    for (WireClient client : clients) {
+      try (client) {
+        assertThat(client.readUntil('\0').replace("x", "")).endsWith("Z(I) EOF");
       }
     }
   }

@@ -110,10 +110,11 @@ class ModuleDependencyTest {
   }
 
   @Test
-  void onlyTheProtocolAndTheServerUseSockets() {
+  void onlyTheProtocolTheServerAndTheBenchmarkDriverUseSockets() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("dev.quorate.pgwire..", "dev.quorate.server..")
+        .resideOutsideOfPackages(
+            "dev.quorate.pgwire..", "dev.quorate.server..", "dev.quorate.cli.bench.driver")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.netty.channel..")

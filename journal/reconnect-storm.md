@@ -96,3 +96,50 @@ node when its event loop is behind.
 
 The admission queue's timeout of 5 s broke the limit by itself. It is now 2 s, and the statement lease 1.5 s. The earlier
 journal chose 5 s because refusals sustained an overload of forwarded transactions; that comparison was not repeated.
+
+## From nine seconds to under three
+
+Each line is one trial at full scale, and adds to the line above unless it says otherwise. Trials of one build differ by about 0.5 s on a quiet host, so only
+the large steps are established. The quiet host had at most 5% steal, and the noisy one up to 12% and other work.
+
+| Change | Noisy host, s | Quiet host, s | What it showed |
+|---|---|---|---|
+| A [lightweight driver](#the-load-generator) | 30 | 9.3 | The client was not the only cause |
+| [Pacing](transaction-pacing.md) | 22 | | One node was stuck on one thread |
+| Threads that grow on a backlog | 10.4 | | |
+| [Range claims](range-claims.md), and more threads for a node with a backlog | 5.5 | 5.3, 5.4 | The steady p99 was still hundreds of milliseconds |
+| Instead: four fixed loops, and the client's optimizing compiler | | 2.9 | The [thread policy](shared-loops.md#sizing-for-latency) was the unexplained p99 |
+| Threads at 55%, early promotion, and priority for new sessions | 4.2, 5.2 | | The client's loops ran 130 to 280 ms behind |
+| The client at a higher priority | 6.1, 6.2 | | Connections waited 5 s to be accepted |
+| Accept up to 512 connections in an iteration | 3.7 | 3.0; 2.7 without the priority | |
+| Even loops, and waking only the failed node's clients | | 2.5, 2.7, 3.0, 3.4 | No visible gain |
+
+- **Netty's epoll listener accepts one connection in each iteration**, whatever `maxMessagesPerRead` says, because it takes the accepted descriptor for a byte count. Raising
+  that limit alone changed nothing; `respectMaybeMoreData(false)` was needed.
+- **G1 instead of ZGC** paused for 150 to 260 ms, and gave 12 s where ZGC gave 5.5 soon after. **Two optimizing compiler threads** gave 3.1 against 3.0.
+- **No uncommon traps** gave 2.5 s and the smallest backlog, for 10% more CPU in the event loops at all times. A failover deoptimizes 78 sites on a follower and 153 on the successor,
+  Netty's read loop among them. A warm-up that closes real sockets and loses a channel would avoid some; it is not built.
+- **Six loops and no sharing** gave 2.2 s.
+
+### The load generator
+
+pgjdbc's clients took 7 to 9 cores before the kill and 16 after it. The built-in driver runs each statement's round trip on a Netty loop with BoringSSL, and keeps the salted
+password. The guess was that it would halve the steady cost too. It takes 6 to 7 cores: sockets and cache misses dominate both. Its gain is the storm, at 9 to 10 cores.
+An independent reading found that its first version could lose a wrong row count when a later statement failed. Every trial in the table above used that version.
+
+### Five machines
+
+The first trial with pacing and claims gave 2.9 s, where the trials before gave 12 to 19. Later ones, on changing builds with default options, gave 3.2, 3.6 with a stalled client machine left out,
+3.1, 2.9, 2.0, 2.4, 6.2 and 2.9.
+
+- **A second stall comes about 5 s after the takeover**, in four of those trials. The successor's loops stop while its CPU is 40% idle, at the end of a young collection of 2 to 3 s. The first guess
+  was the disk, whose counters showed nothing. The second was that the collector copies the sessions again and again; `MaxTenuringThreshold=1` was adopted on three trials without the stall, and then
+  it came back, so that gain is not established. The third is that the heap grows into memory that the virtual machine has never touched, at about 300 MB a second.
+- **A pre-touched heap of 4 GB** had no such stall in five trials: 2.6, 2.9, 3.0, 3.4 and 3.4 s. It took 5 to 20 s to start, and the dead process closes its sockets later. It is not the default.
+- **Above capacity, attempts are not bounded by 3 s.** At 19,200 writes a second offered, the longest took 7.9 s, although 12,000 got 53000. The timeouts were combined after that; at 14,800 a second the
+  longest attempt was then 2.9 s. The higher rate was not repeated.
+
+### What is left
+
+The dead node's clients set the longest wait: 0.3 to 1.1 s until the kernel has freed the heap and resets their sockets, 0.5 to 1 s to log in, and one transaction on busy nodes.
+A host that loses a fifth of its CPU to steal cannot carry 12,000 writes a second through a failover at all.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.admin.Administration;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.loops.LoopCounts;
 import dev.quorate.server.loops.SharedLoopGroup;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
@@ -47,20 +48,13 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
         resources.add(new Administration(config.nodeId(), directory, replica, registry));
     sqlLoops =
         SharedLoopGroup.start(
-            Integer.getInteger("quorate.sqlThreads", getDefaultSqlThreadCount()),
+            Integer.getInteger(
+                "quorate.sqlThreads",
+                LoopCounts.chooseDefault(
+                    Runtime.getRuntime().availableProcessors(), config.cluster(), config.nodeId())),
             new DefaultThreadFactory("sql", true));
     resources.addAction(
         () -> sqlLoops.shutdownGracefully(0, 2_000, MILLISECONDS).syncUninterruptibly());
-  }
-
-  /**
-   * One event loop for each core, and past eight cores one for every four more. A loop that is busy
-   * finds several requests on each wake-up, and keeps its code in the core's cache. See
-   * journal/throughput.md.
-   */
-  private static int getDefaultSqlThreadCount() {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    return Math.min(coreCount, 8 + (coreCount - 8) / 4);
   }
 
   static NodeRuntime start(

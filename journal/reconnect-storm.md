@@ -119,7 +119,7 @@ the large steps are established. The quiet host had at most 5% steal, and the no
 - **G1 instead of ZGC** paused for 150 to 260 ms, and gave 12 s where ZGC gave 5.5 soon after. **Two optimizing compiler threads** gave 3.1 against 3.0.
 - **No uncommon traps** gave 2.5 s and the smallest backlog, for 10% more CPU in the event loops at all times. A failover deoptimizes 78 sites on a follower and 153 on the successor,
   Netty's read loop among them. A warm-up that closes real sockets and loses a channel would avoid some; it is not built.
-- **Six loops and no sharing** gave 2.2 s.
+- **Six loops and no sharing** gave 2.2 s, and [won four alternating pairs](shared-loops.md#sizing-for-latency) by 0.6 to 1.7 s. They are now the default on this host.
 
 ### The load generator
 

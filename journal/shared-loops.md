@@ -93,4 +93,7 @@ Each cell is one trial's range over ten seconds. From the fourth row on, the loa
 - **The longest queue sets the longest wait.** With 13 threads, two of 14 loops got half the service, so the assignment now rotates. Forwarding channels took their
   loops in turn with logins, and so at random in a storm; they now have their own turn.
 
-A fixed six loops is as good for spread clients, and would delete this package. It was not chosen because a node that takes all the clients of a host needs 13 cores.
+Six fixed loops were first rejected, because a node that takes all the clients of a host needs 13 cores. Then four alternating pairs of failovers at under 1% steal gave longest waits of
+3.7, 3.2, 4.2 and 3.1 s with 14 shared loops, and 2.6, 2.5, 2.4 and 2.2 s with six. The 3 s are a promise, so **members with one host name now divide a large host**. The cost to a node
+that takes all the clients was not measured. Why six are better is not known; fewer forwarding channels, and fewer starts by the pacer, are the candidates.
+Sharing now applies only to a node with nine loops or more, beside other programs or on a host of 45 cores or more. If that proves rare, it should be deleted.

@@ -89,7 +89,7 @@ current figures.
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
 | [transaction-pacing](transaction-pacing.md) | An event loop starts a few transactions in each iteration | Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue |
 | [range-claims](range-claims.md) | A waiting batch claims the rest of its range against first locks | The batch is no longer the longest wait; not measured by itself |
-| [reconnect-storm](reconnect-storm.md) | A long warm-up through forwarding and replay, and no unloading of compiled code | At half scale, the successor's compile time from 7.7 s to 2.9. At full scale, with pacing and five other changes, from 9.3 s to 2.2-2.6 on a quiet host |
+| [reconnect-storm](reconnect-storm.md) | A long warm-up through forwarding and replay, and no unloading of compiled code | At half scale, the successor's compile time from 7.7 s to 2.9. At full scale, with pacing and five other changes, from 9.3 s to 2.2-2.6 in seven trials of eight on a quiet host |
 | [session-memory](session-memory.md) | An idle session holds no buffer, thread or plan | About 4 KB of heap for each TLS connection |
 | [memory-budget](memory-budget.md) | One budget that fails its largest consumer | Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848 |
 | [resource-mix](resource-mix.md) | An independent, seeded mix of memory-hungry loads runs beside the ledger | Three defects fixed, and the elections that pacing then removed |

@@ -95,5 +95,6 @@ Each cell is one trial's range over ten seconds. From the fourth row on, the loa
 
 Six fixed loops were first rejected, because a node that takes all the clients of a host needs 13 cores. Then four alternating pairs of failovers at under 1% steal gave longest waits of
 3.7, 3.2, 4.2 and 3.1 s with 14 shared loops, and 2.6, 2.5, 2.4 and 2.2 s with six. The 3 s are a promise, so **members with one host name now divide a large host**. The cost to a node
-that takes all the clients was not measured. Why six are better is not known; fewer forwarding channels, and fewer starts by the pacer, are the candidates.
+that takes all the clients was not measured. Three more trials with six gave 3.6, 2.3 and 2.3 s, and closed loops gave 24,200 to 27,800 writes a second with 35% of the host idle, against 28,100 to 31,400 on another
+host with 14: the coordinator's six loops are probably the limit. Why six are better is not known; fewer forwarding channels, and fewer starts by the pacer, are the candidates.
 Sharing now applies only to a node with nine loops or more, beside other programs or on a host of 45 cores or more. If that proves rare, it should be deleted.

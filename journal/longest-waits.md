@@ -71,4 +71,20 @@ Both ran once, at `--cores 6` and low priority, at 1,100 to 2,000 transactions a
 | 63066190 | With all changes | 23 | **Failed** in its last round, clock jumps, as a benchmark at normal priority took the machine: 214 transactions a second, three elections and waits of up to 11.8 s. Before it, the longest wait was 2,746 ms |
 
 `FaultsIT` then ran once on the final code, at the two-core scale and low priority, and **all three of its tests failed**, with waits of up to 7.2 s and no other
-violation. Each had one such round, and each of those overlapped a benchmark at normal priority. The other rounds stayed under 2.2 s. It has yet to run on an idle machine.
+violation. Each had one such round, and each of those overlapped a benchmark at normal priority. The other rounds stayed under 2.2 s. It later passed on an idle machine.
+
+## The campaign at full load
+
+| Clusters at once on 32 cores | Load average | Failovers | Result |
+|---|---|---|---|
+| Three, beside builds | Up to 109 | 212 | **11 of 12 runs failed.** The clients that change the schema, which take turns at one lock, waited up to 4.7 s. Two runs also found the defect below |
+| Two, with the six seeds 336902652-4 and 63066190-2 | Up to 61 | 129 | Passed. Longest wait 2,688 ms |
+| Two, with the seeds 305495452-3 and 78037243-4 | Up to 58 | 86 | **305495452 failed**: a batch waited 3,202 ms while the disks of the coordinator and its successor hung |
+
+No run lost or misread data. Nothing was changed for the schema changes' waits: with two clusters they stayed under 2.7 s, so CPU starvation is the likely cause. That the
+queue for long statements adds to them was not excluded.
+
+**The defect:** a node that can hear but not send learns of the new coordinator, so it never reported a lost quorum, and its sessions waited for 10 s instead of 5.
+An isolated node now ends those waits after 5 s.
+
+**Two hung disks in a row have no slack.** The first is given 2.2 s so that a 2 s stall causes no election. A shorter limit would meet the promise, at the cost of such elections. That trade has not been made.

@@ -93,6 +93,9 @@ Each cell is one trial's range over ten seconds. From the fourth row on, the loa
 - **The longest queue sets the longest wait.** With 13 threads, two of 14 loops got half the service, so the assignment now rotates. Forwarding channels took their
   loops in turn with logins, and so at random in a storm; they now have their own turn.
 
+The 55% target came together with a pause of 150 µs instead of 50, and followed samples of 100 ms instead of 200 and the removal of the 3 s back-off. None was measured by itself,
+and the rotation and the channels' own turn showed no gain.
+
 Six fixed loops were first rejected, because a node that takes all the clients of a host needs 13 cores. Then four alternating pairs of failovers at under 1% steal gave longest waits of
 3.7, 3.2, 4.2 and 3.1 s with 14 shared loops, and 2.6, 2.5, 2.4 and 2.2 s with six. The 3 s are a promise, so **members with one host name now divide a large host**. The cost to a node
 that takes all the clients was not measured. Three more trials with six gave 3.6, 2.3 and 2.3 s, and closed loops gave 24,200 to 27,800 writes a second with 35% of the host idle, against 28,100 to 31,400 on another

@@ -83,13 +83,16 @@ final class StatusTable {
   }
 
   private static String describeClusterVersion(int version, List<NodeStatus.Member> members) {
-    int nextVersion = version + 1;
+    int nextVersion =
+        members.stream()
+            .mapToInt(member -> Objects.requireNonNullElse(member.supportedClusterVersion(), 0))
+            .reduce(version, Math::max);
     List<Integer> awaitedIds =
         members.stream()
             .filter(member -> !member.connected() || !member.supportsClusterVersion(nextVersion))
             .map(NodeStatus.Member::nodeId)
             .toList();
-    return members.stream().anyMatch(member -> member.supportsClusterVersion(nextVersion))
+    return nextVersion > version
         ? "Cluster version: %d. Version %d waits for nodes %s to be upgraded and connected."
             .formatted(version, nextVersion, awaitedIds)
         : "Cluster version: " + version + ".";

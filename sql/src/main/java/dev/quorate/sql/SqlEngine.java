@@ -110,13 +110,17 @@ public final class SqlEngine {
 
   /** Stores {@link ClusterVersion#NEWEST}, in a statement of its own. The caller commits. */
   public void raiseClusterVersion(Transaction transaction) {
+    raiseClusterVersion(transaction, ClusterVersion.NEWEST);
+  }
+
+  void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
     transaction.runStatement(() -> {
       SessionState session = MigrationTransactions.createSession();
       CatalogEditor editor = catalogStore.startEditing(transaction, session);
       if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
         LiteralMigration.run(editor, createContext(session, transaction));
       }
-      Migration.raiseClusterVersion(editor);
+      Migration.raiseClusterVersion(editor, version);
       editor.publish();
       return null;
     });

@@ -34,14 +34,18 @@ public final class TestDatabase implements AutoCloseable {
     this.directory = directory;
     storage = EmbeddedDatabase.open(directory.resolve("data"), limits);
     engine = createEngine();
-    if (version == ClusterVersion.NEWEST) {
-      raiseClusterVersion();
+    if (version != ClusterVersion.V1) {
+      raiseClusterVersion(version);
     }
   }
 
   public void raiseClusterVersion() {
+    raiseClusterVersion(ClusterVersion.NEWEST);
+  }
+
+  private void raiseClusterVersion(ClusterVersion version) {
     Transaction transaction = storage.begin(Isolation.READ_COMMITTED);
-    engine.raiseClusterVersion(transaction);
+    engine.raiseClusterVersion(transaction, version);
     transaction.commit().join();
   }
 

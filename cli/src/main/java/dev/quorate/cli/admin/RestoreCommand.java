@@ -172,7 +172,7 @@ public final class RestoreCommand implements Callable<Integer> {
       long term)
       throws IOException {
     List<Integer> nodeIds = getRestoredNodeIds();
-    boolean hasNewFormats = backup.manifest().formatVersion() > 1 || archive != null;
+    int clusterVersion = Math.max(backup.manifest().formatVersion(), archive == null ? 1 : 2);
     try (DataDirectory first = DataDirectory.openForRestore(getNodeRoot(nodeIds.getFirst()))) {
       Path checkpoint = first.createTemporaryPath("restore");
       backup.copyRows(checkpoint);
@@ -185,10 +185,10 @@ public final class RestoreCommand implements Callable<Integer> {
       for (int memberId : nodeIds.subList(1, nodeIds.size())) {
         try (DataDirectory directory = DataDirectory.openForRestore(getNodeRoot(memberId))) {
           Path copy = copyCheckpoint(checkpoint, directory.createTemporaryPath("restore"));
-          initializeNode(directory, memberId, copy, configuration, term, hasNewFormats);
+          initializeNode(directory, memberId, copy, configuration, term, clusterVersion);
         }
       }
-      initializeNode(first, nodeIds.getFirst(), checkpoint, configuration, term, hasNewFormats);
+      initializeNode(first, nodeIds.getFirst(), checkpoint, configuration, term, clusterVersion);
     }
   }
 
@@ -222,12 +222,10 @@ public final class RestoreCommand implements Callable<Integer> {
       Path checkpoint,
       Configuration configuration,
       long term,
-      boolean hasNewFormats)
+      int clusterVersion)
       throws IOException {
     OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term);
-    if (hasNewFormats) {
-      OfflineDisk.raiseFormatVersion(directory);
-    }
+    OfflineDisk.raiseFormatVersion(directory, clusterVersion);
   }
 
   /**

@@ -29,6 +29,9 @@ public record Hello(
     int clusterVersion,
     int supportedVersion) {
 
+  /** The highest supported version that the unversioned format can announce. */
+  static final int TAGGED_VERSION = 2;
+
   /** Written at cluster version 1. It has neither version, and its body cannot be extended. */
   private static final int UNVERSIONED_FORMAT_VERSION = 1;
 
@@ -47,8 +50,19 @@ public record Hello(
     return (long) PROCESS_ID_TAG << 32 | Integer.toUnsignedLong(new SecureRandom().nextInt());
   }
 
+  /**
+   * Returns whether the sender, if it opened the channel, may support more than it announces. At
+   * cluster version 1 an opener must use the unversioned format, since it does not know its peer.
+   */
+  boolean isSupportedVersionCapped() {
+    return clusterVersion == 1 && supportedVersion == TAGGED_VERSION;
+  }
+
   ByteBuf encode() {
-    int formatVersion = clusterVersion == 1 ? UNVERSIONED_FORMAT_VERSION : FORMAT_VERSION;
+    int formatVersion =
+        clusterVersion == 1 && supportedVersion <= TAGGED_VERSION
+            ? UNVERSIONED_FORMAT_VERSION
+            : FORMAT_VERSION;
     ByteBuf body = Unpooled.buffer();
     body.writeByte(kind.ordinal()).writeInt(senderId).writeInt(receiverId);
     body.writeLong(clusterId).writeLong(processId);
@@ -94,7 +108,7 @@ public record Hello(
     int httpPort = body.readUnsignedShort();
     int peerPort = body.readUnsignedShort();
     int clusterVersion = 1;
-    int supportedVersion = processId >>> 32 == PROCESS_ID_TAG ? 2 : 1;
+    int supportedVersion = processId >>> 32 == PROCESS_ID_TAG ? TAGGED_VERSION : 1;
     if (version == FORMAT_VERSION) {
       clusterVersion = body.readUnsignedShort();
       supportedVersion = body.readUnsignedShort();

@@ -142,8 +142,9 @@ public final class PeerEndpoint {
   }
 
   private void answerHello(Channel channel, Hello hello) {
-    Hello reply = createHello(hello.kind(), hello.senderId());
-    String mismatch = findMismatch(hello);
+    Hello reply = createHello(hello.kind(), hello.senderId(), hello.supportedVersion() > 1);
+    // An opener with a capped version compares its own with the reply.
+    String mismatch = findMismatch(hello, !hello.isSupportedVersionCapped());
     Acceptor acceptor = acceptors.get(hello.kind());
     if (mismatch != null) {
       // The reply lets the opener report the mismatch too.
@@ -157,7 +158,7 @@ public final class PeerEndpoint {
           () -> {
             acceptor.initializer().accept(hello, channel);
             channel.writeAndFlush(reply.encode());
-            versions.addChannel(channel, hello);
+            versions.addAcceptedChannel(channel, hello);
           };
       channel
           .deregister()
@@ -183,7 +184,8 @@ public final class PeerEndpoint {
             connectSocket(address, eventLoop)
                 .addListener((ChannelFuture connected) -> {
                   if (connected.isSuccess()) {
-                    sendHello(connected.channel(), createHello(kind, peerId), initializer, result);
+                    sendHello(
+                        connected.channel(), createHello(kind, peerId, false), initializer, result);
                   } else {
                     result.completeExceptionally(connected.cause());
                   }
@@ -234,7 +236,7 @@ public final class PeerEndpoint {
         .thenAccept(reply -> {
           String mismatch =
               reply.senderId() == hello.receiverId()
-                  ? findMismatch(reply)
+                  ? findMismatch(reply, true)
                   : "expected node " + hello.receiverId() + ", found node " + reply.senderId();
           if (mismatch != null) {
             throw new IllegalStateException(mismatch);
@@ -276,7 +278,8 @@ public final class PeerEndpoint {
     }
   }
 
-  private Hello createHello(ChannelKind kind, int receiverId) {
+  private Hello createHello(ChannelKind kind, int receiverId, boolean receiverReadsVersions) {
+    ClusterVersion clusterVersion = versions.getClusterVersion();
     return new Hello(
         kind,
         config.nodeId(),
@@ -285,11 +288,13 @@ public final class PeerEndpoint {
         processId,
         Objects.requireNonNull(config.cluster().get(config.nodeId())),
         config.httpPort(),
-        versions.getClusterVersion().getNumber(),
-        ClusterVersion.NEWEST.getNumber());
+        clusterVersion.getNumber(),
+        receiverReadsVersions || clusterVersion != ClusterVersion.V1
+            ? ClusterVersion.NEWEST.getNumber()
+            : Hello.TAGGED_VERSION);
   }
 
-  private @Nullable String findMismatch(Hello hello) {
+  private @Nullable String findMismatch(Hello hello, boolean comparesVersions) {
     if (hello.receiverId() != config.nodeId() || hello.senderId() == config.nodeId()) {
       return "node %d expects node %d here, but this is node %d"
           .formatted(hello.senderId(), hello.receiverId(), config.nodeId());
@@ -297,7 +302,7 @@ public final class PeerEndpoint {
     return isForeignCluster(hello)
         ? "node %d belongs to cluster %016x, and this node to cluster %016x"
             .formatted(hello.senderId(), hello.clusterId(), clusterIdSupplier.getAsLong())
-        : versions.findMismatch(hello);
+        : comparesVersions ? versions.findMismatch(hello) : null;
   }
 
   boolean isForeignCluster(Hello hello) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * channel stays open to a peer that is too old for the cluster. Thread-safe.
  */
 public final class PeerVersions {
-  private final Map<Integer, Integer> supportedVersions = new ConcurrentHashMap<>();
+  private final Map<Integer, Hello> latestHellos = new ConcurrentHashMap<>();
   private final Map<Channel, Hello> openChannels = new ConcurrentHashMap<>();
   private volatile ClusterVersion clusterVersion = ClusterVersion.V1;
 
@@ -21,7 +21,8 @@ public final class PeerVersions {
 
   /** Returns what the latest handshake with {@code peerId} announced; null before the first. */
   public @Nullable Integer findSupportedVersion(int peerId) {
-    return supportedVersions.get(peerId);
+    Hello hello = latestHellos.get(peerId);
+    return hello == null ? null : hello.supportedVersion();
   }
 
   /** Takes a version from the applied catalog, and disconnects the peers that lack it. */
@@ -30,9 +31,19 @@ public final class PeerVersions {
     openChannels.forEach(this::closeIfMismatched);
   }
 
+  /** Records a handshake that the peer began. A capped version waits for the opposite channel. */
+  void addAcceptedChannel(Channel channel, Hello hello) {
+    if (hello.isSupportedVersionCapped()) {
+      latestHellos.computeIfPresent(
+          hello.senderId(), (_, latest) -> latest.processId() == hello.processId() ? latest : null);
+    } else {
+      addChannel(channel, hello);
+    }
+  }
+
   /** Records a completed handshake. */
   void addChannel(Channel channel, Hello hello) {
-    supportedVersions.put(hello.senderId(), hello.supportedVersion());
+    latestHellos.put(hello.senderId(), hello);
     openChannels.put(channel, hello);
     var _ = channel.closeFuture().addListener(_ -> openChannels.remove(channel));
     // The version may have been raised since the handshake checked it.

@@ -165,7 +165,7 @@ public final class LocalReplica {
   /** Takes a raised version. Earlier releases then refuse this node's connections and its disk. */
   public void setClusterVersion(ClusterVersion version) throws IOException {
     endpoint.getVersions().setClusterVersion(version);
-    storage.metadata().raiseFormatVersion();
+    storage.metadata().raiseFormatVersion(version.getNumber());
   }
 
   /** Returns what keeps a starting node from serving while the cluster version is being raised. */

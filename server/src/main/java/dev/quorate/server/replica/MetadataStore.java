@@ -101,8 +101,8 @@ final class MetadataStore implements Closeable {
     file.writeRecord(metadata.encode());
   }
 
-  void raiseFormatVersion() throws IOException {
-    file.raiseFormatVersion();
+  void raiseFormatVersion(int version) throws IOException {
+    file.raiseFormatVersion(version);
   }
 
   /** Stores or erases the mark, on the protocol thread. A node without a cluster keeps none. */

@@ -86,10 +86,11 @@ public final class OfflineDisk {
     DurableFiles.deleteRecursively(rows);
   }
 
-  /** Makes the releases that have no cluster version refuse {@code directory}. */
-  public static void raiseFormatVersion(DataDirectory directory) throws IOException {
+  /** Makes the releases that lack {@code clusterVersion} refuse {@code directory}. */
+  public static void raiseFormatVersion(DataDirectory directory, int clusterVersion)
+      throws IOException {
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
-      file.raiseFormatVersion();
+      file.raiseFormatVersion(clusterVersion);
     }
   }
 

@@ -189,7 +189,18 @@ class PeerEndpointTest {
     // A node of this release that has applied nothing yet is accepted.
     PeerEndpoint emptyNode = endpoints.createEndpoint(3, 0, null);
     openStreams(emptyNode, 1);
-    assertThat(emptyNode.getVersions().findSupportedVersion(1)).isEqualTo(2);
+    assertThat(emptyNode.getVersions().findSupportedVersion(1))
+        .isEqualTo(ClusterVersion.NEWEST.getNumber());
+  }
+
+  @Test
+  void learnsTheSupportedVersionFromAReplyAtClusterVersionOne() throws Exception {
+    PeerVersions acceptorVersions = startAcceptor(7, null).getVersions();
+    PeerEndpoint opener = endpoints.createEndpoint(3, 7, null);
+    openStreams(opener, 1);
+    assertThat(opener.getVersions().findSupportedVersion(1))
+        .isEqualTo(ClusterVersion.NEWEST.getNumber());
+    assertThat(acceptorVersions.findSupportedVersion(3)).isNull();
   }
 
   @Test

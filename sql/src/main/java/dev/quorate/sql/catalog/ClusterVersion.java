@@ -8,9 +8,10 @@ package dev.quorate.sql.catalog;
 public enum ClusterVersion {
   /** The formats of the releases that have no cluster version. */
   V1,
-  V2;
+  V2,
+  V3;
 
-  public static final ClusterVersion NEWEST = V2;
+  public static final ClusterVersion NEWEST = V3;
 
   /** Returns the number that is stored, sent to peers and shown to operators. */
   public int getNumber() {

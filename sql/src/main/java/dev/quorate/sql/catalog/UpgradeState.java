@@ -43,8 +43,9 @@ public record UpgradeState(
         copyWithout(unverifiedTableOids, tableOid));
   }
 
+  /** Below the newest version, a member with other function results may write any index. */
   public IndexState getIndexState(Index index) {
-    if (clusterVersion == 1
+    if (clusterVersion < ClusterVersion.NEWEST.getNumber()
         ? !index.getExpressions().isEmpty()
         : unverifiedStorageIds.contains(index.storageId())) {
       return IndexState.UNVERIFIED;

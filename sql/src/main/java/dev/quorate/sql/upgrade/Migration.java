@@ -34,10 +34,10 @@ public final class Migration {
     this.log = log;
   }
 
-  /** Stores the newest version, with everything that an earlier release computed as unverified. */
-  public static void raiseClusterVersion(CatalogEditor editor) {
+  /** Stores {@code version}, with everything that an earlier release computed as unverified. */
+  public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
     Catalog catalog = editor.getCatalog();
-    if (catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+    if (catalog.getClusterVersion().isAtLeast(version)) {
       return;
     }
     List<Index> indexes = listIndexes(catalog, IndexState.UNVERIFIED);
@@ -47,7 +47,7 @@ public final class Migration {
         .forEach(index -> setValid(editor, index, true));
     editor.put(
         new UpgradeState(
-            ClusterVersion.NEWEST.getNumber(),
+            version.getNumber(),
             indexes.stream().map(Index::storageId).collect(Collectors.toSet()),
             Map.of(),
             catalog.list(Table.class).stream()
@@ -76,7 +76,7 @@ public final class Migration {
 
   /** Returns the number of indexes and tables that the coordinator is now migrating. */
   public static int countPendingObjects(Catalog catalog) {
-    return catalog.getClusterVersion() == ClusterVersion.V1
+    return catalog.getClusterVersion() != ClusterVersion.NEWEST
         ? 0
         : listIndexes(catalog, IndexState.UNVERIFIED).size() + listUnverifiedTables(catalog).size();
   }
@@ -88,17 +88,20 @@ public final class Migration {
    */
   public void run(Set<Integer> verifiedStorageIds) {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
+    boolean isEveryMemberUpgraded = catalog.getClusterVersion() == ClusterVersion.NEWEST;
     listIndexes(catalog, IndexState.UNVERIFIED).stream()
         .filter(index -> index.isUnique() && !verifiedStorageIds.contains(index.storageId()))
         .forEach(this::findUnindexedRows);
     for (Index index : listIndexes(catalog, IndexState.UNVERIFIED)) {
-      if (catalog.getClusterVersion() != ClusterVersion.V1) {
+      if (isEveryMemberUpgraded) {
         repairIndex(index);
       } else if (index.valid() && !verifiedStorageIds.contains(index.storageId())) {
         verifyIndex(index, verifiedStorageIds);
       }
     }
-    listUnverifiedTables(catalog).forEach(this::repairGeneratedColumns);
+    if (isEveryMemberUpgraded) {
+      listUnverifiedTables(catalog).forEach(this::repairGeneratedColumns);
+    }
   }
 
   /** A writer could do this, but a statement timeout might keep every one from finishing. */
@@ -133,7 +136,7 @@ public final class Migration {
     }
     transactions.editCatalog(editor -> {
       Index current = findCurrent(editor.getCatalog(), index);
-      if (current != null && editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
+      if (current != null && editor.getCatalog().getClusterVersion() != ClusterVersion.NEWEST) {
         setValid(editor, current, false);
         log.accept(TableVerifier.describeProblem(editor.getCatalog(), current, mismatch));
       }

@@ -27,23 +27,31 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The data of an earlier release is simulated by changing an expression in the catalog after its
  * results were stored: {@code btrim(name)} becomes {@code lower(name)}.
  */
+@ParameterizedClass
+@EnumSource(
+    value = ClusterVersion.class,
+    names = {"V1", "V2"})
 class MigrationTest {
   private static final String LOOKUP =
       "SELECT id FROM person WHERE lower(name) = 'ann' ORDER BY id";
 
+  @Parameter ClusterVersion initialVersion;
   private TestDatabase database;
   private TestSession session;
 
   @BeforeEach
   void createTable(@TempDir Path directory) {
-    database = new TestDatabase(directory, ClusterVersion.V1);
+    database = new TestDatabase(directory, initialVersion);
     session = database.connect();
     session.execute(
         """

@@ -27,8 +27,8 @@ import java.util.zip.CRC32C;
 public final class RecordFile implements Closeable {
   private static final int FIRST_FORMAT_VERSION = 1;
 
-  /** Has the same layout. It makes releases that know only the first version refuse the file. */
-  private static final int FORMAT_VERSION = 2;
+  /** All versions have one layout. A higher one only makes earlier releases refuse the file. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 12;
   private static final int COPY_BYTES = 16 << 10;
@@ -71,7 +71,7 @@ public final class RecordFile implements Closeable {
       if (size < 0 || size > bytes.remaining() || checksum != computeChecksum(bytes, size)) {
         continue;
       }
-      if (version != FIRST_FORMAT_VERSION && version != FORMAT_VERSION) {
+      if (version < FIRST_FORMAT_VERSION || version > FORMAT_VERSION) {
         throw new IOException(
             file + " has format version " + version + "; this release reads " + FORMAT_VERSION);
       }
@@ -83,17 +83,20 @@ public final class RecordFile implements Closeable {
     throw new CorruptDataException("both copies in " + file + " are damaged");
   }
 
-  /** Durably marks the file as one that earlier releases must not use. */
-  public synchronized void raiseFormatVersion() throws IOException {
+  /** Durably marks the file as one that releases without {@code version} must not use. */
+  public synchronized void raiseFormatVersion(int version) throws IOException {
+    if (version > FORMAT_VERSION) {
+      throw new IllegalArgumentException("version " + version + " exceeds " + FORMAT_VERSION);
+    }
     byte[] record;
     try {
       record = readRecord();
     } catch (CorruptDataException _) {
-      formatVersion = FORMAT_VERSION; // The write that repairs the file marks it.
+      formatVersion = Math.max(formatVersion, version); // The write that repairs the file marks it.
       return;
     }
-    if (formatVersion != FORMAT_VERSION) {
-      formatVersion = FORMAT_VERSION;
+    if (formatVersion < version) {
+      formatVersion = version;
       writeRecord(record);
     }
   }

@@ -43,7 +43,7 @@ class RecordFileTest {
         corruptCopy(path, 0);
         corruptCopy(path, 1);
       }
-      file.raiseFormatVersion();
+      file.raiseFormatVersion(2);
       if (isDamaged) {
         file.writeRecord(record);
       }

@@ -291,7 +291,10 @@ public final class Binder {
     return statement.readsSequence;
   }
 
-  /** Returns the positions of the columns that the statement names, by relation OID. */
+  /**
+   * Returns the positions of the columns that the statement names, by relation OID. A whole row or
+   * a system column adds its relation, with no position.
+   */
   public Map<Integer, BitSet> getUsedColumns() {
     return statement.usedColumns;
   }

@@ -178,6 +178,9 @@ public final class Scope {
   }
 
   Scalar bindWholeRow(Source source) {
+    if (source.relation() != null) {
+      recordRelationUse(source.relation().oid());
+    }
     List<BoundColumn> columns = source.relationColumns();
     if (!hasRelationRow(source)) {
       columns = source.columns();
@@ -207,12 +210,16 @@ public final class Scope {
   }
 
   void recordUse(BoundColumn column) {
-    if (column.relationOid() != 0 && resolver == statement.resolver) {
-      statement
-          .usedColumns
-          .computeIfAbsent(column.relationOid(), _ -> new BitSet())
-          .set(column.position());
+    if (column.relationOid() != 0) {
+      recordRelationUse(column.relationOid()).set(column.position());
     }
+  }
+
+  /** Records a read of a row of the relation, and returns the positions of its used columns. */
+  private BitSet recordRelationUse(int relationOid) {
+    return resolver == statement.resolver
+        ? statement.usedColumns.computeIfAbsent(relationOid, _ -> new BitSet())
+        : new BitSet();
   }
 
   private @Nullable Source findSource(List<String> qualifier) {
@@ -269,8 +276,10 @@ public final class Scope {
     if (found != null) {
       recordUse(found);
     } else if (onlyRelation != null && name.equals("tableoid")) {
+      recordRelationUse(onlyRelation.oid());
       return BoundColumn.of(name, new Constant(Types.OID, (long) onlyRelation.oid()));
     } else if (onlyRelation != null && name.equals("xmax")) {
+      recordRelationUse(onlyRelation.oid());
       Slot xmax = statement.xmaxBySource.get(candidates.getFirst());
       return xmax == null ? null : BoundColumn.of(name, xmax);
     }

@@ -232,6 +232,14 @@ public final class Catalog {
     return role.superuser() || getMemberships(role).contains(otherOid);
   }
 
+  /** The predefined roles have USAGE on every schema, and on no other object. */
+  public boolean hasSchemaPrivilege(Role role, Schema schema, Privilege privilege) {
+    return hasPrivilege(role, schema.acl(), privilege)
+        || (privilege == Privilege.USAGE
+            && (isMember(role, READ_ALL_DATA_ROLE_OID) || isMember(role, WRITE_ALL_DATA_ROLE_OID)));
+  }
+
+  /** For a schema, use {@link #hasSchemaPrivilege}. */
   public boolean hasPrivilege(Role role, Acl acl, Privilege privilege) {
     if (role.superuser()) {
       return true;
@@ -244,8 +252,7 @@ public final class Catalog {
         switch (privilege) {
           case SELECT -> readsAll;
           case INSERT, UPDATE, DELETE -> writesAll;
-          case USAGE -> readsAll || writesAll;
-          case TRUNCATE, REFERENCES, TRIGGER, CREATE -> false;
+          case TRUNCATE, REFERENCES, TRIGGER, USAGE, CREATE -> false;
         };
     return predefined || grantees.stream().anyMatch(oid -> acl.isHeldBy(oid, privilege));
   }

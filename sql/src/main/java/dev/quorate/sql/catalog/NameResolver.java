@@ -60,7 +60,7 @@ public final class NameResolver {
       Schema schema = catalog.findSchema(pathNames.getLast());
       if (schema != null
           && !pathSchemas.contains(schema)
-          && catalog.hasPrivilege(role, schema.acl(), Privilege.USAGE)) {
+          && catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE)) {
         pathSchemas.add(schema);
       }
     }
@@ -147,7 +147,7 @@ public final class NameResolver {
       throw SqlException.unsupported("a temporary object other than a new table or sequence");
     }
     requirePermission(
-        !schema.isSystem() && catalog.hasPrivilege(role, schema.acl(), Privilege.CREATE),
+        !schema.isSystem() && catalog.hasSchemaPrivilege(role, schema, Privilege.CREATE),
         "schema",
         schema.name());
     return schema;
@@ -342,7 +342,7 @@ public final class NameResolver {
       return List.of();
     }
     requirePermission(
-        catalog.hasPrivilege(role, schema.acl(), Privilege.USAGE), "schema", schema.name());
+        catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE), "schema", schema.name());
     return List.of(schema);
   }
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** {@code has_*_privilege}, {@code pg_has_role} and the functions on {@code aclitem}. */
@@ -172,12 +173,13 @@ final class PrivilegeFunctions {
     if (object.size() > 1 && object.getLast() instanceof String column) {
       resolveColumn(relation, column);
     }
-    return testAcl(
-        context.getCatalog(),
-        role,
-        RelationRows.getAcl(context.getCatalog(), relation),
+    Catalog catalog = context.getCatalog();
+    Acl acl = RelationRows.getAcl(catalog, relation);
+    return testPrivileges(
         privileges,
-        validCodes);
+        validCodes,
+        catalog.isMember(role, acl.ownerOid()),
+        privilege -> catalog.hasPrivilege(role, acl, privilege));
   }
 
   private static @Nullable Boolean testSchema(
@@ -188,7 +190,11 @@ final class PrivilegeFunctions {
             : context.createResolver().resolveSchema((String) object.getFirst());
     return schema == null
         ? null
-        : testAcl(context.getCatalog(), role, schema.acl(), privileges, AclItems.SCHEMA_PRIVILEGES);
+        : testPrivileges(
+            privileges,
+            AclItems.SCHEMA_PRIVILEGES,
+            context.getCatalog().isMember(role, schema.acl().ownerOid()),
+            privilege -> context.getCatalog().hasSchemaPrivilege(role, schema, privilege));
   }
 
   private static Boolean testDatabase(
@@ -201,8 +207,8 @@ final class PrivilegeFunctions {
     return role.superuser() || privileges.contains("CONNECT");
   }
 
-  private static boolean testAcl(
-      Catalog catalog, Role role, Acl acl, List<String> privileges, String validCodes) {
+  private static boolean testPrivileges(
+      List<String> privileges, String validCodes, boolean isOwner, Predicate<Privilege> isGranted) {
     boolean isHeld = false;
     for (String text : privileges) {
       String name = text.replace(GRANT_OPTION, "");
@@ -217,8 +223,7 @@ final class PrivilegeFunctions {
                       "unrecognized privilege type: \"" + text + "\""));
       isHeld |=
           text.endsWith(GRANT_OPTION)
-              ? catalog.isMember(role, acl.ownerOid())
-              : catalog.hasPrivilege(role, acl, privilege);
+              ? isOwner : isGranted.test(privilege);
     }
     return isHeld;
   }

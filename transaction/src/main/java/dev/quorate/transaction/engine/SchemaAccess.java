@@ -29,6 +29,12 @@ final class SchemaAccess {
   /** Zero unless the transaction has changed the schema. */
   private long privateVersion;
 
+  /**
+   * Whether the snapshot may precede a schema change of a table whose intent lock is held. The
+   * check that follows the lock can fail, and a rollback to a savepoint keeps the lock.
+   */
+  private boolean hasUncheckedIntentLock;
+
   SchemaAccess(RowTable rows, LockOwner locks, WriteSet writes) {
     this.rows = rows;
     this.locks = locks;
@@ -60,7 +66,8 @@ final class SchemaAccess {
         return false;
       }
       case WRITE -> {
-        if (!locks.lockTableForWrite(tableId)) {
+        hasUncheckedIntentLock |= locks.lockTableForWrite(tableId);
+        if (!hasUncheckedIntentLock) {
           return false;
         }
         if (locks.pollTableWait()) {
@@ -68,6 +75,7 @@ final class SchemaAccess {
           snapshot.advanceIfReadCommitted();
         }
         snapshot.advanceIfSchemaChanged();
+        hasUncheckedIntentLock = false;
       }
       case ACCESS_SHARE -> lockWeakly(snapshot, tableId, LockModes.ACCESS_SHARE);
       case ROW_SHARE -> lockWeakly(snapshot, tableId, LockModes.ROW_SHARE);

@@ -357,6 +357,9 @@ final class StatementRunner {
     if (isolation == Isolation.READ_COMMITTED) {
       getSnapshot().endAttempt(true);
       getSnapshot().startAttempt(!cursors.isEmpty(), false);
+    } else {
+      getSnapshot().startSubstatement();
+      checkNotStale();
     }
     writes.expose();
     substatementStart = writes.size();

@@ -107,6 +107,15 @@ public final class Snapshot {
     }
   }
 
+  /**
+   * Prepares for a statement that is planned in the middle of an attempt. The position may have
+   * passed a schema change, whose new storage only a later view has.
+   */
+  public void startSubstatement() {
+    requireView(0);
+    attemptSchemaVersion = position.schemaVersion;
+  }
+
   /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
   public void endAttempt(boolean reported) {
     if (reported && isolation == Isolation.SERIALIZABLE) {

@@ -20,8 +20,12 @@ public sealed interface AlterAction {
   /** {@code SET (...)}, or {@code RESET (...)}, whose options have no values. */
   record SetStorageOptions(List<Option> options, boolean reset) implements AlterAction {}
 
-  /** An action that only tunes PostgreSQL's storage or planner, for {@code column} if not null. */
-  record Tune(@Nullable String column) implements AlterAction {}
+  /**
+   * An action that only tunes PostgreSQL's storage or planner, for {@code column} if not null.
+   *
+   * @param isExclusive whether PostgreSQL takes ACCESS EXCLUSIVE for it
+   */
+  record Tune(@Nullable String column, boolean isExclusive) implements AlterAction {}
 
   record DropExpression(String column, boolean ifExists) implements AlterAction {}
 

@@ -26,7 +26,9 @@ import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,59 @@ import org.jspecify.annotations.Nullable;
  * transactions continue: whatever they have read or written is a value of the new type.
  */
 final class ColumnTypeChange {
+  /**
+   * The change of the column at {@code position} to {@code column}.
+   *
+   * @param source gives the new value from the old row
+   * @param hasNewValues whether the stored values change
+   * @param changesExpressions whether an expression over the column can resolve to other functions
+   */
+  private record Change(
+      int position, Column column, Expr source, boolean hasNewValues, boolean changesExpressions) {}
+
   private ColumnTypeChange() {}
 
-  static void apply(DdlContext context, Table table, AlterAction.SetColumnType action) {
+  /**
+   * Applies all type changes of a statement at once. Each USING expression reads a row of {@code
+   * original}, the table before the statement, and constraints apply only to the converted row.
+   */
+  static void apply(DdlContext context, Table original, List<AlterAction.SetColumnType> actions) {
+    Table table = context.getTable(original.oid());
+    Map<Integer, Change> changesByPosition = new LinkedHashMap<>();
+    for (AlterAction.SetColumnType action : actions) {
+      Change change = prepareChange(context, table, action);
+      Change earlier = changesByPosition.put(change.position(), change);
+      if (earlier != null && !earlier.column().equals(table.columns().get(change.position()))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot alter type of column \"" + action.column() + "\" twice");
+      }
+    }
+    List<Change> changes = List.copyOf(changesByPosition.values());
+    Table changed = retypeTable(context, table, changes);
+    if (changes.stream().anyMatch(Change::hasNewValues)) {
+      // The rows still have the values of the columns that this statement has dropped.
+      convertRows(context, table.withColumns(original.columns()), changed, changes);
+    } else {
+      context.editor.put(changed);
+      for (Index index : changed.indexes()) {
+        if (changes.stream()
+            .filter(Change::changesExpressions)
+            .anyMatch(
+                change -> Dependencies.usesColumnInExpression(changed, index, change.position()))) {
+          StorageBuilder.rebuildIndex(context, index);
+        }
+      }
+    }
+    for (Change change : changes) {
+      recheckConstraints(
+          context, context.getTable(table.oid()), change.position(), change.hasNewValues());
+    }
+  }
+
+  /** Checks {@code action}, and takes the lock that it needs. */
+  private static Change prepareChange(
+      DdlContext context, Table table, AlterAction.SetColumnType action) {
     int position = table.resolveColumn(action.column());
     Column oldColumn = table.columns().get(position);
     Column column =
@@ -77,46 +129,67 @@ final class ColumnTypeChange {
     boolean keepsValues = isPlainCast(context, action.using(), column);
     boolean relaxesLimit = keepsValues && relaxesLimit(oldColumn.type(), column.type());
     // An expression can resolve to other functions for another type, but not for another limit.
-    boolean changesIndexExpression =
-        !(relaxesLimit && oldColumn.type().is(column.type()))
+    boolean changesExpressions = !(relaxesLimit && oldColumn.type().is(column.type()));
+    if (!relaxesLimit
+        || (changesExpressions
             && table.indexes().stream()
-                .anyMatch(index -> Dependencies.usesColumnInExpression(table, index, position));
-    boolean rewrites =
-        changesIndexExpression
-            || !(relaxesLimit || (keepsValues && widensInteger(oldColumn.type(), column.type())));
-    if (rewrites || !relaxesLimit) {
+                .anyMatch(index -> Dependencies.usesColumnInExpression(table, index, position)))) {
       context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     }
-    Table changed =
-        retypeIndexes(
-            context, table.withColumn(position, rewrites ? column.withMissingValue(null) : column));
-    if (column.generation() == Column.Generation.STORED) {
-      ColumnDefinitions.compileGenerated(context, changed, position);
-    } else {
-      context.createExpressions(changed).compileDefault(position);
+    boolean hasNewValues =
+        !(relaxesLimit || (keepsValues && widensInteger(oldColumn.type(), column.type())));
+    Expr source =
+        action.using() == null
+            ? new Expr.ColumnRef(List.of(column.name()), Position.NONE)
+            : action.using();
+    StoredExpressions.requireNoParameters(source);
+    return new Change(
+        position,
+        hasNewValues ? column.withMissingValue(null) : column,
+        source,
+        hasNewValues,
+        changesExpressions);
+  }
+
+  private static Table retypeTable(DdlContext context, Table table, List<Change> changes) {
+    Table changed = table;
+    for (Change change : changes) {
+      changed = changed.withColumn(change.position(), change.column());
     }
-    if (rewrites) {
-      Expr source =
-          action.using() == null
-              ? new Expr.ColumnRef(List.of(column.name()), Position.NONE)
-              : action.using();
-      StoredExpressions.requireNoParameters(source);
-      ExecutionContext execution = context.createExecutionContext();
-      Scalar value =
-          TableExpressions.forUserText(execution, table)
-              .compileDerivedValue(source, column, Clause.TRANSFORM);
-      StorageBuilder.rewriteTable(
-          context,
-          table,
-          changed,
-          row -> {
-            row[position] = value.evaluate(row, execution);
-            return row;
-          });
-    } else {
-      context.editor.put(changed);
+    changed = retypeIndexes(context, changed);
+    for (Change change : changes) {
+      if (change.column().generation() == Column.Generation.STORED) {
+        ColumnDefinitions.compileGenerated(context, changed, change.position());
+      } else {
+        context.createExpressions(changed).compileDefault(change.position());
+      }
     }
-    recheckConstraints(context, context.getTable(table.oid()), position, rewrites);
+    return changed;
+  }
+
+  private static void convertRows(
+      DdlContext context, Table oldTable, Table newTable, List<Change> changes) {
+    ExecutionContext execution = context.createExecutionContext();
+    TableExpressions expressions = TableExpressions.forUserText(execution, oldTable);
+    Scalar[] conversions = new Scalar[newTable.columns().size()];
+    for (Change change : changes) {
+      conversions[change.position()] =
+          expressions.compileDerivedValue(change.source(), change.column(), Clause.TRANSFORM);
+    }
+    List<Integer> positions = newTable.getLivePositions();
+    StorageBuilder.rewriteTable(
+        context,
+        oldTable,
+        newTable,
+        oldRow -> {
+          Object[] row = new Object[oldRow.length];
+          for (int position : positions) {
+            Scalar conversion = conversions[position];
+            row[position] =
+                conversion == null ? oldRow[position] : conversion.evaluate(oldRow, execution);
+          }
+          return row;
+        });
   }
 
   /**

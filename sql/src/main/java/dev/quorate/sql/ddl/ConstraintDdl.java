@@ -238,7 +238,7 @@ final class ConstraintDdl {
     resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.
-    context.transaction.lockTable(parent.oid(), TableLockMode.SHARE);
+    context.transaction.lockTable(parent.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
     context.transaction.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
     String role = "referenced in foreign key constraint";
     List<Integer> columns =

@@ -164,6 +164,7 @@ final class Dropper {
     for (int oid : oids) {
       CatalogObject object = catalog.get(CatalogObject.class, oid);
       if (object instanceof Table table) {
+        lockReferencedTables(table);
         context.transaction.lockTable(oid, TableLockMode.EXCLUSIVE);
         if (isDroppedWhole(oid)) {
           dropTable(table);
@@ -176,6 +177,17 @@ final class Dropper {
           context.transaction.dropSequence(sequence.storageId());
         }
         context.editor.remove(oid);
+      }
+    }
+  }
+
+  /**
+   * Keeps out the writers of the tables that the dropped foreign keys of {@code table} reference.
+   */
+  private void lockReferencedTables(Table table) {
+    for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
+      if (isDroppedWhole(table.oid()) || items.contains(Item.ofConstraint(table, key))) {
+        context.transaction.lockTable(key.referencedTableOid(), TableLockMode.ROW_ACCESS_EXCLUSIVE);
       }
     }
   }

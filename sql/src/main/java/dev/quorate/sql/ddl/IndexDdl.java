@@ -43,11 +43,7 @@ final class IndexDdl {
     for (Index index : indexes) {
       if (!index.isPrimary()) {
         context.transaction.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
-        context.discardStorage(index.storageId());
-        StorageBuilder.buildIndex(
-            context,
-            context.getTable(index.tableOid()),
-            index.withStorageId(context.editor.allocateId()).withValid(true));
+        StorageBuilder.rebuildIndex(context, index.withValid(true));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -23,6 +24,8 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.TableLockMode;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** ALTER of any kind of object: its name, schema and owner, and the dispatch of other actions. */
@@ -39,9 +42,19 @@ final class ObjectAlteration {
     if (target == null) {
       return;
     }
+    List<AlterAction.SetColumnType> typeChanges =
+        Trees.findAll(statement.actions(), AlterAction.SetColumnType.class);
+    boolean hasChangedTypes = false;
     for (AlterAction action : TableAlteration.sortActions(statement.actions())) {
       CatalogObject object = context.getCatalog().get(CatalogObject.class, target.oid());
+      lockObject(context, object, TableAlteration.chooseLockMode(action));
       switch (action) {
+        case AlterAction.SetColumnType _ when target instanceof Table original -> {
+          if (!hasChangedTypes) {
+            ColumnTypeChange.apply(context, original, typeChanges);
+            hasChangedTypes = true;
+          }
+        }
         case AlterAction.RenameTo rename ->
             changeName(context, () -> rename(context, object, rename.newName()));
         case AlterAction.SetSchema move ->
@@ -55,7 +68,7 @@ final class ObjectAlteration {
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
-        case AlterAction.Tune(String column) when object instanceof Table table -> {
+        case AlterAction.Tune(String column, _) when object instanceof Table table -> {
           if (column != null) {
             table.resolveColumn(column);
           }
@@ -75,6 +88,15 @@ final class ObjectAlteration {
           TableAlteration.apply(context, table, action);
         }
       }
+    }
+  }
+
+  /** Locks a table in {@code mode}, or keeps out the transactions that draw from a sequence. */
+  static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
+    if (object instanceof Table table) {
+      context.transaction.lockTable(table.oid(), mode);
+    } else if (object instanceof Sequence sequence) {
+      SequenceDdl.lock(context, sequence);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ final class OwnedObjects {
       if (acl != null
           && roleOids.contains(acl.ownerOid())
           && !(object instanceof DefaultPrivileges)) {
+        ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
         ObjectAlteration.setOwner(context, object, newOwner);
       }
     }

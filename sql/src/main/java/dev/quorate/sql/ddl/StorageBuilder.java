@@ -30,6 +30,15 @@ final class StorageBuilder {
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
+  /** Stores the secondary {@code index} with new storage, fills that, and frees the old. */
+  static void rebuildIndex(DdlContext context, Index index) {
+    context.discardStorage(index.storageId());
+    buildIndex(
+        context,
+        context.getTable(index.tableOid()),
+        index.withStorageId(context.editor.allocateId()));
+  }
+
   /**
    * Stores {@code newTable} under new storage IDs, with the rows of {@code oldTable} as {@code
    * transform} maps them, and frees the old storage. It checks NOT NULL and unique keys.

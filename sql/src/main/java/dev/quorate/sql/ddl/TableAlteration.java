@@ -36,27 +36,28 @@ final class TableAlteration {
                 switch (action) {
                   case AlterAction.DropColumn _,
                       AlterAction.DropConstraint _,
+                      AlterAction.DropExpression _,
                       AlterAction.DropIdentity _ ->
                       0;
+                  case AlterAction.SetNotNull set -> set.notNull() ? 3 : 0;
                   case AlterAction.SetDefault set when set.value() == null -> 0;
                   case AlterAction.SetColumnType _ -> 1;
                   case AlterAction.AddColumn _ -> 2;
                   case AlterAction.AddConstraint add
                       when add.constraint() instanceof TableConstraint.ForeignKey ->
-                      4;
-                  case AlterAction.ValidateConstraint _ -> 5;
-                  default -> 3;
+                      5;
+                  case AlterAction.ValidateConstraint _ -> 6;
+                  default -> 4;
                 }))
         .toList();
   }
 
+  /** Applies {@code action} to a table that is locked in the mode of {@link #chooseLockMode}. */
   static void apply(DdlContext context, Table table, AlterAction action) {
-    context.transaction.lockTable(table.oid(), chooseLockMode(action));
     switch (action) {
       case AlterAction.AddColumn add -> addColumn(context, table, add);
       case AlterAction.DropColumn drop -> dropColumn(context, table, drop);
       case AlterAction.RenameColumn rename -> renameColumn(context, table, rename);
-      case AlterAction.SetColumnType set -> ColumnTypeChange.apply(context, table, set);
       case AlterAction.SetDefault set -> setDefault(context, table, set);
       case AlterAction.SetNotNull set -> setNotNull(context, table, set);
       case AlterAction.AddIdentity add -> addIdentity(context, table, add);
@@ -74,10 +75,13 @@ final class TableAlteration {
   }
 
   /** Only {@link TableLockMode#EXCLUSIVE} fails the open transactions that have read the table. */
-  private static TableLockMode chooseLockMode(AlterAction action) {
+  static TableLockMode chooseLockMode(AlterAction action) {
     return switch (action) {
-      // A type change and a foreign key take their stronger locks themselves.
-      case AlterAction.ValidateConstraint _, AlterAction.SetColumnType _ ->
+      case AlterAction.ValidateConstraint _, AlterAction.SetStorageOptions _ ->
+          TableLockMode.SHARE_UPDATE_EXCLUSIVE;
+      case AlterAction.Tune tune when !tune.isExclusive() -> TableLockMode.SHARE_UPDATE_EXCLUSIVE;
+      // These take their stronger locks themselves, a foreign key's parent first.
+      case AlterAction.SetColumnType _, AlterAction.DropConstraint _ ->
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
       case AlterAction.AddConstraint(TableConstraint.ForeignKey _) ->
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
@@ -284,6 +288,7 @@ final class TableAlteration {
       DdlContext context, Table table, AlterAction.DropConstraint action) {
     Constraint constraint = table.findConstraint(action.name());
     if (constraint == null) {
+      context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
       context.skipOrThrow(
           action.ifExists(),
           createMissingError(SqlState.UNDEFINED_OBJECT, "constraint", action.name(), table));

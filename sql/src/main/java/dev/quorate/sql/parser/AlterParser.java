@@ -161,8 +161,9 @@ final class AlterParser {
       tokens.accept("column");
       return parseColumnAction(tokens, tokens.parseName());
     }
+    boolean isExclusive = !tokens.isAt("cluster") && !tokens.peek(2).is("cluster");
     return acceptTableTuning(tokens)
-        ? new AlterAction.Tune(null)
+        ? new AlterAction.Tune(null, isExclusive)
         : parseOtherAction(tokens, ObjectKind.TABLE);
   }
 
@@ -225,8 +226,9 @@ final class AlterParser {
     if (tokens.accept("drop", "expression")) {
       return new AlterAction.DropExpression(column, tokens.accept("if", "exists"));
     }
+    boolean isExclusive = tokens.isAt("set", "storage") || tokens.isAt("set", "compression");
     if (acceptColumnTuning(tokens)) {
-      return new AlterAction.Tune(column);
+      return new AlterAction.Tune(column, isExclusive);
     }
     if (tokens.isAt("restart") || tokens.isAt("set")) {
       return parseIdentityChanges(tokens, column);

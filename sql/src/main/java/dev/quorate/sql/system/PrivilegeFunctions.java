@@ -221,9 +221,7 @@ final class PrivilegeFunctions {
                   new SqlException(
                       SqlState.INVALID_PARAMETER_VALUE,
                       "unrecognized privilege type: \"" + text + "\""));
-      isHeld |=
-          text.endsWith(GRANT_OPTION)
-              ? isOwner : isGranted.test(privilege);
+      isHeld |= text.endsWith(GRANT_OPTION) ? isOwner : isGranted.test(privilege);
     }
     return isHeld;
   }

@@ -62,6 +62,20 @@ class OnlineAlterationTest extends DatabaseTest {
   }
 
   @Test
+  void wideningUnderAnExpressionIndexDoesNotRewriteTheTable() {
+    session.execute("CREATE INDEX ON child ((parent_id << 31)) WHERE parent_id > 0");
+    int storageId = getStorageId();
+
+    session.execute("ALTER TABLE child ALTER parent_id TYPE bigint, ALTER code TYPE text");
+
+    assertThat(getStorageId()).isEqualTo(storageId);
+    assertThat(
+            session.query(
+                "SELECT id FROM child WHERE parent_id << 31 = 2147483648 AND parent_id > 0"))
+        .containsExactly("1");
+  }
+
+  @Test
   void widenedColumnsTakeTheNewLimit() {
     session.execute("ALTER TABLE child ALTER amount TYPE numeric(5,2), ALTER code TYPE varchar(4)");
     other.execute("UPDATE child SET amount = 999.99, code = 'abcd'");

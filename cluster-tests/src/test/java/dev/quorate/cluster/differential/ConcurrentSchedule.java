@@ -62,7 +62,7 @@ final class ConcurrentSchedule implements AutoCloseable {
   }
 
   /** Runs one schedule, and fails with its history at the first difference. */
-  void run(long seed) throws Exception {
+  void run(String stepTemplate, long seed) throws Exception {
     RandomGenerator random = new SplittableRandom(seed);
     history.clear();
     for (int index = 0; index < SESSION_COUNT; index++) {
@@ -82,7 +82,8 @@ final class ConcurrentSchedule implements AutoCloseable {
       finishStep(startStep(0, grammar.generate(template, 0, random)));
     }
     for (int count = 0; count < STEP_COUNT; count++) {
-      Step step = startStep(random.nextInt(SESSION_COUNT), grammar.generate("<step>", 0, random));
+      Step step =
+          startStep(random.nextInt(SESSION_COUNT), grammar.generate(stepTemplate, 0, random));
       if (isWaiting(step)) {
         releaseStep(step, random);
       }

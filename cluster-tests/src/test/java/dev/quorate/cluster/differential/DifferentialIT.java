@@ -81,6 +81,11 @@ final class DifferentialIT {
   }
 
   @Test
+  void foreignKeyActionsMatchPostgres() throws Exception {
+    assertNoDifferences(ScriptWorkloads::compareForeignKeyActions);
+  }
+
+  @Test
   void customSettingsOutliveTheirValues() throws Exception {
     for (int nodeId : cluster.getNodeIds()) {
       try (DatabasePair databases =
@@ -125,10 +130,19 @@ final class DifferentialIT {
 
   @Test
   void readCommittedSchedulesMatchPostgres() throws Exception {
+    compareSchedules("<step>");
+  }
+
+  @Test
+  void readCommittedSchedulesOfJoinsMatchPostgres() throws Exception {
+    compareSchedules("<join_step>");
+  }
+
+  private static void compareSchedules(String stepTemplate) throws Exception {
     try (ConcurrentSchedule schedule =
         new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {
       for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
-        schedule.run(seed);
+        schedule.run(stepTemplate, seed);
       }
       assertThat(schedule.getWaitCount()).isPositive();
     }

@@ -107,6 +107,7 @@ public final class SessionFunctions implements Extension {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
     ExecutionContext context = ExecutionContext.from(functionContext);
+    context.requireSettable(name);
     SessionState session = context.getSession();
     boolean isLocal = arguments[2] instanceof Boolean flag && flag;
     session.setSessionSettings(

@@ -111,11 +111,7 @@ public final class DeferredChecks implements SessionState.Resource {
   /** Keeps {@code checks} for later if {@code constraint} is deferred; returns whether it is. */
   static boolean tryDefer(
       SessionState session, Table table, Constraint constraint, List<PendingCheck> checks) {
-    if (table.getTiming(constraint) == Constraint.Timing.NOT_DEFERRABLE
-        || !session.isInTransactionBlock()) {
-      return false;
-    }
-    if (!isDeferred(session, table, constraint)) {
+    if (!session.isInTransactionBlock() || !isDeferred(session, table, constraint)) {
       return false;
     }
     getInstance(session)
@@ -144,12 +140,14 @@ public final class DeferredChecks implements SessionState.Resource {
     return session.getResource(DeferredChecks.class, DeferredChecks::new);
   }
 
-  private static boolean isDeferred(SessionState session, Table table, Constraint constraint) {
-    return session
-        .getSessionSettings()
-        .constraintModes()
-        .isDeferred(
-            constraint.oid(), table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED);
+  static boolean isDeferred(SessionState session, Table table, Constraint constraint) {
+    return table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE
+        && session
+            .getSessionSettings()
+            .constraintModes()
+            .isDeferred(
+                constraint.oid(),
+                table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED);
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {

@@ -20,33 +20,48 @@ import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces one foreign key. A write that may break it leaves a {@link Removal} or a {@link
- * PendingCheck} for the end of the statement, when each kind is settled in one batch.
+ * Enforces one foreign key. A write that may break it leaves a {@link ForeignKeyEvent} for the end
+ * of the statement, or a {@link PendingCheck} if the constraint is deferred.
  */
 final class ForeignKeyEnforcer {
   /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
-  private record Removal(Reference reference, Object @Nullable [] newParentRow) {}
+  private record Removal(
+      ForeignKeyEnforcer enforcer, Reference reference, Object @Nullable [] newParentRow)
+      implements ForeignKeyEvent {
+    @Override
+    public void run(ExecutionContext context, ChildFinders finders) {
+      enforcer.applyActions(context, finders, this);
+    }
+  }
 
-  private final ForeignKeyMapping mapping;
+  private record ImmediateCheck(
+      ForeignKeyEnforcer enforcer, Reference reference, PendingCheck check)
+      implements ForeignKeyEvent {
+    @Override
+    public void run(ExecutionContext context, ChildFinders finders) {
+      for (PendingReference orphaned : enforcer.findMissingParents(context, List.of(check))) {
+        enforcer.requireNoChildren(context, finders, orphaned);
+      }
+    }
+  }
+
+  final ForeignKeyMapping mapping;
   private final EndAction<PendingCheck> checkAction = this::runOrDeferChecks;
-  private final EndAction<Removal> removalAction = this::applyActions;
 
   // Compiled on first use, because foreign keys may form cycles.
   private final Map<Action, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
@@ -65,20 +80,26 @@ final class ForeignKeyEnforcer {
       mapping.checkNulls(context, childRow);
     } else if (!lockParent(context, reference)) {
       ChildRow row = mapping.constraint.validated() ? null : new ChildRow(key, null);
-      context.addEndAction(checkAction, new PendingCheck(reference.values(), true, row));
+      addCheck(context, reference, new PendingCheck(reference.values(), true, row), true);
     }
   }
 
+  /** {@code isRewrite} tells that the statement had already written the row. */
   void checkUpdatedReferencingRow(
-      ExecutionContext context, byte[] oldKey, Object[] oldRow, byte[] newKey, Object[] newRow) {
-    Reference reference = mapping.fromChildRow(context, newRow);
+      ExecutionContext context,
+      byte[] oldKey,
+      Object[] oldRow,
+      RowUpdater.Result result,
+      boolean isRewrite) {
+    Reference reference = mapping.fromChildRow(context, result.row());
     if (!isSameKey(mapping.fromChildRow(context, oldRow), reference)) {
-      checkReferencingRow(context, newKey, newRow);
+      checkReferencingRow(context, result.key(), result.row());
     } else if (reference != null
         && !mapping.constraint.validated()
-        && !Arrays.equals(oldKey, newKey)) {
-      context.addEndAction(
-          checkAction, new PendingCheck(reference.values(), true, new ChildRow(newKey, oldKey)));
+        && !Arrays.equals(oldKey, result.key())) {
+      // An immediate check of the first write may be queued, and will not find the row.
+      ChildRow row = new ChildRow(result.key(), isRewrite ? null : oldKey);
+      addCheck(context, reference, new PendingCheck(reference.values(), true, row), true);
     }
   }
 
@@ -95,14 +116,24 @@ final class ForeignKeyEnforcer {
       return;
     }
     if (getAction(newRow) == Action.NO_ACTION) {
-      context.addEndAction(checkAction, new PendingCheck(reference.values(), false));
+      addCheck(context, reference, new PendingCheck(reference.values(), false), true);
     } else {
-      context.addEndAction(removalAction, new Removal(reference, newRow));
+      context.addEndAction(ForeignKeyEvent.QUEUE, new Removal(this, reference, newRow));
     }
   }
 
   /** Throws 23503 if one of {@code checks} has children and no parent. */
   void runChecks(ExecutionContext context, List<PendingCheck> checks) {
+    Collection<PendingReference> missingParents = findMissingParents(context, checks);
+    try (ChildFinders finders = new ChildFinders(context)) {
+      missingParents.forEach(
+          parent -> finders.getFinder(mapping).expectReference(parent.reference));
+      missingParents.forEach(parent -> requireNoChildren(context, finders, parent));
+    }
+  }
+
+  private Collection<PendingReference> findMissingParents(
+      ExecutionContext context, List<PendingCheck> checks) {
     Map<Key, PendingReference> orphaned = new LinkedHashMap<>();
     for (PendingCheck check : checks) {
       Reference reference = mapping.fromValues(check.values());
@@ -114,23 +145,32 @@ final class ForeignKeyEnforcer {
             .addCheck(check, mapping.child.storageId());
       }
     }
-    if (orphaned.isEmpty()) {
-      return;
+    return orphaned.values();
+  }
+
+  private void requireNoChildren(
+      ExecutionContext context, ChildFinders finders, PendingReference parent) {
+    finders
+        .getFinder(mapping)
+        .lockChildren(
+            parent.reference,
+            LockMode.KEY_SHARE,
+            parent::coversChild,
+            (_, _) -> {
+              throw parent.isFromChild
+                  ? mapping.createMissingParentError(context, parent.reference)
+                  : mapping.createStillReferencedError(context, parent.reference);
+            });
+  }
+
+  private void addCheck(
+      ExecutionContext context, Reference reference, PendingCheck check, boolean mayDefer) {
+    if (mayDefer
+        && DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
+      context.addFinalAction(checkAction, check);
+    } else {
+      context.addEndAction(ForeignKeyEvent.QUEUE, new ImmediateCheck(this, reference, check));
     }
-    prepareChildScan(context.getTransaction());
-    mapping.visitChildren(
-        context,
-        orphaned.values().stream().map(pendingReference -> pendingReference.reference).toList(),
-        (reference, childKey) -> {
-          PendingReference pendingReference =
-              Objects.requireNonNull(orphaned.get(new Key(reference.key())));
-          if (pendingReference.coversChild(childKey)
-              && lockChild(context, childKey, LockMode.KEY_SHARE, reference) != null) {
-            throw pendingReference.isFromChild
-                ? mapping.createMissingParentError(context, reference)
-                : mapping.createStillReferencedError(context, reference);
-          }
-        });
   }
 
   private void runOrDeferChecks(ExecutionContext context, List<PendingCheck> checks) {
@@ -143,50 +183,55 @@ final class ForeignKeyEnforcer {
     }
   }
 
-  private void applyActions(ExecutionContext context, List<Removal> removals) {
-    IdentityHashMap<Reference, Removal> byReference = new IdentityHashMap<>();
-    for (Removal removal : removals) {
-      checkOwnerPrivilege(context.getCatalog(), removal.newParentRow());
-      byReference.put(removal.reference(), removal);
-    }
-    prepareChildScan(context.getTransaction());
-    mapping.visitChildren(
-        context,
-        removals.stream().map(Removal::reference).toList(),
-        (reference, childKey) ->
-            applyAction(context, Objects.requireNonNull(byReference.get(reference)), childKey));
-  }
-
-  private void applyAction(ExecutionContext context, Removal removal, byte[] childKey) {
-    Object[] newParentRow = removal.newParentRow();
-    Action action = getAction(newParentRow);
-    boolean deletesChild = action == Action.CASCADE && newParentRow == null;
+  private void applyActions(ExecutionContext context, ChildFinders finders, Removal removal) {
+    checkOwnerPrivilege(context.getCatalog(), removal.newParentRow());
+    Action action = getAction(removal.newParentRow());
     LockMode mode =
-        deletesChild
+        action == Action.CASCADE && removal.newParentRow() == null
             ? LockMode.EXCLUSIVE
             : action == Action.RESTRICT ? LockMode.KEY_SHARE : LockMode.UPDATE;
-    byte[] childValue = lockChild(context, childKey, mode, removal.reference());
-    if (childValue == null) {
-      return;
-    }
-    if (action == Action.RESTRICT) {
-      throw mapping.createStillReferencedError(context, removal.reference());
-    }
-    if (deletesChild) {
+    finders
+        .getFinder(mapping)
+        .lockChildren(
+            removal.reference(),
+            mode,
+            _ -> true,
+            (key, value) -> {
+              if (action == Action.RESTRICT) {
+                throw mapping.createStillReferencedError(context, removal.reference());
+              }
+              context.runAsOwner(
+                  mapping.child, () -> applyAction(context, finders, removal, key, value));
+            });
+  }
+
+  private void applyAction(
+      ExecutionContext context,
+      ChildFinders finders,
+      Removal removal,
+      byte[] childKey,
+      byte[] childValue) {
+    Object[] newParentRow = removal.newParentRow();
+    Action action = getAction(newParentRow);
+    if (action == Action.CASCADE && newParentRow == null) {
       getChildDeleter(context).delete(context, childKey, childValue);
+      finders.recordWrite(mapping.child, childKey, childValue, null);
       return;
     }
     Object[] frame =
         action == Action.CASCADE && newParentRow != null
             ? castToChild(context, newParentRow)
             : new Object[0];
-    Object[] childRow =
+    RowUpdater.Result result =
         childUpdaters
             .computeIfAbsent(action, _ -> createChildUpdater(context, action))
             .update(context, childKey, childValue, frame);
-    if (isSameKey(removal.reference(), mapping.fromChildRow(context, childRow))) {
+    finders.recordWrite(mapping.child, childKey, childValue, result);
+    if (isSameKey(removal.reference(), mapping.fromChildRow(context, result.row()))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
-      context.addEndAction(checkAction, new PendingCheck(removal.reference().values(), false));
+      PendingCheck check = new PendingCheck(removal.reference().values(), false);
+      // As in PostgreSQL, the check of a default cannot be deferred.
+      addCheck(context, removal.reference(), check, action != Action.SET_DEFAULT);
     }
   }
 
@@ -230,19 +275,6 @@ final class ForeignKeyEnforcer {
 
   private static byte @Nullable [] lockKey(Transaction transaction, byte[] key) {
     return transaction.lockIfPresent(key, LockMode.KEY_SHARE);
-  }
-
-  /** Returns the newest value of a child row, or null if that no longer has {@code reference}. */
-  private byte @Nullable [] lockChild(
-      ExecutionContext context, byte[] childKey, LockMode mode, Reference reference) {
-    byte[] value = context.getTransaction().getForUpdate(childKey, mode, ColumnMasks.ALL);
-    return value != null && mapping.isReferencing(context, value, reference) ? value : null;
-  }
-
-  private void prepareChildScan(Transaction transaction) {
-    transaction.lockTable(mapping.child.oid(), TableLockMode.WRITE);
-    transaction.refreshSerializableSnapshot();
-    transaction.exposeWrites();
   }
 
   private RowDeleter getChildDeleter(ExecutionContext context) {

@@ -15,16 +15,13 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Representation;
-import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Maps between the rows of a foreign key's child table and the keys of its parent's index. */
@@ -124,40 +121,36 @@ public final class ForeignKeyMapping {
   }
 
   /**
-   * Passes {@code visitor} the key of each child row that has one of {@code references} at the
-   * newest commit. Without a suitable index, this is one scan for all of them.
+   * Passes {@code visitor} the key of each child row that has {@code reference} at the newest
+   * commit. Returns false, and reads nothing, if the child has no suitable index.
    */
-  void visitChildren(
-      ExecutionContext context,
-      Collection<Reference> references,
-      BiConsumer<Reference, byte[]> visitor) {
-    Transaction transaction = context.getTransaction();
-    if (childIndex != null) {
-      KeyCodec codec = TableLayout.createKeyCodec(childIndex);
-      for (Reference reference : references) {
-        byte[] prefix =
-            codec.encode(reorder(reference.values(), childIndex), childPositions.length);
-        try (KeyCursor cursor =
-            transaction.scanForConstraint(prefix, KeyCodec.getSuccessor(prefix))) {
-          while (cursor.next()) {
-            visitor.accept(
-                reference,
-                childIndex.isPrimary() ? cursor.getKey() : childLayout.toRowKey(cursor.getValue()));
-          }
-        }
-        transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
-      }
-      return;
+  boolean tryScanChildIndex(
+      Transaction transaction, Reference reference, Consumer<byte[]> visitor) {
+    if (childIndex == null) {
+      return false;
     }
-    Map<Key, Reference> byKey = new HashMap<>();
-    references.forEach(reference -> byKey.put(new Key(reference.key()), reference));
+    byte[] prefix =
+        TableLayout.createKeyCodec(childIndex)
+            .encode(reorder(reference.values(), childIndex), childPositions.length);
+    try (KeyCursor cursor = transaction.scanForConstraint(prefix, KeyCodec.getSuccessor(prefix))) {
+      while (cursor.next()) {
+        visitor.accept(
+            childIndex.isPrimary() ? cursor.getKey() : childLayout.toRowKey(cursor.getValue()));
+      }
+    }
+    transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
+    return true;
+  }
+
+  /** Passes {@code visitor} the reference and the key of each child row at the newest commit. */
+  void scanChildTable(ExecutionContext context, BiConsumer<Reference, byte[]> visitor) {
+    Transaction transaction = context.getTransaction();
     try (KeyCursor cursor =
         transaction.scanForConstraint(childLayout.getStartKey(), childLayout.getEndKey())) {
       while (cursor.next()) {
-        Reference actual = fromStoredChild(context, cursor.getValue());
-        Reference match = actual == null ? null : byKey.get(new Key(actual.key()));
-        if (match != null) {
-          visitor.accept(match, cursor.getKey());
+        Reference reference = fromStoredChild(context, cursor.getValue());
+        if (reference != null) {
+          visitor.accept(reference, cursor.getKey());
         }
       }
     }
@@ -217,7 +210,7 @@ public final class ForeignKeyMapping {
     return Violations.describeKey(context, names, types, reference.values());
   }
 
-  private @Nullable Reference fromStoredChild(ExecutionContext context, byte[] childValue) {
+  @Nullable Reference fromStoredChild(ExecutionContext context, byte[] childValue) {
     Object[] row = new Object[child.columns().size()];
     childLayout.getRowCodec().decodeColumns(childValue, ascendingChildPositions, row, 0);
     return fromChildRow(context, row);

@@ -20,12 +20,13 @@ import java.util.TreeMap;
 
 /** Recomputes the stored generated columns of a table, as {@code SET column = DEFAULT} does. */
 public final class GeneratedColumns {
+  private final Table table;
   private final RowCodec codec;
   private final Map<Integer, Scalar> valuesByPosition = new HashMap<>();
   private final RowUpdater updater;
 
   public GeneratedColumns(TableExpressions expressions) {
-    Table table = expressions.getTable();
+    table = expressions.getTable();
     codec = new TableLayout(table).getRowCodec();
     SortedMap<Integer, Scalar> assignments = new TreeMap<>();
     for (int position = 0; position < table.columns().size(); position++) {
@@ -68,7 +69,7 @@ public final class GeneratedColumns {
     if (value == null || !isStale(context, value)) {
       return false;
     }
-    updater.update(context, key, value, new Object[0]);
+    context.runAsOwner(table, () -> updater.update(context, key, value, new Object[0]));
     context.runEndActions();
     DeferredChecks.checkAll(context);
     return true;

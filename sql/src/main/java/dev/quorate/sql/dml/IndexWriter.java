@@ -289,7 +289,7 @@ public final class IndexWriter {
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
       transaction.reserveMemory(DeferredChecks.estimateBytes(row));
-      context.addEndAction(duplicateCheck, row);
+      context.addFinalAction(duplicateCheck, row);
     }
   }
 

@@ -51,7 +51,7 @@ record Merge(
     ExecutionContext context = ExecutionContext.from(queryContext);
     context.requireWritable("MERGE");
     context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
-    Cursor input = joinedRows.open(frame, context);
+    Cursor input = recheck.reader().protectSlots(joinedRows.open(frame, context), frame);
     return new Cursor() {
       @Override
       public boolean next() {

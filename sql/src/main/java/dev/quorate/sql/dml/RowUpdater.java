@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * the indexes and constraints, that this set affects.
  */
 final class RowUpdater {
+  /** A row after its update. At least the changed columns of {@code row} are set. */
+  record Result(byte[] key, byte[] value, Object[] row) {}
+
   private final RowCodec codec;
   private final int columnCount;
   private final int[] assignedPositions;
@@ -124,17 +127,14 @@ final class RowUpdater {
   /** Is {@link #update}, and then writes the changed columns to {@code frame} for RETURNING. */
   void updateInFrame(
       ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
-    Object[] row = update(context, key, value, frame);
+    Object[] row = update(context, key, value, frame).row();
     for (int position : changedPositions) {
       frame[firstSlot + position] = row[position];
     }
   }
 
-  /**
-   * Updates the row that is stored as {@code value} under {@code key}. Returns the new row, of
-   * which at least the changed columns are set.
-   */
-  Object[] update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+  /** Updates the row that is stored as {@code value} under {@code key}. */
+  Result update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
     Object[] oldRow = new Object[columnCount];
     Object[] newRow = oldRow;
     if (readPositions.length > 0) {
@@ -153,6 +153,7 @@ final class RowUpdater {
     if (keyPositions.length > 0 && !codec.hasIdenticalColumns(oldRow, newRow, keyPositions)) {
       context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
     }
+    boolean isRewrite = keys != null && context.getTransaction().isWrittenByStatement(key);
     byte[] newKey = writeRow(context, key, newRow, newValue);
     if (indexes.length > 0) {
       byte[] oldLocator = TableLayout.toLocator(key);
@@ -161,13 +162,15 @@ final class RowUpdater {
         index.update(context, oldRow, oldLocator, newRow, newLocator);
       }
     }
-    for (ForeignKeyEnforcer foreignKey : outgoingKeys) {
-      foreignKey.checkUpdatedReferencingRow(context, key, oldRow, newKey, newRow);
-    }
+    // As in PostgreSQL, the actions of a row precede its checks.
     for (ForeignKeyEnforcer foreignKey : incomingKeys) {
       foreignKey.checkReferencedRow(context, oldRow, newRow);
     }
-    return newRow;
+    Result result = new Result(newKey, newValue, newRow);
+    for (ForeignKeyEnforcer foreignKey : outgoingKeys) {
+      foreignKey.checkUpdatedReferencingRow(context, key, oldRow, result, isRewrite);
+    }
+    return result;
   }
 
   private byte[] writeRow(ExecutionContext context, byte[] oldKey, Object[] row, byte[] value) {

@@ -8,10 +8,10 @@
  *   <li>The check of a deferrable unique key locks its value, and then counts its entries.
  *   <li>A referencing row holds key-share locks on the referenced row and key. Removing that key
  *       takes an exclusive lock, after which a scan at the newest commit shows every referencing
- *       row.
+ *       row. The scan is repeated if one of them is gone once it is locked.
  *   <li>An index entry is written only under the lock of its row.
  * </ul>
  *
- * <p>All classes are immutable parts of shared plans.
+ * <p>The operators and writers are immutable parts of shared plans.
  */
 package dev.quorate.sql.dml;

@@ -61,7 +61,7 @@ public record LockRows(
   public Cursor open(Object[] frame, QueryContext context) {
     context.getTransaction().lockTable(lock.tableOid, TableLockMode.WRITE);
     SkippingScan scan = skipping == null ? null : SkippingScan.start(skipping, lock.mode, context);
-    return new PipelineCursor(input.open(frame, context)) {
+    return new PipelineCursor(reader.protectSlots(input.open(frame, context), frame)) {
       @Override
       public boolean next() {
         while (source.next()) {

@@ -2,6 +2,7 @@ package dev.quorate.sql.executor;
 
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
+import java.util.Arrays;
 
 /**
  * Decodes some columns of stored rows into the frame.
@@ -37,6 +38,25 @@ public record TableReader(
   void loadRow(byte[] key, byte[] value, Object[] frame) {
     frame[keySlot] = key;
     loadValue(value, frame);
+  }
+
+  /**
+   * Returns a cursor over {@code input} whose consumer may overwrite the slots of this table. They
+   * are restored before {@code input} advances, since a join loads its outer row once for all of
+   * that row's matches.
+   */
+  public Cursor protectSlots(Cursor input, Object[] frame) {
+    return new PipelineCursor(input) {
+      private final Object[] savedSlots = Arrays.copyOfRange(frame, firstSlot, getValueSlot() + 1);
+
+      @Override
+      public boolean next() {
+        System.arraycopy(savedSlots, 0, frame, firstSlot, savedSlots.length);
+        boolean hasRow = source.next();
+        System.arraycopy(frame, firstSlot, savedSlots, 0, savedSlots.length);
+        return hasRow;
+      }
+    };
   }
 
   private void loadValue(byte[] value, Object[] frame) {

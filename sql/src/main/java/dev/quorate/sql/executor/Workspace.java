@@ -38,7 +38,7 @@ public final class Workspace implements AutoCloseable {
     requiredMemory = budget.createReservation(MemoryUse.STATEMENTS, StatementMemory.getConsumer());
   }
 
-  Reservation createReservation() {
+  public Reservation createReservation() {
     return new Reservation();
   }
 
@@ -76,7 +76,7 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** The memory of one operator. */
-  final class Reservation {
+  public final class Reservation {
     private long limitBytes = memoryLimitBytes;
     private long spillableBytes;
     private long requiredBytes;
@@ -87,7 +87,7 @@ public final class Workspace implements AutoCloseable {
      * Returns whether the operator may hold {@code bytes} of rows that it could spill. After a
      * refusal it gets no more. Throws 53200 if there is not even memory to spill with.
      */
-    boolean tryCover(long bytes) {
+    public boolean tryCover(long bytes) {
       require(Math.min(bytes, MEMORY_UNIT_BYTES));
       while (bytes < limitBytes && bytes >= MEMORY_UNIT_BYTES + spillableBytes) {
         if (tryAddSpillableUnit()) {
@@ -108,7 +108,7 @@ public final class Workspace implements AutoCloseable {
       }
     }
 
-    void release() {
+    public void release() {
       if (requiredBytes > 0) {
         addBytes(-requiredBytes, -spillableBytes);
         spillableBytes = 0;

@@ -12,6 +12,7 @@
  * <ul>
  *   <li>All mutable state is in cursors and in the frame.
  *   <li>An operator has at most one open cursor for each frame.
+ *   <li>An operator that overwrites slots of its input restores them before it advances that input.
  *   <li>An operator that holds rows keeps in memory only those that its reservation covers.
  *   <li>A loop that does not read the transaction calls {@code chargeWork}, so it can be cancelled.
  *   <li>Threads share only what a {@code FrameCache} without dependencies holds.

@@ -127,7 +127,8 @@ final class LockPlanner {
         addConjuncts(filter.condition(), conditions);
         collectConditions(filter.input(), conditions, fixedSlots);
       }
-      case LogicalNode.Join join -> {
+      // Either input of a full join can be null-extended, so none of their conditions holds.
+      case LogicalNode.Join join when join.type() != FromItem.JoinType.FULL -> {
         collectConditions(join.left(), conditions, fixedSlots);
         if (join.type() == FromItem.JoinType.INNER) {
           addConjuncts(join.condition(), conditions);

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.QueryContext;
@@ -53,11 +54,15 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable Workspace workspace;
   private @Nullable Role currentRole;
 
+  /** The current role during {@link #runAsOwner}. */
+  private @Nullable Role ownerRole;
+
   /** The context that this one was derived from, which owns the temporary files. */
   private @Nullable ExecutionContext parent;
 
   private @Nullable ExecutionContext storedContext;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
+  private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
   private @Nullable List<Notice> notices;
 
   /** Null until a scan has retained the parameters. */
@@ -232,9 +237,49 @@ public final class ExecutionContext implements QueryContext {
     return role;
   }
 
-  /** Returns {@code current_user}. Membership is checked here, so no setting can bypass it. */
+  /** Returns {@code current_user}. */
   public Role getCurrentRole() {
+    Role owner = findOwnerRole();
+    return owner != null ? owner : getCallerRole();
+  }
+
+  /**
+   * Returns the role that runs the statement, whatever {@link #runAsOwner} has set. Membership is
+   * checked here, so no setting can bypass it.
+   */
+  public Role getCallerRole() {
     return currentRole != null ? currentRole : checkRoleSettings();
+  }
+
+  /**
+   * Runs {@code task} with the owner of {@code table} as the current role. A write that the caller
+   * did not name must not lend the caller's privileges to the table's defaults and checks.
+   */
+  public void runAsOwner(Table table, Runnable task) {
+    Role previous = ownerRole;
+    ownerRole = catalog.get(Role.class, table.acl().ownerOid());
+    try {
+      task.run();
+    } finally {
+      ownerRole = previous;
+    }
+  }
+
+  /** Throws 42501 during {@link #runAsOwner} if the session's user authorizes {@code name}. */
+  public void requireSettable(String name) {
+    Role owner = findOwnerRole();
+    if (owner != null
+        && (name.equalsIgnoreCase("role")
+            || name.equalsIgnoreCase("session_authorization")
+            || (name.equalsIgnoreCase("session_replication_role") && !owner.superuser()))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot set parameter \"" + name + "\" as the owner of a table");
+    }
+  }
+
+  private @Nullable Role findOwnerRole() {
+    return ownerRole != null || parent == null ? ownerRole : parent.findOwnerRole();
   }
 
   /** Binds the session to the roles that a change of its settings named, and checks them. */
@@ -331,22 +376,35 @@ public final class ExecutionContext implements QueryContext {
   }
 
   /** Schedules {@code action} to handle {@code item} when the statement has written its rows. */
-  @SuppressWarnings("unchecked") // A batch is stored under its own action.
   public <T> void addEndAction(EndAction<T> action, T item) {
-    if (endBatches == null) {
-      endBatches = new LinkedHashMap<>();
-    }
-    ((EndBatch<T>)
-            endBatches.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
-        .items()
-        .add(item);
+    endBatches = addToBatch(endBatches, action, item);
   }
 
-  /** Runs the scheduled actions, and then those that they schedule. */
+  /** Is {@link #addEndAction} for an action that writes nothing, and follows all the others. */
+  public <T> void addFinalAction(EndAction<T> action, T item) {
+    finalBatches = addToBatch(finalBatches, action, item);
+  }
+
+  @SuppressWarnings("unchecked") // A batch is stored under its own action.
+  private static <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
+      @Nullable Map<EndAction<?>, EndBatch<?>> batches, EndAction<T> action, T item) {
+    Map<EndAction<?>, EndBatch<?>> result = batches == null ? new LinkedHashMap<>() : batches;
+    ((EndBatch<T>) result.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
+        .items()
+        .add(item);
+    return result;
+  }
+
+  /** Runs the scheduled actions, then those that they schedule, and then the final ones. */
   public void runEndActions() {
     while (endBatches != null) {
       Collection<EndBatch<?>> round = endBatches.values();
       endBatches = null;
+      round.forEach(batch -> batch.run(this));
+    }
+    if (finalBatches != null) {
+      Collection<EndBatch<?>> round = finalBatches.values();
+      finalBatches = null;
       round.forEach(batch -> batch.run(this));
     }
   }

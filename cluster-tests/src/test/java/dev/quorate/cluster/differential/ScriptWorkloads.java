@@ -1,0 +1,26 @@
+package dev.quorate.cluster.differential;
+
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Workloads whose grammar has a {@code setup} and a {@code step}, each a list of statements. */
+final class ScriptWorkloads {
+  private ScriptWorkloads() {}
+
+  /** Writes several rows under random foreign keys, whose actions depend on their order. */
+  static void compareForeignKeyActions(DatabasePair databases, long seed) throws IOException {
+    compareSteps(databases, new Grammar("foreign-keys.grammar"), 12, seed);
+  }
+
+  private static void compareSteps(
+      DatabasePair databases, Grammar grammar, int stepCount, long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    String script = grammar.generate("<setup>" + ";<step>".repeat(stepCount), 0, random);
+    for (String sql : script.split(";", -1)) {
+      if (!databases.compare(sql)) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link ChildFinder} for each foreign key that a batch of events uses. */
+final class ChildFinders implements AutoCloseable {
+  private final ExecutionContext context;
+  private final Map<Integer, ChildFinder> findersByConstraint = new HashMap<>();
+
+  ChildFinders(ExecutionContext context) {
+    this.context = context;
+  }
+
+  ChildFinder getFinder(ForeignKeyMapping mapping) {
+    return findersByConstraint.computeIfAbsent(
+        mapping.constraint.oid(), _ -> new ChildFinder(context, mapping));
+  }
+
+  /** Reports an action's update of a row of {@code table}, or its deletion for a null result. */
+  void recordWrite(Table table, byte[] key, byte[] value, RowUpdater.@Nullable Result result) {
+    findersByConstraint.values().forEach(finder -> finder.recordWrite(table, key, value, result));
+  }
+
+  @Override
+  public void close() {
+    findersByConstraint.values().forEach(ChildFinder::close);
+  }
+}

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,6 +251,11 @@ public final class Binder {
   /** Returns the date, time and OID alias literals of {@code tree}; call it after binding that. */
   public List<TypedLiteral> findContextualLiterals(Object tree) {
     return statement.literals.findContextualLiterals(tree);
+  }
+
+  /** Returns {@code expression} with the implicit casts that {@code binding} by this binder adds. */
+  public Expr addImplicitCasts(Expr expression, Consumer<Expr> binding) {
+    return ImplicitCasts.addToTree(statement, expression, binding);
   }
 
   /** Returns the length of a frame for all that has been planned so far. */

@@ -34,6 +34,9 @@ final class Coercions {
     if (source.equals(target)) {
       return value;
     }
+    if (statement.implicitCasts != null) {
+      statement.implicitCasts.recordCast(value, target, context);
+    }
     if (source.is(Types.UNKNOWN) && value instanceof Parameter parameter) {
       return tryCoerce(statement.inferParameter(parameter.index(), target), target, context);
     }

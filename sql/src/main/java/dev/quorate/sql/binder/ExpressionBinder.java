@@ -46,7 +46,9 @@ final class ExpressionBinder {
   Scalar bind(Expr expr) {
     try {
       recordNames(expr, false);
-      return bindNode(expr);
+      Scalar value = bindNode(expr);
+      ImplicitCasts casts = scope.statement.implicitCasts;
+      return casts == null ? value : casts.recordValue(expr, value);
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
     }

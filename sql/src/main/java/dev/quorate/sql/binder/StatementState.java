@@ -52,6 +52,9 @@ final class StatementState {
   /** Set while the text of a view is bound only to learn what its names denote. */
   @Nullable ResolvedNames resolvedNames;
 
+  /** Set while an expression is bound only to learn its implicit casts. */
+  @Nullable ImplicitCasts implicitCasts;
+
   boolean locksRows;
   final List<Query> viewQueries = new ArrayList<>();
 

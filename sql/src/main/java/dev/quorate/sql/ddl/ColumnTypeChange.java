@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +158,11 @@ final class ColumnTypeChange {
     for (Change change : changes) {
       changed = changed.withColumn(change.position(), change.column());
     }
-    changed = retypeIndexes(context, changed);
+    Set<Integer> retypedPositions =
+        changes.stream().filter(Change::changesExpressions).map(Change::position).collect(Collectors.toSet());
+    changed =
+        retypeIndexes(
+            context, new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable());
     for (Change change : changes) {
       if (change.column().generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, changed, change.position());

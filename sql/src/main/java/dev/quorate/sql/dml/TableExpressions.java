@@ -20,6 +20,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 
 /** Compiles the stored expressions of one table. The frame of each is a row of that table. */
 public final class TableExpressions {
@@ -48,6 +49,15 @@ public final class TableExpressions {
   /** See {@link Binder#findContextualLiterals}. */
   public List<TypedLiteral> findContextualLiterals(Expr expression) {
     return binder.findContextualLiterals(expression);
+  }
+
+  /** See {@link Binder#addImplicitCasts}. */
+  public Expr addImplicitCasts(Expr expression, BiFunction<TableExpressions, Expr, Scalar> compiler) {
+    return binder.addImplicitCasts(
+        expression,
+        copy -> {
+          var _ = compiler.apply(this, copy);
+        });
   }
 
   public Table getTable() {

@@ -154,14 +154,14 @@ public final class Casts {
     return isThroughText ? createTextCast(source, target) : null;
   }
 
-  /** An index on the text of an enum would be wrong after a label is renamed. */
+  /** An index on a cast between text and an enum would be wrong after a label is renamed. */
   private static boolean hasRenamableLabels(DataType type) {
     return (type.isArray() ? type.getElementType() : type).getCategory() == TypeCategory.ENUM;
   }
 
   private static Cast createTextCast(DataType source, DataType target) {
     Volatility volatility =
-        hasSessionFormat(source) || hasSessionFormat(target) || hasRenamableLabels(source)
+        hasSessionFormat(source) || hasSessionFormat(target) || hasRenamableLabels(source) || hasRenamableLabels(target)
             ? Volatility.STABLE
             : Volatility.IMMUTABLE;
     return new Cast(

@@ -1,0 +1,106 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Records the casts that binding adds to an expression, and writes them into its tree. PostgreSQL
+ * keeps them, and the types of literals, when it binds a definition again for a new column type.
+ */
+final class ImplicitCasts {
+  private final IdentityHashMap<Scalar, Expr> syntaxByValue = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Set<DataType>> targetsByNode = new IdentityHashMap<>();
+
+  private ImplicitCasts() {}
+
+  /** Returns {@code expression} with the casts that {@code binding} of it adds in {@code statement}. */
+  static Expr addToTree(StatementState statement, Expr expression, Consumer<Expr> binding) {
+    // A rewrite copies each node, so the second one finds the bound nodes by their order.
+    List<Object> nodes = new ArrayList<>();
+    Expr copy =
+        Trees.rewrite(
+            expression,
+            node -> {
+              nodes.add(node);
+              return node;
+            });
+    ImplicitCasts casts = new ImplicitCasts();
+    statement.implicitCasts = casts;
+    try {
+      binding.accept(copy);
+    } finally {
+      statement.implicitCasts = null;
+    }
+    Iterator<Object> boundNodes = nodes.iterator();
+    return Trees.rewrite(
+        copy,
+        node -> {
+          // An operand of BETWEEN or IN can have several.
+          Set<DataType> targets = casts.targetsByNode.getOrDefault(boundNodes.next(), Set.of());
+          return targets.size() == 1
+              ? new Expr.Cast(
+                  (Expr) node, toTypeName(targets.iterator().next(), statement), Position.NONE)
+              : node;
+        });
+  }
+
+  /** Returns {@code value} as an instance that stands for this occurrence of {@code syntax}. */
+  Scalar recordValue(Expr syntax, Scalar value) {
+    Scalar instance =
+        value instanceof Slot(int index, DataType type, String name)
+            ? new Slot(index, type, name)
+            : value;
+    syntaxByValue.put(instance, syntax);
+    return instance;
+  }
+
+  void recordCast(Scalar value, DataType target, CastContext context) {
+    DataType source = value.type();
+    // The cast of a typed value to its column is made again for the new type.
+    boolean isKept =
+        source.is(Types.UNKNOWN)
+            ? context != CastContext.EXPLICIT
+            : context == CastContext.IMPLICIT && !hasMixedOperators(source, target);
+    Expr syntax = syntaxByValue.get(value);
+    if (isKept && syntax != null && !source.is(target)) {
+      targetsByNode.computeIfAbsent(syntax, _ -> new HashSet<>()).add(Casts.getInputType(target));
+    }
+  }
+
+  /** Returns whether PostgreSQL has operators for the two types, and so casts neither. */
+  private static boolean hasMixedOperators(DataType source, DataType target) {
+    return (source.isInteger() && target.isInteger())
+        || source.is(Types.FLOAT4)
+        || source.is(Types.DATE)
+        || source.is(Types.TIMESTAMP);
+  }
+
+  private static TypeName toTypeName(DataType type, StatementState statement) {
+    if ((type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)) {
+      // The name "character" has the length 1.
+      return new TypeName(QualifiedName.of(Types.BPCHAR.getName()), List.of(), type.isArray());
+    }
+    return Parser.parseTypeName(
+        type.getOid() < Catalog.FIRST_USER_OID
+            ? type.toString()
+            : Types.REGTYPE.formatText((long) type.getOid(), statement.context));
+  }
+}

@@ -253,7 +253,9 @@ public final class Binder {
     return statement.literals.findContextualLiterals(tree);
   }
 
-  /** Returns {@code expression} with the implicit casts that {@code binding} by this binder adds. */
+  /**
+   * Returns {@code expression} with the implicit casts that {@code binding} by this binder adds.
+   */
   public Expr addImplicitCasts(Expr expression, Consumer<Expr> binding) {
     return ImplicitCasts.addToTree(statement, expression, binding);
   }

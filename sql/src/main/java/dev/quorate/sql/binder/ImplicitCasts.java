@@ -31,7 +31,9 @@ final class ImplicitCasts {
 
   private ImplicitCasts() {}
 
-  /** Returns {@code expression} with the casts that {@code binding} of it adds in {@code statement}. */
+  /**
+   * Returns {@code expression} with the casts that {@code binding} of it adds in {@code statement}.
+   */
   static Expr addToTree(StatementState statement, Expr expression, Consumer<Expr> binding) {
     // A rewrite copies each node, so the second one finds the bound nodes by their order.
     List<Object> nodes = new ArrayList<>();

@@ -120,11 +120,11 @@ public final class SequenceFunctions implements Extension {
   }
 
   private static long getLastValue(ExecutionContext context) {
-    return context
-        .getSession()
-        .getSequenceValues()
-        .findLastValue()
-        .orElseThrow(() -> createUndefinedValueError("lastval"));
+    int oid = context.getSession().getSequenceValues().getLastSequenceOid();
+    if (context.getCatalog().find(Sequence.class, oid) == null) {
+      throw createUndefinedValueError("lastval");
+    }
+    return getCurrentValue(context, oid);
   }
 
   private static long setValue(ExecutionContext context, long oid, long value, boolean isCalled) {

@@ -58,9 +58,7 @@ public final class NameResolver {
     for (String name : searchPath) {
       pathNames.add(name.equals("$user") ? role.name() : name);
       Schema schema = catalog.findSchema(pathNames.getLast());
-      if (schema != null
-          && !pathSchemas.contains(schema)
-          && catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE)) {
+      if (schema != null && !pathSchemas.contains(schema) && canUseSchema(schema)) {
         pathSchemas.add(schema);
       }
     }
@@ -341,9 +339,13 @@ public final class NameResolver {
     if (schema == null) {
       return List.of();
     }
-    requirePermission(
-        catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE), "schema", schema.name());
+    requirePermission(canUseSchema(schema), "schema", schema.name());
     return List.of(schema);
+  }
+
+  /** The names in stored text, which has no temporary schema, were checked when it was written. */
+  private boolean canUseSchema(Schema schema) {
+    return !searchesTemporarySchema || catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE);
   }
 
   private static void requirePermission(boolean isPermitted, String kind, String name) {

@@ -159,10 +159,14 @@ final class ColumnTypeChange {
       changed = changed.withColumn(change.position(), change.column());
     }
     Set<Integer> retypedPositions =
-        changes.stream().filter(Change::changesExpressions).map(Change::position).collect(Collectors.toSet());
+        changes.stream()
+            .filter(Change::changesExpressions)
+            .map(Change::position)
+            .collect(Collectors.toSet());
     changed =
         retypeIndexes(
-            context, new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable());
+            context,
+            new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable());
     for (Change change : changes) {
       if (change.column().generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, changed, change.position());

@@ -56,7 +56,14 @@ final class DdlContext {
     }
   }
 
+  /** Throws if the statement has been canceled or has timed out. */
+  void checkInterrupt() {
+    statementContext.chargeWork(0);
+  }
+
+  /** It also checks for an interrupt, since each step of a long change reads the catalog. */
   Catalog getCatalog() {
+    checkInterrupt();
     return editor.getCatalog();
   }
 

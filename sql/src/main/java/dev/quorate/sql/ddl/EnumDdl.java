@@ -18,7 +18,9 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Creates and alters enum types. */
 final class EnumDdl {
@@ -30,8 +32,10 @@ final class EnumDdl {
     int oid = context.editor.allocateId();
     int arrayOid = context.editor.allocateId();
     List<EnumLabel> labels = new ArrayList<>();
+    Set<String> names = new HashSet<>();
     for (String name : statement.labels()) {
-      if (findLabel(labels, name) >= 0) {
+      context.checkInterrupt();
+      if (!names.add(name)) {
         throw new SqlException(
             SqlState.UNIQUE_VIOLATION, "enum label \"" + name + "\" is specified more than once");
       }

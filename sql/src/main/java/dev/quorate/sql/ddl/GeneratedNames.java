@@ -1,10 +1,13 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Names indexes, constraints and sequences as PostgreSQL does: {@code table_columns_label}. */
 final class GeneratedNames {
@@ -15,23 +18,20 @@ final class GeneratedNames {
   static String chooseRelationName(
       Catalog catalog, Table table, List<String> columnNames, String label) {
     return choose(
-        table,
-        columnNames,
-        label,
-        name ->
-            catalog.findRelation(table.schemaOid(), name) != null
-                || table.findConstraint(name) != null);
+        table, columnNames, label, name -> catalog.findRelation(table.schemaOid(), name) != null);
   }
 
   static String chooseConstraintName(Table table, List<String> columnNames, String label) {
-    return choose(table, columnNames, label, name -> table.findConstraint(name) != null);
+    return choose(table, columnNames, label, _ -> false);
   }
 
   private static String choose(
       Table table, List<String> columnNames, String label, Predicate<String> isTaken) {
     String columns = String.join("_", columnNames);
     String name = join(table.name(), columns, label);
-    for (int suffix = 1; isTaken.test(name); suffix++) {
+    Set<String> constraintNames =
+        table.constraints().stream().map(Constraint::name).collect(Collectors.toSet());
+    for (int suffix = 1; constraintNames.contains(name) || isTaken.test(name); suffix++) {
       name = join(table.name(), columns, label + suffix);
     }
     return name;

@@ -30,14 +30,15 @@ public final class Maintenance {
   public static CommandResult analyze(
       ExecutionContext context, CatalogStore store, List<QualifiedName> names) {
     context.requireBlocking();
+    if (resolveOwnedTables(context, names).isEmpty()) {
+      return CommandResult.of("ANALYZE");
+    }
     CatalogEditor editor =
         TemporaryDdl.areTemporary(context, names)
             ? store.startEditingTemporaryObjects(context.getTransaction(), context.getSession())
             : store.startEditing(context.getTransaction(), context.getSession());
-    for (Table table : resolveTables(context.withCatalog(editor.getCatalog()), names)) {
-      if (editor.getCatalog().isMember(context.getCurrentRole(), table.acl().ownerOid())) {
-        editor.put(table.withEstimatedRowCount(estimateRowCount(context.getTransaction(), table)));
-      }
+    for (Table table : resolveOwnedTables(context.withCatalog(editor.getCatalog()), names)) {
+      editor.put(table.withEstimatedRowCount(estimateRowCount(context.getTransaction(), table)));
     }
     editor.publish();
     return CommandResult.of("ANALYZE");
@@ -66,8 +67,14 @@ public final class Maintenance {
     Transaction transaction = context.getTransaction();
     for (QualifiedName name : statement.tables()) {
       Table table = resolver.resolveTable(name);
-      resolver.requireTablePrivilege(
-          table, statement.level() == LockLevel.ACCESS_SHARE ? Privilege.SELECT : Privilege.UPDATE);
+      List<Privilege> privileges = listSufficientPrivileges(statement.level());
+      if (privileges.stream()
+          .noneMatch(privilege ->
+              context
+                  .getCatalog()
+                  .hasPrivilege(context.getCurrentRole(), table.acl(), privilege))) {
+        resolver.requireTablePrivilege(table, privileges.getFirst());
+      }
       TableLockMode mode =
           switch (statement.level()) {
             // A read-only transaction takes no locks. Its snapshot keeps the table as it was.
@@ -91,6 +98,23 @@ public final class Maintenance {
       }
     }
     return CommandResult.of("LOCK TABLE");
+  }
+
+  private static List<Privilege> listSufficientPrivileges(LockLevel level) {
+    return switch (level) {
+      case ACCESS_SHARE -> List.of(Privilege.SELECT);
+      case ROW_EXCLUSIVE ->
+          List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+      default -> List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+    };
+  }
+
+  private static List<Table> resolveOwnedTables(
+      ExecutionContext context, List<QualifiedName> names) {
+    return resolveTables(context, names).stream()
+        .filter(table ->
+            context.getCatalog().isMember(context.getCurrentRole(), table.acl().ownerOid()))
+        .toList();
   }
 
   private static List<Table> resolveTables(ExecutionContext context, List<QualifiedName> names) {

@@ -28,6 +28,34 @@ final class ObjectLookup {
   static @Nullable CatalogObject findOwned(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
     CatalogObject object = find(context, kind, name, ifExists);
+    requireControl(context, object);
+    return object;
+  }
+
+  /** Is {@link #findOwned}, except that the owner of a schema may drop every object in it. */
+  static @Nullable CatalogObject findDroppable(
+      DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
+    CatalogObject object = find(context, kind, name, ifExists);
+    Schema schema = findSchemaOf(context, object);
+    if (schema == null
+        || schema.isSystem()
+        || !context.getCatalog().isMember(context.getCurrentRole(), schema.acl().ownerOid())) {
+      requireControl(context, object);
+    }
+    return object;
+  }
+
+  /** Returns the schema that contains {@code object}, unless that is the temporary one. */
+  static @Nullable Schema findSchemaOf(DdlContext context, @Nullable CatalogObject object) {
+    return switch (object) {
+      case Relation relation when !relation.isTemporary() ->
+          context.getCatalog().get(Schema.class, relation.schemaOid());
+      case EnumType type -> context.getCatalog().get(Schema.class, type.schemaOid());
+      case null, default -> null;
+    };
+  }
+
+  private static void requireControl(DdlContext context, @Nullable CatalogObject object) {
     switch (object) {
       case null -> {}
       case Relation relation -> context.requireOwner(relation);
@@ -37,7 +65,6 @@ final class ObjectLookup {
       case EnumType type -> context.requireOwner(type.ownerOid(), "type", type);
       default -> RoleDdl.requireAdministrator(context, (Role) object);
     }
-    return object;
   }
 
   private static @Nullable CatalogObject find(

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
@@ -16,6 +17,10 @@ public final class PasswordVerifiers {
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
   private static final int KEY_BITS = 256;
+
+  /** Unicode normalization cannot be interrupted, and is quadratic in a run of combining marks. */
+  private static final int MAX_PASSWORD_LENGTH = 16_384;
+
   private static final String KEY = "[A-Za-z0-9+/]{43}=";
   private static final Pattern VERIFIER =
       Pattern.compile(
@@ -34,6 +39,11 @@ public final class PasswordVerifiers {
     }
     if (MD5_HASH.matcher(password).matches()) {
       throw SqlException.unsupported("an MD5 password");
+    }
+    if (password.length() > MAX_PASSWORD_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a password can have at most " + MAX_PASSWORD_LENGTH + " characters");
     }
     byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
     byte[] salted = deriveSaltedPassword(SaslPrep.preparePassword(password), salt);

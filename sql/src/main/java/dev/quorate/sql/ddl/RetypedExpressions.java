@@ -55,7 +55,8 @@ final class RetypedExpressions {
     if (column.expression() == null) {
       return column;
     }
-    Clause clause = column.generation() == Column.Generation.STORED ? Clause.GENERATED : Clause.DEFAULT;
+    Clause clause =
+        column.generation() == Column.Generation.STORED ? Clause.GENERATED : Clause.DEFAULT;
     return column.withGeneration(
         column.generation(),
         rewriteText(
@@ -81,7 +82,8 @@ final class RetypedExpressions {
             : rewriteIfAffected(index.predicate(), TableExpressions::compileIndexPredicate));
   }
 
-  private String rewriteIfAffected(String text, BiFunction<TableExpressions, Expr, Scalar> compiler) {
+  private String rewriteIfAffected(
+      String text, BiFunction<TableExpressions, Expr, Scalar> compiler) {
     return Collections.disjoint(StoredExpressions.findColumns(table, text), positions)
         ? text
         : rewriteText(text, compiler);

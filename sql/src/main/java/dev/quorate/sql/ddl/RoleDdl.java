@@ -105,8 +105,8 @@ final class RoleDdl {
   /** Returns whether {@code role} is a superuser, or can become one by SET ROLE. */
   private static boolean reachesSuperuser(Catalog catalog, Role role) {
     return role.superuser()
-        || role.memberOf().stream()
-            .anyMatch(oid -> reachesSuperuser(catalog, catalog.get(Role.class, oid)));
+        || catalog.getMemberships(role).stream()
+            .anyMatch(oid -> oid != role.oid() && catalog.get(Role.class, oid).superuser());
   }
 
   private static void applyOptions(DdlContext context, Role old, List<Option> options) {
@@ -115,6 +115,7 @@ final class RoleDdl {
     boolean canCreateRole = old.canCreateRole();
     String verifier = old.passwordVerifier();
     for (Option option : options) {
+      context.checkInterrupt();
       switch (option.name()) {
         case "superuser" -> isSuperuser = option.getBoolean();
         case "login" -> canLogin = option.getBoolean();

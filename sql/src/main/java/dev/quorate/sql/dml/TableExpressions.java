@@ -52,7 +52,8 @@ public final class TableExpressions {
   }
 
   /** See {@link Binder#addImplicitCasts}. */
-  public Expr addImplicitCasts(Expr expression, BiFunction<TableExpressions, Expr, Scalar> compiler) {
+  public Expr addImplicitCasts(
+      Expr expression, BiFunction<TableExpressions, Expr, Scalar> compiler) {
     return binder.addImplicitCasts(
         expression,
         copy -> {

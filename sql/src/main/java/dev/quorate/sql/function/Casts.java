@@ -161,7 +161,10 @@ public final class Casts {
 
   private static Cast createTextCast(DataType source, DataType target) {
     Volatility volatility =
-        hasSessionFormat(source) || hasSessionFormat(target) || hasRenamableLabels(source) || hasRenamableLabels(target)
+        hasSessionFormat(source)
+                || hasSessionFormat(target)
+                || hasRenamableLabels(source)
+                || hasRenamableLabels(target)
             ? Volatility.STABLE
             : Volatility.IMMUTABLE;
     return new Cast(

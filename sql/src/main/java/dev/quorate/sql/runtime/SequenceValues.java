@@ -36,8 +36,9 @@ public final class SequenceValues {
     return index == entries.length ? OptionalLong.empty() : OptionalLong.of(entries[index + 1]);
   }
 
-  public OptionalLong findLastValue() {
-    return findCurrentValue((int) entries[0]);
+  /** Returns the OID of the sequence of {@code lastval}, or 0. */
+  public int getLastSequenceOid() {
+    return (int) entries[0];
   }
 
   public long[] toArray() {

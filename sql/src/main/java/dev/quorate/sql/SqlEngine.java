@@ -22,6 +22,7 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VerifiedIndexes;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.upgrade.Migration;
@@ -227,21 +228,26 @@ public final class SqlEngine {
       transaction.lockTable(readId, TableLockMode.READ);
     }
     SessionSettings settingsBefore = session.getSessionSettings();
-    CommandResult result = null;
+    boolean hasSucceeded = false;
     try {
-      result = choosePlan(statement, compiled, context).execute(context, sink);
+      CommandResult result = choosePlan(statement, compiled, context).execute(context, sink);
+      hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
         compiled.lengthPredictor().recordShortAttempt();
       }
       return result;
+    } catch (StatementStoppedException stopped) {
+      hasSucceeded = true;
+      context.flushNotices(sink);
+      throw stopped;
     } catch (WouldBlockException wait) {
       if (wait.isLongStatement()) {
         compiled.lengthPredictor().recordLongAttempt();
       }
       throw wait;
     } finally {
-      if (result == null) {
+      if (!hasSucceeded) {
         session.setSessionSettings(settingsBefore);
       }
       context.close();

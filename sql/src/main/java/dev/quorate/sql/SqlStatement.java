@@ -13,6 +13,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ public final class SqlStatement {
   private static final int MAX_PLAN_COUNT = 16;
 
   private static final CompiledStatement[] NO_PLANS = {};
+  private static final Pattern IRREVERSIBLE_CALL =
+      Pattern.compile("(?i)\\b(setval|pg_cancel_backend|pg_terminate_backend)\"?\\s*\\(");
 
   private final ParsedStatement parsed;
   private final StatementKind kind;
@@ -87,6 +90,14 @@ public final class SqlStatement {
   public boolean mayChangeSchema() {
     return getSyntaxTree() instanceof DdlStatement
         || getSyntaxTree() instanceof UtilityStatement.Do;
+  }
+
+  /**
+   * Returns whether the text calls a function whose effect no rollback undoes. It searches the text
+   * instead of the tree, which lacks the statements of a DO block.
+   */
+  public boolean mayHaveIrreversibleEffect() {
+    return IRREVERSIBLE_CALL.matcher(getText()).find();
   }
 
   public int getParameterCount() {

@@ -1,6 +1,6 @@
 package dev.quorate.cluster.faults;
 
-/** The clients of a run. By default, all groups run together. */
+/** The clients of a run. By default, all groups but the last run together. */
 enum ClientGroup {
   /** Writers and readers of contended lists, on each node and through the wrapper. */
   LISTS,
@@ -11,5 +11,7 @@ enum ClientGroup {
   /** Most of the transactions: lists and {@link ShipmentTransactions}, at a fixed rate. */
   LOAD,
   /** On each node, a writer, and transactions that run a {@link RevealingStatement} and abort. */
-  REVEALERS
+  REVEALERS,
+  /** On each node, several instances of {@link ImplicitBlockClient}. */
+  IMPLICIT_BLOCKS
 }

@@ -323,8 +323,29 @@ final class RecordingSession implements AutoCloseable {
 
   long querySequenceValue(String sql, Object... parameters) throws SQLException {
     long value = queryLong(sql, parameters);
-    history.sequenceValues.add(value);
+    recordSequenceValue(value);
     return value;
+  }
+
+  void recordSequenceValue(long value) {
+    history.sequenceValues.add(value);
+  }
+
+  /** Runs {@code script} before one Sync with a row limit of 1, and returns its first value. */
+  String queryWithRowLimit(String script) throws SQLException {
+    try (PreparedStatement statement = getConnection().prepareStatement(script)) {
+      statement.setMaxRows(1);
+      boolean hasRows = statement.execute();
+      while (!hasRows && statement.getUpdateCount() >= 0) {
+        hasRows = statement.getMoreResults();
+      }
+      try (ResultSet rows = statement.getResultSet()) {
+        if (!rows.next()) {
+          throw new SQLException("no row was returned by " + script);
+        }
+        return rows.getString(1);
+      }
+    }
   }
 
   /** Records the result of {@code query}, which breaks {@code promise} unless it is expected. */

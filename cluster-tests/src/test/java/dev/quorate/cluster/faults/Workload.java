@@ -19,6 +19,7 @@ final class Workload implements AutoCloseable {
   private static final int WRITERS_PER_NODE = 2;
   private static final int IDLE_READERS_PER_NODE = 3;
   private static final int REVEALERS_PER_NODE = 3;
+  private static final int IMPLICIT_BLOCK_CLIENTS_PER_NODE = 3;
   private static final int WRAPPER_WRITER_COUNT = 5;
   private static final int CONTENDED_KEY_COUNT = 12;
   private static final int LOAD_KEY_COUNT = 400;
@@ -27,6 +28,7 @@ final class Workload implements AutoCloseable {
   private static final long MAX_CONFLICT_SERIES_NANOS = 500_000_000;
   private static final int MAX_READER_DELAY_MILLIS = 2_000;
   private static final int MAX_FEATURE_DELAY_MILLIS = 400;
+  private static final int MAX_IMPLICIT_BLOCK_DELAY_MILLIS = 30;
   private static final int PROBE_RETRY_DELAY_MILLIS = 10;
   private static final int STATEMENT_TIMEOUT_MILLIS = 10;
   private static final int TEMPORARY_READ_COUNT = 200;
@@ -69,6 +71,7 @@ final class Workload implements AutoCloseable {
       statement.execute(InvariantTransactions.SCHEMA);
       statement.execute(ShipmentTransactions.SCHEMA);
       statement.execute(ProbeClient.SCHEMA);
+      statement.execute(ImplicitBlockClient.SCHEMA);
     }
     startClient(Attempt.WRAPPER, writerLists::runBatch);
     for (ClientGroup group : groups.stream().sorted().toList()) {
@@ -83,6 +86,7 @@ final class Workload implements AutoCloseable {
                 .forEach(this::startProbes);
         case LOAD -> startLoadClients();
         case REVEALERS -> addresses.getNodeIds().forEach(this::startRevealingClients);
+        case IMPLICIT_BLOCKS -> addresses.getNodeIds().forEach(this::startImplicitBlockClients);
       }
     }
     waitForProgress(Set.of());
@@ -158,6 +162,16 @@ final class Workload implements AutoCloseable {
           url,
           MAX_WRITER_DELAY_MILLIS,
           (session, random) -> () -> group.runAbortedTransaction(session, random));
+    }
+  }
+
+  private void startImplicitBlockClients(int nodeId) {
+    for (int index = 0; index < IMPLICIT_BLOCK_CLIENTS_PER_NODE; index++) {
+      startDelayedClient(
+          nodeId,
+          addresses.getUrl(nodeId),
+          MAX_IMPLICIT_BLOCK_DELAY_MILLIS,
+          (session, _) -> new ImplicitBlockClient(session)::runStep);
     }
   }
 

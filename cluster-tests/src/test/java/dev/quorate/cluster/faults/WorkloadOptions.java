@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The options that choose the clients of a run. */
 final class WorkloadOptions {
   @Option(names = "--clients", split = ",", description = "The client groups.")
-  Set<ClientGroup> groups = EnumSet.allOf(ClientGroup.class);
+  Set<ClientGroup> groups = EnumSet.complementOf(EnumSet.of(ClientGroup.IMPLICIT_BLOCKS));
 
   @Option(
       names = "--cores",

@@ -32,7 +32,10 @@ public interface Backend {
       long transactionId,
       Supplier<CompletableFuture<Reply>> settlement) {}
 
-  /** Returns whether an announced request has started, so that it must be submitted next. */
+  /**
+   * Returns whether an announced request or a commit has started, so that it must be submitted
+   * next.
+   */
   default boolean hasPrefetched() {
     return false;
   }

@@ -6,10 +6,12 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
@@ -112,9 +114,9 @@ final class ExecuteAttempt extends ResultEncoder {
         BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);
       }
       return createFinalReply(tag);
-    } catch (RunningStatement.Stopped stopped) {
+    } catch (StatementStoppedException stopped) {
       // A write that was cut short must fail, so that it is undone.
-      if (statement.getKind() == StatementKind.WRITE) {
+      if (!isStoppable()) {
         throw stopped;
       }
       return createFinalReply("SELECT " + rowCount);
@@ -132,7 +134,7 @@ final class ExecuteAttempt extends ResultEncoder {
     }
     super.addRow(values);
     rowCount++;
-    if (rowCount == request.rowLimit() && statement.getKind() == StatementKind.READ) {
+    if (rowCount == request.rowLimit() && isStoppable()) {
       throw RunningStatement.STOPPED;
     }
     sendFullChunk();
@@ -154,6 +156,13 @@ final class ExecuteAttempt extends ResultEncoder {
   public void addCopyData(byte[] data, int length) {
     super.addCopyData(data, length);
     sendFullChunk();
+  }
+
+  /** As in PostgreSQL, a query that writes no rows runs only as far as its rows are read. */
+  private boolean isStoppable() {
+    return statement.getKind() == StatementKind.READ
+        || (statement.getSyntaxTree() instanceof Query
+            && !statement.getLockDeferral().hasNestedWrite());
   }
 
   private void sendFullChunk() {

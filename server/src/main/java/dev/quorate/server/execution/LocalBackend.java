@@ -9,6 +9,7 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.transaction.CoordinatedTransaction;
@@ -58,6 +59,10 @@ public final class LocalBackend implements Backend {
   private long reservedId;
   private long reservationNanos;
   private @Nullable RunningStatement running;
+
+  /** The session's sequence values before the running statement. They are durably reserved. */
+  private SequenceValues durableSequenceValues = SequenceValues.EMPTY;
+
   private CompletableFuture<Reply> lastReply = COMPLETED;
 
   /** Completes when the end of the last transaction is durable. */
@@ -193,6 +198,11 @@ public final class LocalBackend implements Backend {
     return reservedId;
   }
 
+  /** Returns the ID of the last transaction, and that reserved for the next. Either may be 0. */
+  public List<Long> listTransactionIds() {
+    return List.of(transactionId, reservedId);
+  }
+
   private long takeTransactionId(Coordinator source) {
     long id = reservedId;
     reservedId = 0;
@@ -203,6 +213,10 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> admitAndDispatch(Request request) {
     isBeginPending = false;
+    if (coordinator != null && transaction != null) {
+      // The session ends, and closing this backend rolls that transaction back.
+      return completedFuture(Reply.createDesynchronized("the previous transaction is still open"));
+    }
     shedReply = null;
     replayedSavepoints.clear();
     Isolation isolation =
@@ -281,9 +295,7 @@ public final class LocalBackend implements Backend {
 
   /** It is a statement, so that a switchover waits for the transaction. */
   private CompletableFuture<Reply> revealId(Transaction open) {
-    running =
-        new RunningStatement(
-            open, eventLoop, services.workers(), true, _ -> Reply.createComplete(open.revealId()));
+    running = createStatement(open, true, _ -> Reply.createComplete(open.revealId()));
     return trackStatement(open, 0, running.start(false));
   }
 
@@ -340,13 +352,18 @@ public final class LocalBackend implements Backend {
               ? services.planningMemory().runWithin(source.text(), () -> attempt.apply(statement))
               : attempt.apply(statement);
         };
-    running =
-        new RunningStatement(open, eventLoop, services.workers(), commitFollows, boundedAttempt);
+    running = createStatement(open, commitFollows, boundedAttempt);
     if (interruptReason != null) {
       running.interrupt(interruptReason);
     }
     return trackStatement(
         open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
+  }
+
+  private RunningStatement createStatement(
+      Transaction open, boolean commitFollows, Function<RunningStatement, Reply> attempt) {
+    durableSequenceValues = session.getSequenceValues();
+    return new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
   }
 
   private CompletableFuture<Reply> trackStatement(
@@ -360,6 +377,9 @@ public final class LocalBackend implements Backend {
         return reply;
       }
       running = null;
+      if (reply.status() == Reply.Status.LOST) {
+        session.setSequenceValues(durableSequenceValues);
+      }
       SqlException error = reply.error();
       undoSessionLocksIfRetryable(reply);
       return new Reply(
@@ -377,10 +397,8 @@ public final class LocalBackend implements Backend {
       return endTransaction(open.commit());
     }
     running =
-        new RunningStatement(
+        createStatement(
             open,
-            eventLoop,
-            services.workers(),
             true,
             _ -> {
               engine.finishTransaction(session, open);

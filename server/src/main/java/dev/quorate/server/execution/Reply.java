@@ -110,6 +110,15 @@ public record Reply(
             .with(SqlException.Field.HINT, "The transaction did not commit. Retry it."));
   }
 
+  /** Ends a session that disagrees with its backend about which requests have run. */
+  public static Reply createDesynchronized(String reason) {
+    return createFailure(
+        Status.FAILED,
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN,
+            "terminating connection because of an internal error: " + reason));
+  }
+
   public static Reply createInDoubt() {
     return new Reply(Status.IN_DOUBT, NO_OUTPUT, "", 0, null, null);
   }

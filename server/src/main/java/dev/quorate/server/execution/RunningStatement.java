@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
@@ -25,18 +26,9 @@ import org.jspecify.annotations.Nullable;
 // Each callback completes a reply, and throws nothing.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
-  /** Ends a statement whose remaining rows are not needed. */
-  static final class Stopped extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    private Stopped() {
-      super(null, null, false, false);
-    }
-  }
-
   // It has no stack trace and no mutable state.
   @SuppressWarnings("StaticAssignmentOfThrowable")
-  static final Stopped STOPPED = new Stopped();
+  static final StatementStoppedException STOPPED = new StatementStoppedException();
 
   /** A request that follows an intermediate reply, with the future for its own reply. */
   private record FollowUp(Request request, CompletableFuture<Reply> reply) {}
@@ -317,7 +309,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
     CompletableFuture<Reply> awaited = Objects.requireNonNull(awaitedReply);
     CompletableFuture<?> barrier =
-        isReplyBarrierWaived && reply.error() == null ? null : transaction.getReplyBarrier();
+        isReplyBarrierWaived && reply.error() == null
+            ? transaction.getSequenceBarrier()
+            : transaction.getReplyBarrier();
     if (barrier != null) {
       barrier.whenComplete((_, failure) ->
           eventLoop.execute(
@@ -332,7 +326,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private static Reply toReply(Throwable failure) {
     Reply reply =
         Errors.toReply(
-            failure instanceof Stopped
+            failure instanceof StatementStoppedException
                 ? new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped")
                 : failure);
     // Only a side transaction can be in doubt here. The statement's own has ended with the term.

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator keeps of a session on another node; the counterpart of a remote backend. */
@@ -22,6 +23,7 @@ final class ForwardedSession {
   private final int streamId;
   private final StateSynchronizer state;
   private final LocalBackend backend;
+  private final ChannelTransactionIds channelIds;
   private final Queue<Request> prefetchedRequests = new ArrayDeque<>(1);
   private boolean isRunning;
   private boolean isPrefetchAllowed;
@@ -33,17 +35,22 @@ final class ForwardedSession {
   /** Whether the session's node could reconstruct every reply since the last REQUEST frame. */
   private boolean areRepliesPredictable;
 
+  /** The ID that the session's node gave or predicted for the last transaction, or 0. */
+  private long requestedId;
+
   ForwardedSession(
       FrameChannel channel,
       Routes routes,
       int streamId,
       StateSynchronizer state,
-      LocalBackend backend) {
+      LocalBackend backend,
+      ChannelTransactionIds channelIds) {
     this.routes = routes;
     this.channel = channel;
     this.streamId = streamId;
     this.state = state;
     this.backend = backend;
+    this.channelIds = channelIds;
   }
 
   /**
@@ -58,14 +65,28 @@ final class ForwardedSession {
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
     long waitedNanos = (flags & RemoteBackend.HAS_WAITED) != 0 ? body.readLong() : 0;
     state.readModes(body, beginsTransaction);
-    state.readChanges(body);
+    state.applyChanges(state.readChanges(body));
     Request request = ForwardingCodec.readRequest(body, state);
+    CommitPrediction prediction =
+        (flags & RemoteBackend.PREDICTS_COMMIT) != 0 ? CommitPrediction.read(body) : null;
     if (beginsTransaction) {
+      requestedId = prediction == null ? 0 : prediction.transactionId();
+      if (request instanceof Request.Replay replay) {
+        requestedId = replay.transactionId();
+        channelIds.markUsed(requestedId);
+      }
       backend.beginTransaction(waitedNanos);
       isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     }
     areRepliesPredictable = true;
-    run(request, (flags & RemoteBackend.PREDICTS_COMMIT) != 0 ? CommitPrediction.read(body) : null);
+    run(request, prediction);
+  }
+
+  /** Returns the IDs whose outcome the session's node may not have learned. */
+  Stream<Long> streamTransactionIds() {
+    return Stream.concat(Stream.of(requestedId), backend.listTransactionIds().stream())
+        .filter(id -> id != 0)
+        .distinct();
   }
 
   void handlePrefetch(ByteBuf body) {

@@ -23,6 +23,7 @@ final class ForwardingServer extends FrameChannel {
   private final IntObjectMap<ForwardedSession> sessions = new IntObjectHashMap<>();
   private long requestedTerm;
   private @Nullable Coordinator coordinator;
+  private @Nullable ChannelTransactionIds transactionIds;
 
   ForwardingServer(Channel channel, int peerId, Router router) {
     super(channel, peerId, SILENCE_TIMEOUT_MILLIS);
@@ -36,6 +37,7 @@ final class ForwardingServer extends FrameChannel {
   void handleView(CoordinatorView view) {
     if (coordinator == null && view.term() == requestedTerm && view.localCoordinator() != null) {
       coordinator = view.localCoordinator();
+      transactionIds = new ChannelTransactionIds(coordinator, router);
       sendEmptyFrame(FrameType.READY, 0);
     }
   }
@@ -60,8 +62,7 @@ final class ForwardingServer extends FrameChannel {
       }
       case RESERVE_IDS -> {
         int count = body.readInt();
-        long firstId =
-            Objects.requireNonNull(coordinator, "coordinator").reserveTransactionIds(count);
+        long firstId = getTransactionIds().reserveIds(count);
         endFrame(beginFrame(FrameType.RESERVED_IDS, 0).writeLong(firstId).writeInt(count));
       }
       case INTERRUPT -> {
@@ -85,6 +86,14 @@ final class ForwardingServer extends FrameChannel {
     List<ForwardedSession> orphans = List.copyOf(sessions.values());
     sessions.clear();
     orphans.forEach(ForwardedSession::close);
+    if (transactionIds != null) {
+      transactionIds.settleAll(
+          orphans.stream().flatMap(ForwardedSession::streamTransactionIds).toList());
+    }
+  }
+
+  private ChannelTransactionIds getTransactionIds() {
+    return Objects.requireNonNull(transactionIds, "transactionIds");
   }
 
   private void handleRequest(int streamId, ByteBuf body) {
@@ -94,7 +103,9 @@ final class ForwardingServer extends FrameChannel {
       LocalBackend backend =
           router.openLocalBackend(
               state.getState(), Objects.requireNonNull(coordinator, "coordinator"));
-      sessions.put(streamId, new ForwardedSession(this, router, streamId, state, backend));
+      sessions.put(
+          streamId,
+          new ForwardedSession(this, router, streamId, state, backend, getTransactionIds()));
     }
     Objects.requireNonNull(sessions.get(streamId), "session").handleRequest(flags, body);
   }

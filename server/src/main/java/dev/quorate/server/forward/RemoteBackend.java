@@ -8,11 +8,13 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.forward.FrameChannel.FrameType;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,15 +42,28 @@ final class RemoteBackend implements Backend {
   private record PredictedPipeline(
       List<Reply> replies, Supplier<CompletableFuture<Reply>> settlement) {}
 
+  /** A request that has been sent. */
+  private static final class Exchange {
+    final Request request;
+    final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+    /** Null until the reply has arrived. */
+    StateSynchronizer.@Nullable Changes changes;
+
+    Exchange(Request request) {
+      this.request = request;
+    }
+  }
+
   private final ForwardingClient channel;
   private final int streamId;
   private final StateSynchronizer state;
 
   /** The replies that have not arrived, in order. */
-  private final Deque<CompletableFuture<Reply>> pendingReplies = new ArrayDeque<>(1);
+  private final Deque<Exchange> pendingReplies = new ArrayDeque<>(1);
 
   /** The replies, pending or not, to the prefetched requests that the session has not submitted. */
-  private final Deque<CompletableFuture<Reply>> prefetchedReplies = new ArrayDeque<>(1);
+  private final Deque<Exchange> prefetchedReplies = new ArrayDeque<>(1);
 
   private int nextRequestFlags = OPENS_SESSION;
   private long waitedNanos;
@@ -81,16 +96,8 @@ final class RemoteBackend implements Backend {
   @Override
   public CompletableFuture<Reply> submit(Request request) {
     canPrefetch = false;
-    Reply earlyReply = prefetchedReplies.isEmpty() ? commitReply : null;
-    if (earlyReply != null || !prefetchedReplies.isEmpty()) {
-      if (earlyReply != null ? request != Step.COMMIT : !(request instanceof Request.Execute)) {
-        throw new IllegalStateException("the coordinator has run ahead of request " + request);
-      }
-      if (earlyReply == null) {
-        return prefetchedReplies.remove();
-      }
-      commitReply = null;
-      return completedFuture(earlyReply);
+    if (hasPrefetched()) {
+      return takeEarlyReply(request);
     }
     if (channel.isLost()) {
       return completedFuture(
@@ -98,7 +105,40 @@ final class RemoteBackend implements Backend {
     }
     sendRequest(request);
     canPrefetch = true;
-    return expectReply();
+    return consumeReply(expectReply(request));
+  }
+
+  private CompletableFuture<Reply> takeEarlyReply(Request request) {
+    Exchange next = prefetchedReplies.peek();
+    if (next != null && isSameExecution(next.request, request)) {
+      return consumeReply(prefetchedReplies.remove());
+    }
+    Reply earlyCommit = commitReply;
+    if (next == null && earlyCommit != null && request == Step.COMMIT) {
+      commitReply = null;
+      return completedFuture(earlyCommit);
+    }
+    return completedFuture(Reply.createDesynchronized("the coordinator has run another request"));
+  }
+
+  private static boolean isSameExecution(Request announced, Request submitted) {
+    return announced instanceof Request.Execute first
+        && submitted instanceof Request.Execute second
+        && first.source().text().equals(second.source().text())
+        && first.rowLimit() == second.rowLimit()
+        && Arrays.deepEquals(first.parameters().values(), second.parameters().values());
+  }
+
+  /**
+   * The session's state changes only now, or earlier statements would see a later one's changes.
+   */
+  private CompletableFuture<Reply> consumeReply(Exchange exchange) {
+    return exchange.reply.thenApply(reply -> {
+      if (exchange.changes != null) {
+        state.applyChanges(exchange.changes);
+      }
+      return reply;
+    });
   }
 
   @Override
@@ -121,13 +161,13 @@ final class RemoteBackend implements Backend {
           mayCommit ? request.withFlag(Request.Execute.COMMIT_IF_PREDICTED) : request,
           state);
       channel.endFrame(frames);
-      prefetchedReplies.add(expectReply());
+      prefetchedReplies.add(expectReply(request));
     }
   }
 
   @Override
   public boolean hasPrefetched() {
-    return !prefetchedReplies.isEmpty();
+    return !prefetchedReplies.isEmpty() || commitReply != null;
   }
 
   @Override
@@ -153,7 +193,7 @@ final class RemoteBackend implements Backend {
   void handleReply(ByteBuf body) {
     boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
-    state.readChanges(body);
+    pendingReplies.element().changes = state.readChanges(body);
     Reply reply = ForwardingCodec.readReply(body);
     // The coordinator cannot inspect the locks while a worker runs the statement.
     if (!reply.isIntermediate()) {
@@ -168,6 +208,9 @@ final class RemoteBackend implements Backend {
     if (pendingReplies.isEmpty()) {
       return;
     }
+    if (pendingReplies.stream().anyMatch(lost -> mayHaveIrreversibleEffect(lost.request))) {
+      state.getState().markIrreversibleEffect();
+    }
     if (predictedPipeline != null) {
       settlePipeline(predictedPipeline);
     } else if (prediction != null) {
@@ -180,6 +223,14 @@ final class RemoteBackend implements Backend {
     } else {
       deliverReply(Reply.createLost());
     }
+  }
+
+  private static boolean mayHaveIrreversibleEffect(Request request) {
+    SqlStatement statement =
+        request instanceof Request.Replay replay && replay.last() != null
+            ? replay.last().request().findStatement()
+            : request.findStatement();
+    return statement != null && statement.mayHaveIrreversibleEffect();
   }
 
   /**
@@ -207,7 +258,8 @@ final class RemoteBackend implements Backend {
 
   /** The outcome comes first, since the predicted replies are true only if it is a commit. */
   private void settlePipeline(PredictedPipeline pipeline) {
-    List<CompletableFuture<Reply>> lostReplies = List.copyOf(pendingReplies);
+    List<CompletableFuture<Reply>> lostReplies =
+        pendingReplies.stream().map(lost -> lost.reply).toList();
     pendingReplies.clear();
     var _ =
         pipeline
@@ -255,14 +307,14 @@ final class RemoteBackend implements Backend {
     lastSentRequest = request;
   }
 
-  private CompletableFuture<Reply> expectReply() {
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    pendingReplies.add(reply);
-    return reply;
+  private Exchange expectReply(Request request) {
+    Exchange exchange = new Exchange(request);
+    pendingReplies.add(exchange);
+    return exchange;
   }
 
   private void deliverReply(Reply reply) {
-    CompletableFuture<Reply> awaited = pendingReplies.remove();
+    CompletableFuture<Reply> awaited = pendingReplies.remove().reply;
     lastSentRequest = null;
     if (!ForwardedSession.allowsPrefetch(reply)) {
       while (pendingReplies.poll() != null) {

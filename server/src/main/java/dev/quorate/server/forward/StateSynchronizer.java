@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session's state and its copy on the coordinator equal. Each end has a synchronizer, and
@@ -18,6 +19,12 @@ import java.util.Map;
  * changes never cross.
  */
 final class StateSynchronizer {
+  /** What {@link #writeChanges} wrote. A null component has not changed. */
+  record Changes(
+      @Nullable SessionSettings settings,
+      @Nullable SequenceValues sequences,
+      boolean hasIrreversibleEffect) {}
+
   private static final int SETTINGS_CHANGED = 1;
   private static final int SEQUENCES_CHANGED = 2;
 
@@ -77,17 +84,26 @@ final class StateSynchronizer {
     output.writeByte(0);
   }
 
-  void readChanges(ByteBuf input) {
-    int changes = input.readByte();
-    if ((changes & SETTINGS_CHANGED) != 0) {
-      sharedSettings = readSettings(input);
+  Changes readChanges(ByteBuf input) {
+    int flags = input.readByte();
+    return new Changes(
+        (flags & SETTINGS_CHANGED) != 0 ? readSettings(input) : null,
+        (flags & SEQUENCES_CHANGED) != 0
+            ? SequenceValues.fromArray(ForwardingCodec.readLongs(input))
+            : null,
+        (flags & IRREVERSIBLE_EFFECT) != 0);
+  }
+
+  void applyChanges(Changes changes) {
+    if (changes.settings() != null) {
+      sharedSettings = changes.settings();
       state.setSessionSettings(sharedSettings);
     }
-    if ((changes & SEQUENCES_CHANGED) != 0) {
-      sharedSequences = SequenceValues.fromArray(ForwardingCodec.readLongs(input));
+    if (changes.sequences() != null) {
+      sharedSequences = changes.sequences();
       state.setSequenceValues(sharedSequences);
     }
-    if ((changes & IRREVERSIBLE_EFFECT) != 0) {
+    if (changes.hasIrreversibleEffect()) {
       state.markIrreversibleEffect();
     }
   }

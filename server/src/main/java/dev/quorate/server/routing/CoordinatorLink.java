@@ -361,6 +361,7 @@ final class CoordinatorLink {
     boolean isRetried =
         record.isReplayable()
             && !commitsInSteps
+            && !session.hasIrreversibleEffect()
             && crashes.allowsRepetition()
             && call.retryCount++ < MAX_RETRY_COUNT;
     CompletableFuture<?> aborted = abort();

@@ -43,7 +43,10 @@ final class DataStatements {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
     // A first request may have to be repeated on another coordinator, so nothing follows it early.
-    boolean canPrefetch = session.transaction.isStarted() && options.isExtended();
+    boolean canPrefetch =
+        session.transaction.isStarted()
+            && options.isExtended()
+            && !PipelineLookahead.mayBufferRows(portal, rowLimit);
     CompletableFuture<Reply> firstReply = start(portal, options.describeFlags(), 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);

@@ -7,6 +7,7 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
@@ -55,6 +56,9 @@ final class PipelineLookahead {
       if (isCommit(portal.prepared.getStatement())) {
         return new Pipeline(requests, true);
       }
+      if (mayBufferRows(portal, execute.rowLimit())) {
+        break;
+      }
       // Before Sync, a row limit is part of the request.
       if (execute.rowLimit() != 0 && !(input.peek(index) instanceof FrontendMessage.Bind)) {
         break;
@@ -62,6 +66,19 @@ final class PipelineLookahead {
       requests.add(portal.createRequest(isDescribed ? MessageHandler.DESCRIBE_PORTAL : 0, 0));
     }
     return new Pipeline(requests, false);
+  }
+
+  /** Returns whether the reply may go through a {@link RowSpool}, which can fail on this node. */
+  static boolean mayBufferRows(Portal portal, int rowLimit) {
+    SqlStatement statement = portal.prepared.getStatement();
+    return rowLimit != 0
+        && switch (statement == null ? null : statement.getSyntaxTree()) {
+          case DataStatement.Insert insert -> !insert.returning().isEmpty();
+          case DataStatement.Update update -> !update.returning().isEmpty();
+          case DataStatement.Delete delete -> !delete.returning().isEmpty();
+          case DataStatement.Merge _ -> false;
+          case null, default -> true;
+        };
   }
 
   private static boolean isCommit(@Nullable SqlStatement statement) {

@@ -22,11 +22,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One authenticated connection. It owns the session's parts, and runs its steps in order. */
 // A step's callback only resumes the session, and closing a channel needs no handling.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Session extends ChannelInboundHandlerAdapter implements SessionTimer.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
   /** How long a session that is being terminated may take to finish its step. */
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -369,6 +373,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         .meters()
         .counter("quorate.sql.errors", "sqlstate", error.getState().getCode())
         .increment();
+    if (transaction.hasPrefetched()) {
+      // The coordinator has run, and may have committed, what an error would report as skipped.
+      LOGGER.error("Closing a session that failed behind its prefetched requests", error);
+      disconnect();
+      return Steps.DONE;
+    }
     if (error.getState() == SqlState.ADMIN_SHUTDOWN) {
       terminate(error);
       return Steps.DONE;

@@ -35,6 +35,7 @@ final class ClientConnection {
   private final List<Reply> replies = new ArrayList<>();
   private final StringBuilder rows = new StringBuilder();
   private CompletableFuture<Response> response = new CompletableFuture<>();
+  private String lastError = "";
   private int statementCount;
   private boolean hasLoggedIn;
 
@@ -48,6 +49,11 @@ final class ClientConnection {
 
   boolean isOpen() {
     return channel.isOpen();
+  }
+
+  /** Returns the fields of the last ErrorResponse. */
+  String getLastError() {
+    return lastError;
   }
 
   void cancel() {
@@ -75,6 +81,10 @@ final class ClientConnection {
 
   /** Queues Parse, unless the statement is prepared, and Bind and Execute. */
   void addExecution(String sql, List<String> parameters, boolean isNamed) {
+    addExecution(sql, parameters, isNamed, 0);
+  }
+
+  void addExecution(String sql, List<String> parameters, boolean isNamed, int rowLimit) {
     String name = isNamed ? statementNames.get(sql) : null;
     if (name == null) {
       name = isNamed ? "s" + statementCount++ : "";
@@ -90,7 +100,7 @@ final class ClientConnection {
     }
     fields.add((short) 0);
     addMessage('B', fields.toArray());
-    addMessage('E', "", 0);
+    addMessage('E', "", rowLimit);
   }
 
   CompletableFuture<Response> sendSync() {
@@ -122,9 +132,11 @@ final class ClientConnection {
       switch (type) {
         case 'D' -> rows.append(WireMessages.render(type, body)).append(' ');
         case 'C' -> addReply(rows + WireMessages.render(type, body));
+        case 's' -> addReply(rows + "s");
         case 'E' -> {
           // The error may have skipped a Parse.
           statementNames.clear();
+          lastError = new String(body, UTF_8);
           addReply(WireMessages.render(type, body));
         }
         case 'Z' -> {

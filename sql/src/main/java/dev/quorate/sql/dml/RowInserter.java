@@ -53,8 +53,7 @@ public final class RowInserter {
   /** Writes a {@code row} that has been through {@link #prepare}. */
   public void insert(ExecutionContext context, Object[] row) {
     Transaction transaction = context.getTransaction();
-    byte[] key = keys.createKey(context, row);
-    keys.claimKey(context, key, row);
+    byte[] key = keys.claimNewKey(context, row);
     transaction.put(key, layout.getRowCodec().encode(row), ColumnMasks.ALL);
     if (indexes.length > 0) {
       byte[] locator = TableLayout.toLocator(key);

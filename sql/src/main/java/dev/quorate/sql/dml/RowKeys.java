@@ -31,7 +31,18 @@ public final class RowKeys {
         : primaryKey.checkLength(codec.encodeRow(row, positions));
   }
 
-  /** Locks the {@code key} of a new row, and throws 23505 if another row has it. */
+  /** Returns the key of the new {@code row}, which is locked and which no other row has. */
+  byte[] claimNewKey(ExecutionContext context, Object[] row) {
+    byte[] key = createKey(context, row);
+    claimKey(context, key, row);
+    // Earlier releases could store a row ID that its sequence had not reserved.
+    while (primaryKey == null && context.getTransaction().lockIfAbsent(key) != null) {
+      key = createKey(context, row);
+    }
+    return key;
+  }
+
+  /** Locks the primary {@code key} of a row, and throws 23505 if another row has it. */
   void claimKey(ExecutionContext context, byte[] key, Object[] row) {
     if (primaryKey != null && context.getTransaction().lockIfAbsent(key) != null) {
       throw primaryKey.createViolation(context, row);

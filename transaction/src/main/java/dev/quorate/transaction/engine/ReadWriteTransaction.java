@@ -43,6 +43,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
 
+  /** The newest commit that reserved or set a sequence value for this transaction. */
+  private @Nullable Commit lastReservation;
+
   private boolean idRevealed;
   private boolean ended;
 
@@ -82,6 +85,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public @Nullable CompletableFuture<?> getReplyBarrier() {
     return statements.getReplyBarrier();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getSequenceBarrier() {
+    return lastReservation == null
+        ? null
+        : Coordinator.joinBarriers(lastReservation.durability, COMPLETED);
   }
 
   @Override
@@ -207,16 +217,21 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
     Sequences.Draw draw = statements.draws.draw(sequenceId, generator);
-    statements.getSnapshot().dependOn(draw.reservation());
+    dependOnReservation(draw.reservation());
     return draw.value();
+  }
+
+  private void dependOnReservation(Commit reservation) {
+    statements.getSnapshot().dependOn(reservation);
+    if (lastReservation == null || reservation.sequence > lastReservation.sequence) {
+      lastReservation = reservation;
+    }
   }
 
   @Override
   public void setSequenceState(long sequenceId, SequenceState state) {
     statements.draws.clear();
-    statements
-        .getSnapshot()
-        .dependOn(coordinator.sequences.setState(sequenceId, state, locks.getGroup()));
+    dependOnReservation(coordinator.sequences.setState(sequenceId, state, locks.getGroup()));
   }
 
   @Override

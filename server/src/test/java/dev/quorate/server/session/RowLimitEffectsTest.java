@@ -1,0 +1,86 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query that ends at its row limit has the effects of the rows that it returned. */
+@Timeout(60)
+class RowLimitEffectsTest {
+  private TestCluster cluster;
+  private WireClient client;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory);
+    client = new WireClient(cluster.getPort(FOLLOWER));
+    client.query(
+        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1), (2), (3);"
+            + " CREATE SEQUENCE s");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  private String fetchFirstRow(String sql) throws IOException {
+    return client.parse("", sql).bind("", "").execute("", 1).sync();
+  }
+
+  @Test
+  void settingIsKept() throws IOException {
+    assertThat(fetchFirstRow("SELECT set_config('app.tenant', 'b', false)"))
+        .isEqualTo("1 2 D(b) s Z(I)");
+
+    assertThat(client.query("SHOW app.tenant")).contains("D(b)");
+  }
+
+  @Test
+  void settingIsKeptWhenARunningPortalIsClosed() throws IOException {
+    client.query("BEGIN");
+    fetchFirstRow("SELECT set_config('app.tenant', 'b', false) FROM generate_series(1, 1000000)");
+
+    assertThat(client.query("COMMIT; SHOW app.tenant")).contains("D(b)");
+  }
+
+  @Test
+  void noticeIsSent() throws IOException {
+    assertThat(fetchFirstRow("SELECT pg_advisory_unlock(id) FROM job"))
+        .isEqualTo("1 2 D(f) N(01000) s Z(I)");
+  }
+
+  @Test
+  void laterRowsDrawNoSequenceValues() throws IOException {
+    assertThat(fetchFirstRow("SELECT nextval('s') FROM job")).isEqualTo("1 2 D(1) s Z(I)");
+
+    assertThat(client.query("SELECT currval('s'), nextval('s')")).contains("D(1,2)");
+  }
+
+  @Test
+  void laterRowsTakeNoAdvisoryLocks() throws IOException {
+    String claimJobs = "SELECT id FROM job WHERE pg_try_advisory_lock(id)";
+    assertThat(fetchFirstRow(claimJobs)).isEqualTo("1 2 D(1) s Z(I)");
+
+    try (WireClient other = new WireClient(cluster.getPort(COORDINATOR))) {
+      assertThat(other.query(claimJobs)).isEqualTo("T D(2) D(3) C(SELECT 2) Z(I)");
+    }
+  }
+
+  @Test
+  void writesRunToTheirEnd() throws IOException {
+    fetchFirstRow("UPDATE job SET id = id + 10 RETURNING id");
+    fetchFirstRow("WITH moved AS (UPDATE job SET id = id + 10 RETURNING id) TABLE moved");
+
+    assertThat(client.query("TABLE job")).contains("D(21) D(22) D(23)");
+  }
+}

@@ -1,0 +1,56 @@
+package dev.quorate.server.simulation;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Gives each test a simulated cluster. Nodes 1 and 2 take turns to coordinate; node 3 never does.
+ */
+abstract class ScriptedClusterTest {
+  static final int FOLLOWER = 3;
+  static final long STALL_MICROS = 60_000_000;
+
+  /** Long enough for a request to reach its next wait. */
+  static final long REQUEST_MICROS = 100_000;
+
+  SimulatedCluster cluster;
+
+  @BeforeEach
+  final void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new SimulatedCluster(directory, 0);
+  }
+
+  @AfterEach
+  final void stopCluster() {
+    cluster.close();
+  }
+
+  final ClientConnection connect(int nodeId) {
+    ClientConnection connection = new ClientConnection(cluster, cluster.getNode(nodeId));
+    connection.query(ClientConnection.DISABLE_PARALLELISM);
+    return connection;
+  }
+
+  final String queryInOtherSession(String sql) {
+    return connect(2).query(sql);
+  }
+
+  /** Crashes the coordinator. The successor has all of its undurable events, or none. */
+  final void failOver(boolean keepsTail) {
+    cluster.depose();
+    cluster.crashCoordinator();
+    electSuccessor(keepsTail);
+  }
+
+  /** Replaces the coordinator, whose node keeps its sessions. */
+  final void electSuccessor(boolean keepsTail) {
+    cluster.depose();
+    cluster.elect(
+        cluster.getNode(3 - cluster.getCoordinatorNode().id),
+        keepsTail ? cluster.getTermLog().getTailLength() : 0);
+    cluster.announceTerm();
+  }
+}

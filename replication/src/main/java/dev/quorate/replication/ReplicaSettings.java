@@ -66,6 +66,11 @@ public record ReplicaSettings(
         maxApplyLagEvents);
   }
 
+  /** Returns how long a coordinator's own disk or row store may hold up sessions. */
+  public long getBlockingStallTimeoutMillis() {
+    return Math.min(3 * electionTimeoutMillis, stallTimeoutMillis);
+  }
+
   /** Returns for how long a node that has failed ranks below the others in elections. */
   public long getSuspicionMillis() {
     return 2 * stallTimeoutMillis;

@@ -38,6 +38,12 @@ final class Wire {
     return WireReader.decode(name, record.slice(HEADER_BYTES, bodySize), bodyDecoder);
   }
 
+  /** Returns the bytes that follow the valid record at the position of {@code source}. */
+  static ByteBuffer sliceAfterRecord(ByteBuffer source) {
+    ByteBuffer record = source.slice();
+    return record.position(HEADER_BYTES + record.getInt(Byte.BYTES)).slice();
+  }
+
   static void checkVersion(String name, int expected, byte actual) {
     if (Byte.toUnsignedInt(actual) != expected) {
       throw new MalformedDataException(

@@ -96,6 +96,10 @@ final class WireReader {
     return new Metadata(getLong(), getTerm(), getNodeId(), getIncarnations(), getBoolean());
   }
 
+  PeerEvidence getEvidence() {
+    return new PeerEvidence(getNonNegativeLong(), getList(WireReader::getNodeId));
+  }
+
   TransactionEntry getTransaction() {
     return new TransactionEntry(
         getLong(),

@@ -132,6 +132,10 @@ final class WireWriter {
         .putBoolean(metadata.bootstrapVoter());
   }
 
+  WireWriter putEvidence(PeerEvidence evidence) {
+    return putLong(evidence.commitLsn()).putList(evidence.nodeIds(), WireWriter::putInt);
+  }
+
   WireWriter putTransaction(TransactionEntry entry) {
     return putLong(entry.transactionId())
         .putByte(entry.status().ordinal())

@@ -159,6 +159,13 @@ class CodecTest {
   }
 
   @Test
+  void evidenceFollowsTheRecordThatEarlierReleasesRead() {
+    Metadata metadata = METADATA.withEvidence(new PeerEvidence(40, List.of(2, 5)));
+    assertThat(metadata.encode()).startsWith(METADATA.encode());
+    assertThat(Metadata.decode(ByteBuffer.wrap(metadata.encode()))).isEqualTo(metadata);
+  }
+
+  @Test
   void rejectsAppendWithGap() {
     Sample sample =
         createMessageSample(new MessageBody.Append(0, new LogPosition(3, 39), List.of(EVENT), 0));

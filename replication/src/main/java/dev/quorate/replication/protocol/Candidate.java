@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.Ballot;
 import dev.quorate.replication.MessageBody.PreVoteReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
@@ -11,6 +12,7 @@ import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import dev.quorate.replication.PeerMessage;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -152,12 +154,17 @@ final class Candidate implements ReplicaRole {
     if (node.nowMillis >= nextRequestMillis) {
       nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
       if (election != null) {
-        node.sendToVoters(node.getConfiguration(), new VoteRequest(node.log.getEnd()));
+        sendToElectorate(new VoteRequest(node.log.getEnd()));
       }
       if (preVoting) {
-        node.sendToVoters(node.getConfiguration(), new PreVoteRequest(node.log.getEnd()));
+        sendToElectorate(new PreVoteRequest(node.log.getEnd()));
       }
     }
+  }
+
+  private void sendToElectorate(MessageBody request) {
+    node.sendToVoters(node.getConfiguration(), request);
+    preVoters.getWitnessIds().forEach(witnessId -> node.send(witnessId, request));
   }
 
   /** Returns true if all replies are in, and a commit would have to wait for a snapshot. */
@@ -228,6 +235,16 @@ final class Candidate implements ReplicaRole {
     CoordinatorRole coordinator =
         new CoordinatorRole(node, won.votes(), won.electorate().isUnanimous());
     node.transitionTo(coordinator);
+  }
+
+  /** Returns a sentence to append to the reason for a recovery's wait, or an empty string. */
+  String describeMissingWitnesses() {
+    List<Integer> missingIds = preVoters.listMissingWitnessIds();
+    return missingIds.isEmpty()
+        ? ""
+        : (". Nodes %s, which --cluster, the log or a peer names, may have become voters and have"
+                + " not confirmed this log")
+            .formatted(missingIds);
   }
 
   String describeWait() {

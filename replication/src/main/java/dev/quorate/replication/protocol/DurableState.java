@@ -7,6 +7,7 @@ import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Metadata;
+import dev.quorate.replication.PeerEvidence;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Startup;
 import java.util.ArrayList;
@@ -40,7 +41,9 @@ final class DurableState {
     HighWaterMark mark = startup.highWaterMark();
     if (mark != null && isSameCluster(mark.metadata()) && terms.covers(mark.durableEnd())) {
       proven = true;
-      update(mark.metadata());
+      replaceMetadata(mark.metadata());
+    } else if (mark != null) {
+      recordUnknownNodes(mark.metadata().incarnations());
     }
   }
 
@@ -75,6 +78,9 @@ final class DurableState {
   }
 
   void setProven(boolean proven) {
+    if (proven) {
+      setEvidence(PeerEvidence.NONE);
+    }
     this.proven = proven;
     if (proven) {
       writeMark();
@@ -131,7 +137,27 @@ final class DurableState {
     }
   }
 
+  PeerEvidence getEvidence() {
+    return metadata.evidence();
+  }
+
+  void setEvidence(PeerEvidence evidence) {
+    replaceMetadata(metadata.withEvidence(evidence));
+  }
+
+  /** Adds to the evidence each node that {@code vector} names and the own crash vector does not. */
+  void recordUnknownNodes(IncarnationVector vector) {
+    List<Integer> unknownIds = new ArrayList<>(vector.incarnations().keySet());
+    unknownIds.removeAll(getIncarnations().incarnations().keySet());
+    setEvidence(getEvidence().withNodeIds(unknownIds));
+  }
+
+  /** Changes everything but the evidence. */
   private void update(Metadata changed) {
+    replaceMetadata(changed.withEvidence(getEvidence()));
+  }
+
+  private void replaceMetadata(Metadata changed) {
     if (!changed.equals(metadata)) {
       metadata = changed;
       version++;

@@ -147,7 +147,8 @@ final class Follower implements ReplicaRole {
   }
 
   private void onAppend(Append append) {
-    if (node.applyFeed.isInstalling()) {
+    if (node.applyFeed.isInstalling()
+        || (node.recovery != null && !node.recovery.isEvidenceDurable())) {
       return;
     }
     ReplicatedLog log = node.log;

@@ -2,10 +2,13 @@ package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
+import dev.quorate.replication.PeerEvidence;
 import dev.quorate.replication.PeerMessage;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  *       memory, at a moment when that coordinator knew the incarnation.
  * </ol>
  *
- * <p>Whatever an earlier incarnation promised is then either known to this one or void.
+ * <p>Whatever an earlier incarnation promised is then either known to this one or void. Until then,
+ * the node keeps durable {@link PeerEvidence}, so that no restart lets it count a quorum in an
+ * obsolete configuration.
  */
 final class Recovery {
 
@@ -34,12 +39,18 @@ final class Recovery {
   private long nextRequestMillis;
   private long targetTerm;
   private long targetLsn;
+  private long listeningEndMillis;
+
+  /** The version of the metadata that has the evidence's commit LSN. */
+  private long evidenceVersion;
 
   Recovery(ReplicaContext node) {
     this.node = node;
+    listeningEndMillis = node.nowMillis + 2 * node.settings.electionTimeoutMillis();
   }
 
-  void tick() {
+  void tick(long pauseMillis) {
+    listeningEndMillis += pauseMillis;
     if (!registered && node.nowMillis >= nextRequestMillis) {
       nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
       Configuration configuration = getConfiguration();
@@ -56,6 +67,38 @@ final class Recovery {
     return bestReply != null && bestReply.ballot().logEnd().compareTo(node.log.getEnd()) > 0
         ? bestReply.configuration()
         : node.getConfiguration();
+  }
+
+  /** Returns true until peers that this node does not know have had the time to contact it. */
+  boolean isListening() {
+    return node.nowMillis < listeningEndMillis;
+  }
+
+  /** Takes a message of any term, before its crash vector is merged. */
+  void recordEvidence(PeerMessage message) {
+    DurableState state = node.state;
+    state.recordUnknownNodes(message.incarnations());
+    state.setEvidence(state.getEvidence().withNodeIds(List.of(message.senderId())));
+    switch (message.body()) {
+      case Heartbeat heartbeat -> recordCommit(heartbeat.commitLsn(), node.log.getLastLsn());
+      case Append append when node.log.getTerms().contains(append.previous()) ->
+          recordCommit(append.commitLsn(), append.previous().lsn() + append.events().size());
+      default -> {} // The others report no commit.
+    }
+  }
+
+  /** Writes only if the evidence does not already show a log that ends at {@code endLsn} short. */
+  private void recordCommit(long commitLsn, long endLsn) {
+    PeerEvidence evidence = node.state.getEvidence();
+    if (endLsn < commitLsn && endLsn >= evidence.commitLsn()) {
+      node.state.setEvidence(evidence.withCommitLsn(commitLsn));
+      evidenceVersion = node.state.getVersion();
+    }
+  }
+
+  /** Until this holds, a restart would take copied events for a complete log. */
+  boolean isEvidenceDurable() {
+    return node.state.isDurable(evidenceVersion);
   }
 
   void onReply(PeerMessage message, RecoveryReply reply) {

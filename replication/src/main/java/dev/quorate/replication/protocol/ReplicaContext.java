@@ -2,6 +2,7 @@ package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Effects;
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.Ballot;
@@ -10,7 +11,10 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.Startup;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state that outlives a role, and the operations that all roles share. */
@@ -146,7 +150,8 @@ final class ReplicaContext {
             && (log.getLastLsn() > 0 || startup.mode() == Startup.Mode.BOOTSTRAP)
             && !isDiskStalled()
             && !applyFeed.isInstalling()
-            && !log.isBehindKnownCommits();
+            && !log.isBehindKnownCommits()
+            && !lacksReportedCommits(log.getEnd());
     if (!mayStand) {
       return Readiness.INELIGIBLE;
     }
@@ -156,6 +161,28 @@ final class ReplicaContext {
     return state.isProven() && !applyFeed.isLagging(nowMillis)
         ? Readiness.READY
         : Readiness.DEGRADED;
+  }
+
+  /** Returns true if this unproven node has been told of commits beyond {@code logEnd}. */
+  boolean lacksReportedCommits(LogPosition logEnd) {
+    return logEnd.lsn() < state.getEvidence().commitLsn();
+  }
+
+  /**
+   * Returns the nodes that are no voters in this node's configuration, and may be in a later one
+   * that an old or partly copied log lacks. A proven node has none.
+   */
+  SortedSet<Integer> getPossibleVoterIds() {
+    SortedSet<Integer> nodeIds = new TreeSet<>();
+    if (recovery != null) {
+      Configuration configuration = getConfiguration();
+      nodeIds.addAll(state.getEvidence().nodeIds());
+      Stream.of(configuration, recovery.getConfiguration(), startup.initialConfiguration())
+          .flatMap(listed -> listed.members().stream())
+          .forEach(member -> nodeIds.add(member.nodeId()));
+      nodeIds.removeIf(id -> id == nodeId || configuration.isVoter(id));
+    }
+    return nodeIds;
   }
 
   /** Makes this node defer to healthier ones for a while. */

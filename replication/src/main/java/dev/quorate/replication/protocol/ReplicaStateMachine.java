@@ -66,7 +66,7 @@ public final class ReplicaStateMachine implements Replica {
     node.heartbeats.onPause(pauseMillis);
     node.getRole().tick(pauseMillis);
     if (node.recovery != null) {
-      node.recovery.tick();
+      node.recovery.tick(pauseMillis);
     }
   }
 
@@ -106,6 +106,9 @@ public final class ReplicaStateMachine implements Replica {
     int senderId = message.senderId();
     if (senderId == node.nodeId || senderId == Member.NO_NODE) {
       return;
+    }
+    if (node.recovery != null) {
+      node.recovery.recordEvidence(message);
     }
     mergeIncarnations(message.incarnations());
     if (message.incarnations().getIncarnation(senderId) < node.getIncarnation(senderId)) {

@@ -55,7 +55,10 @@ final class StatusReporter {
       return "installing a snapshot";
     }
     if (node.recovery != null) {
-      return node.recovery.describeWait();
+      return node.recovery.describeWait()
+          + (node.getRole() instanceof Candidate candidate
+              ? candidate.describeMissingWitnesses()
+              : "");
     }
     if (node.getRole() instanceof Candidate candidate) {
       return candidate.describeWait();

@@ -36,7 +36,7 @@ final class Voter {
       // The candidate may defer to this node, which therefore has to campaign now.
       follower.startElection("node " + candidateId + " has no coordinator either", Member.NO_NODE);
     }
-    boolean granted = isAtLeastAsComplete(request.logEnd());
+    boolean granted = isElectable(request.logEnd());
     if (node.getRole() instanceof Candidate candidate && candidate.prefersOthersTo(candidateId)) {
       granted = false;
     }
@@ -47,7 +47,7 @@ final class Voter {
     int votedFor = node.state.getVotedFor();
     if ((votedFor != Member.NO_NODE && votedFor != candidateId)
         || node.getRole().getCoordinatorId() != Member.NO_NODE
-        || !isAtLeastAsComplete(request.logEnd())) {
+        || !isElectable(request.logEnd())) {
       return;
     }
     if (votedFor == Member.NO_NODE) {
@@ -64,6 +64,10 @@ final class Voter {
             .listUndecided(node.log.getCommitLsn(), MAX_REPORTED_TRANSACTIONS);
     node.state.sendWhenDurable(
         candidateId, node.createMessage(new Vote(node.getBallot(), undecided)));
+  }
+
+  private boolean isElectable(LogPosition candidateLogEnd) {
+    return isAtLeastAsComplete(candidateLogEnd) && !node.lacksReportedCommits(candidateLogEnd);
   }
 
   private boolean isAtLeastAsComplete(LogPosition candidateLogEnd) {

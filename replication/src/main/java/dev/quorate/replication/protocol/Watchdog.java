@@ -82,7 +82,11 @@ final class Watchdog {
       return "no majority synced its events for " + syncMillis + " ms";
     }
     long applyMillis = getApplyStallMillis(nowMillis);
-    if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, stallTimeoutMillis))) {
+    long applyTimeoutMillis =
+        backpressure == Backpressure.ALL_WORK
+            ? node.settings.getBlockingStallTimeoutMillis()
+            : stallTimeoutMillis;
+    if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, applyTimeoutMillis))) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
     // Not through checkTimeout, which would hold back the timestamp whenever a sync is pending.

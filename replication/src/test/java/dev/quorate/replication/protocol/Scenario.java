@@ -94,7 +94,11 @@ final class Scenario {
 
   /** Creates five empty nodes and starts none. */
   Scenario(long seed, ReplicaSettings settings) {
-    cluster = new SimulatedCluster(seed, ALL_NODES.length, settings, application);
+    this(seed, settings, ALL_NODES.length);
+  }
+
+  Scenario(long seed, ReplicaSettings settings, int nodeCount) {
+    cluster = new SimulatedCluster(seed, nodeCount, settings, application);
     network = cluster.network;
   }
 

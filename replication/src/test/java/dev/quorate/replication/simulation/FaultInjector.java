@@ -68,6 +68,30 @@ final class FaultInjector {
     }
   }
 
+  /** Replaces the disk of node 1, and sometimes of node 2, with an empty one or an early image. */
+  void replaceFirstDisks(Map<Integer, List<SimulatedDisk>> earlyImages) {
+    diskImages.putAll(earlyImages);
+    for (int nodeId = random.nextInt(1, 3); nodeId >= 1; nodeId--) {
+      inject(cluster.getNode(nodeId), random.nextBoolean() ? Fault.WIPED_DISK : Fault.OLD_DISK);
+    }
+    interruptCatchUp(cluster.getNode(1));
+  }
+
+  /** Injects a fault into {@code node} or its coordinator once its log has begun to grow. */
+  private void interruptCatchUp(SimulatedNode node) {
+    long syncedLsn = node.disk.syncedLsn;
+    cluster.scheduler.schedule(
+        1,
+        () -> {
+          if (node.disk.syncedLsn > syncedLsn) {
+            SimulatedNode leading = findLeadingNode();
+            injectRandomFault(leading != null && random.nextBoolean() ? leading : node);
+          } else if (!stopped) {
+            interruptCatchUp(node);
+          }
+        });
+  }
+
   private void injectRandomFault(SimulatedNode node) {
     if (!stopped) {
       updateHealth();

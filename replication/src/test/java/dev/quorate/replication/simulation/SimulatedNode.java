@@ -1,5 +1,6 @@
 package dev.quorate.replication.simulation;
 
+import dev.quorate.replication.Configuration;
 import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
@@ -19,6 +20,9 @@ public final class SimulatedNode {
   int maxDiskLatencyMillis = 2;
   int minDiskLatencyMillis;
   long wallClockOffsetMillis;
+
+  /** The --cluster of later starts, or null for the current members. */
+  Configuration commandLineConfiguration;
 
   private SimulatedProcess process;
   private double clockRate = 1;
@@ -54,6 +58,11 @@ public final class SimulatedNode {
 
   public boolean isProven() {
     return highWaterMark != null && isRunning();
+  }
+
+  /** Keeps the current members in --cluster, as an operator does who never updates it. */
+  public void freezeCommandLine() {
+    commandLineConfiguration = cluster.getCommandLineConfiguration(id);
   }
 
   public void start() {

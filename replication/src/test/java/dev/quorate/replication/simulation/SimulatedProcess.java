@@ -96,7 +96,9 @@ public final class SimulatedProcess implements Effects {
     Startup startup =
         new Startup(
             node.getId(),
-            cluster.getCommandLineConfiguration(node.getId()),
+            node.commandLineConfiguration != null
+                ? node.commandLineConfiguration
+                : cluster.getCommandLineConfiguration(node.getId()),
             mode,
             disk.metadata,
             node.highWaterMark,

@@ -58,6 +58,20 @@ public final class Simulation {
           drawSettings(random));
     }
 
+    /** Returns a copy for five nodes that keep the whole log, with every earlier configuration. */
+    Profile withGrowth() {
+      return new Profile(
+          checksOutage,
+          5,
+          maxFaultGapMillis,
+          maxFaultMillis,
+          keepsBootstrapFlag,
+          hasOperator,
+          maxWorkloadIntervalMillis,
+          network,
+          settings.withCatchUp(CatchUpSettings.DEFAULTS));
+    }
+
     /** Sizes are scaled down with the workload, so that every limit is reached. */
     private static ReplicaSettings drawSettings(SplittableRandom random) {
       ReplicaSettings defaults = ReplicaSettings.DEFAULTS;
@@ -91,13 +105,22 @@ public final class Simulation {
   public record Result(Map<String, Long> counters, long longestOutageMillis, long fingerprint) {}
 
   private final long seed;
+  private final boolean grows;
   private final Profile profile;
   private final SimulatedCluster cluster;
 
   public Simulation(long seed, Application application) {
+    this(seed, application, false);
+  }
+
+  /** With {@code grows}, the cluster starts with one voter, and has five before the first fault. */
+  public Simulation(long seed, Application application, boolean grows) {
     this.seed = seed;
-    profile = Profile.draw(seed);
-    cluster = new SimulatedCluster(seed, profile.nodeCount(), profile.settings(), application);
+    this.grows = grows;
+    profile = grows ? Profile.draw(seed).withGrowth() : Profile.draw(seed);
+    cluster =
+        new SimulatedCluster(
+            seed, grows ? 1 : profile.nodeCount(), profile.settings(), application);
   }
 
   /** Runs the seed; a violation is an assertion error that names it. */
@@ -129,9 +152,13 @@ public final class Simulation {
               () -> cluster.getNodes().stream().allMatch(SimulatedNode::isProven));
       check(started, "the bootstrap did not finish");
     }
+    Map<Integer, List<SimulatedDisk>> earlyImages = grows ? growCluster() : Map.of();
     cluster.resetOutage();
     FaultInjector faults = new FaultInjector(cluster, profile);
     Operator operator = new Operator(cluster);
+    if (grows) {
+      faults.replaceFirstDisks(earlyImages);
+    }
     faults.start();
     if (profile.hasOperator()) {
       operator.start();
@@ -152,6 +179,14 @@ public final class Simulation {
     long fingerprint =
         cluster.scheduler.getTaskCount() * 31 + cluster.checker.getHistory().hashCode();
     return new Result(counters, outageMillis, fingerprint);
+  }
+
+  /** On the worst networks a learner never becomes current, and its promotion is refused. */
+  private Map<Integer, List<SimulatedDisk>> growCluster() {
+    cluster.network.setConditions(Conditions.RELIABLE);
+    Map<Integer, List<SimulatedDisk>> images = new Growth(cluster).growTo(profile.nodeCount());
+    cluster.network.setConditions(profile.network());
+    return images;
   }
 
   private void checkConvergence(Workload workload) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** The fixed, quick subset of the seeds that scripts/simulate runs. */
 class SimulationTest {
   private static final int SEED_COUNT = 1_000;
+  private static final int GROWTH_SEED_COUNT = 200;
 
   @Test
   void seedsKeepSafetyAndLivenessAndReachEveryMechanism() {
@@ -28,6 +29,17 @@ class SimulationTest {
             "snapshots",
             "handovers",
             "membership changes");
+  }
+
+  @Test
+  void clustersThatGrewFromOneVoterKeepSafetyAndLiveness() {
+    long electionCount =
+        LongStream.range(0, GROWTH_SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> new Simulation(seed, new ModelApplication(), true).run())
+            .mapToLong(result -> result.counters().get("elections"))
+            .sum();
+    assertThat(electionCount).isGreaterThan(2 * GROWTH_SEED_COUNT);
   }
 
   @Test

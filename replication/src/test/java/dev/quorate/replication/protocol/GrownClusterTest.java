@@ -1,0 +1,174 @@
+package dev.quorate.replication.protocol;
+
+import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.MessageBody.Append;
+import dev.quorate.replication.ReplicaStatus.Role;
+import dev.quorate.replication.Startup.Mode;
+import dev.quorate.replication.simulation.Growth;
+import dev.quorate.replication.simulation.SimulatedDisk;
+import dev.quorate.replication.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An old or partly copied log of a cluster that began with one voter has a small configuration. */
+class GrownClusterTest {
+  /** The only sign that the cluster has grown since an image was taken. */
+  enum Evidence {
+    COMMAND_LINE,
+    HIGH_WATER_MARK,
+    LEARNER,
+    LATE_CONNECTION
+  }
+
+  private final Scenario scenario = new Scenario(0, Scenario.SMALL_LIMITS, 1);
+  private final Growth growth = new Growth(scenario.cluster);
+  private final SimulatedNode firstNode = scenario.getNode(1);
+
+  @BeforeEach
+  void startFirstNode() {
+    scenario.cluster.bootstrap();
+    scenario.commitTransactions(scenario.waitForCoordinator(1), 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partlyCopiedLogElectsNoOne(boolean reboots) {
+    firstNode.freezeCommandLine();
+    long singleVoterLsn = scenario.getStatus(1).lastLsn();
+    growth.growTo(5);
+    firstNode.wipeDisk();
+    scenario.commitTransaction(scenario.waitForCoordinator(2, 3, 4, 5));
+    copyLogUpTo(1, singleVoterLsn);
+    scenario.network.partition(1);
+    if (reboots) {
+      firstNode.cutPower();
+      firstNode.start();
+    }
+    assertFirstNodeWaitsAndRejoins();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oldDiskOfOnlyVoterElectsNoOne(Evidence evidence) {
+    if (evidence != Evidence.COMMAND_LINE) {
+      firstNode.freezeCommandLine();
+    }
+    if (evidence == Evidence.LEARNER) {
+      growth.addLearner();
+    }
+    SimulatedDisk image = firstNode.getDisk().copy();
+    if (evidence == Evidence.LEARNER) {
+      growth.promoteLearner(2);
+    }
+    growth.growTo(5);
+    if (evidence != Evidence.HIGH_WATER_MARK) {
+      firstNode.cutPower();
+    }
+    firstNode.restoreDisk(image);
+    scenario.commitTransaction(scenario.waitForCoordinator(2, 3, 4, 5));
+    scenario.network.partition(1);
+    scenario.runFor(10);
+    firstNode.start();
+    scenario.runFor(800);
+    if (evidence == Evidence.LATE_CONNECTION) {
+      scenario.network.heal();
+      scenario.blockEventsTo(1);
+      scenario.runFor(100);
+      scenario.network.partition(1);
+    }
+    scenario.restart(1);
+    assertFirstNodeWaitsAndRejoins();
+  }
+
+  @Test
+  void wipedNodeThatListsOnlyItselfCreatesNoSecondCluster() {
+    firstNode.freezeCommandLine();
+    growth.growTo(5);
+    firstNode.wipeDisk();
+    scenario.waitForCoordinator(2, 3, 4, 5);
+    scenario.network.partition(1);
+    scenario.runFor(10);
+    firstNode.start(Mode.BOOTSTRAP);
+    scenario.runFor(800);
+    scenario.network.heal();
+    scenario.blockEventsTo(1);
+    scenario.runFor(100);
+    scenario.network.partition(1);
+    assertFirstNodeWaitsAndRejoins();
+  }
+
+  @Test
+  void partlyCopiedLogsDoNotElectLaggardOfTheirConfiguration() {
+    growth.growTo(3);
+    scenario.commitTransactions(1, 30);
+    scenario.waitForConvergence(1, 2, 3);
+    long threeVoterLsn = scenario.getStatus(1).lastLsn();
+    scenario.getNode(3).kill();
+    for (int nodeId = 4; nodeId <= 7; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).wipeDisk());
+    scenario.commitTransaction(scenario.waitForCoordinator(4, 5, 6, 7));
+    List.of(1, 2).forEach(nodeId -> copyLogUpTo(nodeId, threeVoterLsn));
+    scenario.network.partition(1, 2, 3);
+    scenario.getNode(3).start();
+    assertFirstNodeWaitsAndRejoins();
+  }
+
+  @Test
+  void onlyVoterResumesAfterRebootOnceItsLearnerConfirmsItsLog() {
+    growth.addLearner();
+    scenario.waitForConvergence(1, 2);
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    firstNode.start();
+    scenario.runFor(3_000);
+    assertThat(scenario.getStatus(1).waitReason()).contains("Nodes [2]");
+
+    scenario.getNode(2).start();
+    scenario.commitTransaction(scenario.waitForCoordinator(1));
+  }
+
+  @Test
+  void onlyVoterResumesWithoutItsLearnerIfItsDiskIsTrusted() {
+    growth.addLearner();
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    firstNode.start(Mode.TRUST_DISK);
+    assertThat(scenario.commitTransaction(scenario.waitForCoordinator(1)).isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void votersResumeAfterPowerLossWithoutTheirLearner(int voterCount) {
+    growth.growTo(voterCount);
+    growth.addLearner();
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    scenario.cluster.getNodes().subList(0, voterCount).forEach(SimulatedNode::start);
+    int coordinatorId = scenario.waitForCoordinator(ALL_NODES);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  private void copyLogUpTo(int nodeId, long maxLsn) {
+    scenario.network.intercept((to, message) ->
+        to == nodeId
+            && message.body() instanceof Append append
+            && append.events().stream().anyMatch(event -> event.getLsn() > maxLsn));
+    scenario.getNode(nodeId).start();
+    scenario.waitUntil(() -> scenario.getStatus(nodeId).durableLsn() > maxLsn - 20);
+  }
+
+  private void assertFirstNodeWaitsAndRejoins() {
+    scenario.runFor(5_000);
+    assertThat(scenario.getRole(1)).isEqualTo(Role.RECOVERING);
+    assertThat(scenario.getElectionCount()).isEqualTo(2);
+
+    scenario.network.heal();
+    scenario.waitForConvergence(ALL_NODES);
+  }
+}

@@ -2,6 +2,8 @@ package dev.quorate.sql;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogWindow;
 import dev.quorate.transaction.HeapMonitor;
 import java.nio.IntBuffer;
 import java.util.List;
@@ -17,10 +19,14 @@ final class StatementCache {
 
   private record Parsed(List<SqlStatement> statements, long sizeBytes) {}
 
+  private record Plans(Catalog catalog, long sizeBytes) {}
+
   private final Cache<Key, Parsed> parsedByText;
 
   /** The plans are in their statements, so that running one does not touch this cache. */
-  private final Cache<SqlStatement, Long> planBytesByStatement;
+  private final Cache<SqlStatement, Plans> planBytesByStatement;
+
+  private final CatalogWindow plannedCatalogs = new CatalogWindow();
 
   StatementCache(long capacityBytes) {
     parsedByText =
@@ -32,7 +38,7 @@ final class StatementCache {
         Caffeine.newBuilder()
             .weakKeys()
             .maximumWeight(capacityBytes / 4 * 3)
-            .<SqlStatement, Long>weigher((_, sizeBytes) -> toWeight(sizeBytes))
+            .<SqlStatement, Plans>weigher((_, plans) -> toWeight(plans.sizeBytes()))
             .executor(Runnable::run)
             .evictionListener((statement, _, _) -> {
               if (statement != null) {
@@ -56,7 +62,27 @@ final class StatementCache {
   }
 
   void addPlan(SqlStatement statement, CompiledStatement plan) {
-    planBytesByStatement.asMap().compute(statement, (_, _) -> statement.addPlan(plan));
+    planBytesByStatement
+        .asMap()
+        .compute(
+            statement, (_, _) -> new Plans(plan.catalog().getPermanent(), statement.addPlan(plan)));
+    if (plannedCatalogs.recordUse(plan.catalog())) {
+      planBytesByStatement.asMap().keySet().forEach(this::evictObsoletePlans);
+    }
+  }
+
+  private void evictObsoletePlans(SqlStatement statement) {
+    planBytesByStatement
+        .asMap()
+        .computeIfPresent(
+            statement,
+            (_, plans) -> {
+              if (plannedCatalogs.contains(plans.catalog())) {
+                return plans;
+              }
+              statement.evictPlans();
+              return null;
+            });
   }
 
   private static int toWeight(long sizeBytes) {

@@ -87,7 +87,10 @@ final class StatementCompiler {
             .toList(),
         new LengthPredictor(),
         plan,
-        HeapMonitor.getAllocatedBytes() - startBytes);
+        // The plan also retains the session's temporary definitions.
+        HeapMonitor.getAllocatedBytes()
+            - startBytes
+            + context.getSession().getSessionSettings().temporaryObjects().getSizeBytes());
   }
 
   /**

@@ -9,9 +9,12 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Rewrites the names of catalog objects in a tree for another search path or catalog. */
 public final class NameTranslator {
@@ -21,6 +24,7 @@ public final class NameTranslator {
   private final ExecutionContext source;
   private final ExecutionContext target;
   private final NameResolver sourceNames;
+  private final Set<Integer> namedOids = new HashSet<>();
 
   /** Names are resolved in {@code source}, and written so that {@code target} resolves them. */
   public NameTranslator(ExecutionContext source, ExecutionContext target) {
@@ -41,13 +45,30 @@ public final class NameTranslator {
             });
   }
 
+  /**
+   * Returns the OIDs of the objects whose names {@link #translate} would rewrite in {@code tree}.
+   */
+  public static Set<Integer> findNamedOids(Object tree, ExecutionContext context) {
+    NameTranslator translator = new NameTranslator(context, context);
+    Trees.findAll(tree, TypeName.class).forEach(translator::translateType);
+    Trees.findAll(tree, Expr.Cast.class).forEach(translator::translateConstant);
+    return translator.namedOids;
+  }
+
   private TypeName translateType(TypeName typeName) {
     DataType type = sourceNames.findType(typeName.name());
+    if (type == null) {
+      return typeName;
+    }
+    // "_name" is an array type.
     EnumType enumType =
-        type == null ? null : target.getCatalog().find(EnumType.class, type.getOid());
+        target
+            .getCatalog()
+            .find(EnumType.class, (type.isArray() ? type.getElementType() : type).getOid());
     if (enumType == null) {
       return typeName;
     }
+    namedOids.add(enumType.oid());
     QualifiedName name = QualifiedName.of(enumType.name());
     DataType visible = target.createResolver().findType(name);
     if (visible == null || visible.getOid() != enumType.oid()) {
@@ -55,7 +76,7 @@ public final class NameTranslator {
           QualifiedName.of(
               target.getCatalog().get(Schema.class, enumType.schemaOid()).name(), enumType.name());
     }
-    return new TypeName(name, typeName.modifiers(), typeName.isArray());
+    return new TypeName(name, typeName.modifiers(), typeName.isArray() || type.isArray());
   }
 
   private Expr translateConstant(Expr.Cast cast) {
@@ -73,6 +94,11 @@ public final class NameTranslator {
     } catch (SqlException droppedObject) {
       // Only a use of the expression reports it, so that other objects can be renamed and dumped.
       return cast;
+    }
+    for (Object oid : value instanceof ArrayValue array ? array.elements() : new Object[] {value}) {
+      if (oid != null) {
+        namedOids.add(((Long) oid).intValue());
+      }
     }
     return new Expr.Cast(
         new Expr.Literal(literal.kind(), type.formatText(value, target), literal.position()),

@@ -72,6 +72,11 @@ public final class ViewDeparser {
     }
   }
 
+  /** Throws the error that binding the query of {@code view} gives, if any. */
+  public static void bindView(ViewDefinition view, ExecutionContext context) {
+    var _ = new ResolvedNames(view, context);
+  }
+
   /** Returns the tables whose primary keys make the GROUP BY clauses of {@code view} valid. */
   public static Set<Table> findGroupedTables(ViewDefinition view, ExecutionContext context) {
     try {

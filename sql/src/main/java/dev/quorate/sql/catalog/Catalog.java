@@ -5,10 +5,12 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -273,6 +275,34 @@ public final class Catalog {
     return new Catalog(changed, systemRelations);
   }
 
+  RecordDigests getDigests() {
+    return maps.digests;
+  }
+
+  Catalog withDigest(ByteBuffer key, RecordDigests.@Nullable Digest digest) {
+    CatalogMaps changed = maps.copy();
+    changed.digests = maps.digests.with(key, digest);
+    return new Catalog(changed, systemRelations);
+  }
+
+  /** Returns the enums of the columns and index keys of {@code relation}, and of their arrays. */
+  static List<DataType> listEnumTypes(Relation relation) {
+    List<Index> indexes = relation instanceof Table table ? table.indexes() : List.of();
+    return Stream.concat(Stream.of(relation), indexes.stream())
+        .flatMap(part -> part.columns().stream())
+        .map(column -> column.type().isArray() ? column.type().getElementType() : column.type())
+        .filter(type -> type.getOid() >= FIRST_USER_OID)
+        .toList();
+  }
+
+  boolean hasTypesOf(Relation relation) {
+    return listEnumTypes(relation).stream().allMatch(this::hasType);
+  }
+
+  boolean hasType(DataType type) {
+    return findType(type.getOid()) != null;
+  }
+
   Catalog asOverlayOf(Catalog base) {
     return new Catalog(maps, systemRelations, base);
   }
@@ -290,7 +320,7 @@ public final class Catalog {
   Catalog withRefreshedColumnTypes() {
     CatalogMaps changed = maps.copy();
     for (Relation relation : list(Relation.class)) {
-      if (relation.columns().stream().allMatch(column -> column.type().getOid() < FIRST_USER_OID)) {
+      if (listEnumTypes(relation).isEmpty()) {
         continue;
       }
       // The encoding of a type is its OID.

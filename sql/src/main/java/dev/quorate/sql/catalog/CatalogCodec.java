@@ -1,7 +1,9 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -56,8 +58,16 @@ final class CatalogCodec {
           UpgradeState.class,
           SettingDefaults.class);
 
+  /** It must read all that it can write. {@link CatalogStore#MAX_SIZE_BYTES} is the limit. */
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .build())
+                  .build())
           .annotationIntrospector(new ComponentsOnly())
           .addModule(
               new SimpleModule()
@@ -128,7 +138,10 @@ final class CatalogCodec {
     return KINDS.get(encoded[1]);
   }
 
-  /** Decodes a record, whose columns' types are those of {@code types}. */
+  /**
+   * Decodes a record, whose columns' types are those of {@code types}. An enum that is missing
+   * there becomes a placeholder with its OID; see {@link Catalog#hasTypesOf}.
+   */
   static Object decode(byte[] encoded, Catalog types) {
     try {
       return MAPPER
@@ -169,6 +182,9 @@ final class CatalogCodec {
         throws IOException {
       int[] oidAndTypmod = context.readValue(input, int[].class);
       DataType type = ((Catalog) context.getAttribute(Catalog.class)).findType(oidAndTypmod[0]);
+      if (type == null && oidAndTypmod[0] >= Catalog.FIRST_USER_OID) {
+        return DataType.createEnum(oidAndTypmod[0], 0, "dropped type", List.of());
+      }
       DataType modified =
           Objects.requireNonNull(type, "type " + oidAndTypmod[0]).withTypmod(oidAndTypmod[1]);
       return oidAndTypmod.length > 2 ? modified.withCollation(Collation.C) : modified;

@@ -1,17 +1,22 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
+import dev.quorate.sql.catalog.RecordDigests.Digest;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -22,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * temporary ones do not.
  */
 public final class CatalogEditor {
+  /** As for a stored row. */
+  private static final int MAX_RECORD_BYTES = 64 << 20;
+
   private final CatalogStore store;
   private final Transaction transaction;
   private final SessionState session;
@@ -29,6 +37,8 @@ public final class CatalogEditor {
   private final Set<Integer> changedOids = new TreeSet<>();
   private final Set<Integer> commentedOids = new TreeSet<>();
   private final Map<Integer, OnCommit> onCommit;
+  private final Set<Integer> editedOids = new TreeSet<>();
+  private final Catalog original;
   private Catalog permanent;
 
   /** {@link #permanent} as of the last {@link #publish}. */
@@ -55,6 +65,7 @@ public final class CatalogEditor {
     this.transaction = transaction;
     this.session = session;
     this.catalog = catalog;
+    original = catalog;
     this.holdsSchemaLock = holdsSchemaLock;
     permanent = catalog.getPermanent();
     published = permanent;
@@ -64,6 +75,52 @@ public final class CatalogEditor {
   /** Returns the catalog with the changes so far. */
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /** Returns the catalog without the changes. */
+  public Catalog getOriginal() {
+    return original;
+  }
+
+  /** Returns the objects that were added, replaced or removed, temporary ones included. */
+  public Set<Integer> getEditedOids() {
+    return Collections.unmodifiableSet(editedOids);
+  }
+
+  /** Returns the names, old and new, of the objects that were renamed, moved or dropped. */
+  public List<String> listChangedNames() {
+    Set<String> names = new TreeSet<>();
+    for (int oid : editedOids) {
+      addChangedNames(original.find(CatalogObject.class, oid), names);
+      Table table = original.find(Table.class, oid);
+      if (table != null) {
+        table.indexes().forEach(index -> addChangedNames(index, names));
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  private void addChangedNames(@Nullable CatalogObject old, Set<String> names) {
+    if (old == null) {
+      return;
+    }
+    CatalogObject object = catalog.find(CatalogObject.class, old.oid());
+    if (object == null || !CatalogMaps.getNameKey(object).equals(CatalogMaps.getNameKey(old))) {
+      names.add(old.name());
+      names.add((object == null ? old : object).name());
+    }
+  }
+
+  /** Refuses published changes that grew the catalog past {@link CatalogStore#MAX_SIZE_BYTES}. */
+  public void checkGrowth() {
+    long sizeBytes = permanent.getDigests().sizeBytes();
+    if (sizeBytes > Math.max(CatalogStore.MAX_SIZE_BYTES, original.getDigests().sizeBytes())) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the definitions and comments of the database would take %d bytes; the limit is %d"
+                  .formatted(sizeBytes, CatalogStore.MAX_SIZE_BYTES))
+          .with(SqlException.Field.HINT, "Drop objects, or raise --memory on every node.");
+    }
   }
 
   /** Returns a new OID or storage ID. */
@@ -116,18 +173,18 @@ public final class CatalogEditor {
 
   /** Writes the changes, and makes them visible to the transaction's later reads. */
   public void publish() {
+    requireTypesInUse();
     for (int oid : changedOids) {
-      CatalogObject object = permanent.find(CatalogObject.class, oid);
-      if (object == null) {
-        transaction.delete(KeySpace.CATALOG.getPrefix(oid));
-      } else {
-        transaction.put(
-            KeySpace.CATALOG.getPrefix(oid), CatalogCodec.encode(object), ColumnMasks.ALL);
-      }
+      writeRecord(KeySpace.CATALOG.getPrefix(oid), permanent.find(CatalogObject.class, oid));
+    }
+    for (int oid : commentedOids) {
+      List<Comment> comments = permanent.getComments(oid);
+      writeRecord(
+          KeySpace.COMMENT.getPrefix(oid),
+          comments.isEmpty() ? null : comments.toArray(Comment[]::new));
     }
     if (hasPermanentChanges) {
       CatalogReads.markChanges(transaction, published, permanent, changedOids);
-      published = permanent;
       changedOids.addAll(commentedOids);
       stamp =
           permanent.getClusterVersion().isAtLeast(ClusterVersion.V2)
@@ -138,7 +195,8 @@ public final class CatalogEditor {
       transaction.put(
           CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
       transaction.markSchemaChanged();
-      store.cache(stamp, permanent);
+      store.cache(stamp, permanent, published);
+      published = permanent;
       hasPermanentChanges = false;
     }
     if (hasTemporaryChanges) {
@@ -169,6 +227,53 @@ public final class CatalogEditor {
     }
   }
 
+  /** Refuses a catalog in which a relation has a type that no longer exists. */
+  private void requireTypesInUse() {
+    boolean changesEnum =
+        changedOids.stream().anyMatch(oid -> published.find(EnumType.class, oid) != null);
+    List<Relation> relations =
+        changesEnum
+            ? permanent.list(Relation.class)
+            : changedOids.stream()
+                .map(oid -> permanent.find(Relation.class, oid))
+                .filter(Objects::nonNull)
+                .toList();
+    for (Relation relation : relations) {
+      if (!permanent.hasTypesOf(relation)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop a type that %s %s uses"
+                .formatted(NameResolver.getKindName(relation), relation.name()));
+      }
+    }
+  }
+
+  /**
+   * Writes {@code record}, or deletes {@code key} if it is null. This node then uses what it
+   * decodes from the stored bytes, so no catalog commits that another node would read differently.
+   */
+  private void writeRecord(byte[] key, @Nullable Object record) {
+    if (record == null) {
+      transaction.delete(key);
+      edit(false, old -> old.withDigest(ByteBuffer.wrap(key), null));
+      return;
+    }
+    byte[] encoded = CatalogCodec.encode(record);
+    if (encoded.length > MAX_RECORD_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definition or the comments of one object cannot exceed "
+              + MAX_RECORD_BYTES
+              + " bytes");
+    }
+    transaction.put(key, encoded, ColumnMasks.ALL);
+    if (CatalogCodec.decode(encoded, permanent) instanceof CatalogObject object) {
+      edit(false, old -> old.withObject(object.oid(), object));
+    }
+    Digest digest = Digest.of(encoded);
+    edit(false, old -> old.withDigest(ByteBuffer.wrap(key), digest));
+  }
+
   private void publishTemporaryObjects() {
     TemporaryStorage.updateClaims(transaction, session.getProcessId(), catalog);
     // A rerun would start from the changed session state.
@@ -187,6 +292,7 @@ public final class CatalogEditor {
   private void store(int oid, @Nullable CatalogObject object, boolean isTemporary) {
     requireNotTemporarySchema(oid);
     edit(isTemporary, old -> old.withObject(oid, object));
+    editedOids.add(oid);
     if (!isTemporary) {
       changedOids.add(oid);
     }
@@ -199,15 +305,8 @@ public final class CatalogEditor {
     requireNotTemporarySchema(objectOid);
     boolean isTemporary = isTemporary(objectOid);
     edit(isTemporary, old -> old.withComments(objectOid, comments));
-    if (isTemporary) {
-      return;
-    }
-    commentedOids.add(objectOid);
-    byte[] key = KeySpace.COMMENT.getPrefix(objectOid);
-    if (comments.isEmpty()) {
-      transaction.delete(key);
-    } else {
-      transaction.put(key, CatalogCodec.encode(comments.toArray(Comment[]::new)), ColumnMasks.ALL);
+    if (!isTemporary) {
+      commentedOids.add(objectOid);
     }
   }
 

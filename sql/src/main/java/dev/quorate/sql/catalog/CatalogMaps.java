@@ -34,8 +34,11 @@ final class CatalogMaps {
   PMap<Integer, PMap<Integer, Catalog.Referrer>> referrersByTable = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
 
+  RecordDigests digests = RecordDigests.EMPTY;
+
   CatalogMaps copy() {
     CatalogMaps copy = new CatalogMaps();
+    copy.digests = digests;
     copy.storedObjects = storedObjects;
     copy.storedObjectsByClass = storedObjectsByClass;
     copy.commentsByObject = commentsByObject;
@@ -97,7 +100,7 @@ final class CatalogMaps {
     }
   }
 
-  private static NameKey getNameKey(CatalogObject object) {
+  static NameKey getNameKey(CatalogObject object) {
     return switch (object) {
       case Relation relation -> new NameKey(Relation.class, relation.schemaOid(), relation.name());
       case EnumType type -> new NameKey(EnumType.class, type.schemaOid(), type.name());

@@ -6,22 +6,15 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Other nodes decode what the {@link CatalogChangeLog} lists since a catalog that they have.
  */
 public final class CatalogStore {
+  /** The limit of a catalog's stored records: an eighth of the heap. */
+  public static final long MAX_SIZE_BYTES = MemoryBudget.PROCESS.getCapacityBytes() / 4;
+
   static final byte[] STAMP_KEY = KeySpace.CATALOG.getPrefix(0);
 
   private static final byte[] FIRST_OBJECT_KEY = KeySpace.CATALOG.getPrefix(1);
@@ -41,46 +37,29 @@ public final class CatalogStore {
 
   private static final int MAX_CACHED_OVERLAY_BYTES = 6 << 20;
 
+  private static final int LARGE_LOAD_BYTES = 256 << 10;
+
   private record OverlayKey(Catalog permanent, TemporaryObjects temporaryObjects) {}
 
   private record Versioned(long schemaVersion, String stamp, Catalog catalog) {}
 
-  /** A decoded catalog, and the stored values that it came from by their keys. */
-  private record Decoded(Catalog catalog, Map<ByteBuffer, byte[]> values) {}
-
-  /** The {@code keys} that differ from {@code base}, and the values of those that still exist. */
-  private record Changes(Catalog base, List<ByteBuffer> keys, Map<ByteBuffer, byte[]> values) {}
-
-  /**
-   * Evicts the least recently used catalog. Caffeine's policy prefers frequently used entries,
-   * which here are obsolete, to the new ones that open transactions are about to use.
-   */
-  private static final class RecentCatalogs extends LinkedHashMap<String, Catalog> {
-    private static final long serialVersionUID = 1;
-
-    /** Successive catalogs share all but their changes. */
-    private static final int MAX_COUNT = 64;
-
-    RecentCatalogs() {
-      super(2 * MAX_COUNT, 0.75f, true);
-    }
-
-    @Override
-    protected boolean removeEldestEntry(Map.Entry<String, Catalog> eldest) {
-      return size() > MAX_COUNT;
-    }
-  }
-
   private final Catalog initialCatalog;
-  private final Map<String, Catalog> catalogsByStamp =
-      Collections.synchronizedMap(new RecentCatalogs());
+
+  /** Has only what is never stored. */
+  private final Catalog emptyCatalog;
+
+  private final RecentCatalogs recentCatalogs = new RecentCatalogs(MAX_SIZE_BYTES / 8);
+  private final CatalogWindow overlaidCatalogs = new CatalogWindow();
+
+  /** Statements that need one large catalog would otherwise each decode a copy of it. */
+  private final ReentrantLock largeLoadLock = new ReentrantLock();
+
   private final Cache<OverlayKey, Catalog> overlays =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_OVERLAY_BYTES)
           .<OverlayKey, Catalog>weigher((key, _) -> key.temporaryObjects().getSizeBytes())
           .build();
   private volatile @Nullable Versioned newest;
-  private volatile Decoded lastDecoded;
 
   public CatalogStore(List<Relation> systemRelations) {
     initialCatalog = Catalog.createInitial(systemRelations);
@@ -88,7 +67,7 @@ public final class CatalogStore {
     for (CatalogObject object : initialCatalog.list(CatalogObject.class)) {
       empty = empty.withObject(object.oid(), null);
     }
-    lastDecoded = new Decoded(empty, Map.of());
+    emptyCatalog = empty;
     // Jackson takes hundreds of milliseconds to initialize, which must not stall an event loop.
     Table emptyTable = new Table(0, 0, "", Acl.PUBLIC_READ, 0, List.of(), List.of(), List.of(), -1);
     CatalogCodec.decode(CatalogCodec.encode(emptyTable), initialCatalog);
@@ -146,13 +125,23 @@ public final class CatalogStore {
 
   private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
     TemporaryObjects objects = settings.temporaryObjects();
-    return objects.isEmpty()
-        ? permanent
-        : overlays.get(new OverlayKey(permanent, objects), _ -> objects.overlay(permanent));
+    if (objects.isEmpty()) {
+      return permanent;
+    }
+    OverlayKey key = new OverlayKey(permanent, objects);
+    Catalog overlay = overlays.getIfPresent(key);
+    if (overlay == null) {
+      overlay = overlays.get(key, _ -> objects.overlay(permanent));
+      if (overlaidCatalogs.recordUse(permanent)) {
+        overlays.asMap().keySet().removeIf(old -> !overlaidCatalogs.contains(old.permanent()));
+      }
+    }
+    return overlay;
   }
 
-  void cache(String stamp, Catalog catalog) {
-    catalogsByStamp.put(stamp, catalog);
+  /** Caches {@code catalog}, which was derived from {@code base}. */
+  void cache(String stamp, Catalog catalog, Catalog base) {
+    recentCatalogs.addIfAbsent(stamp, catalog, base);
   }
 
   /** Reads without validation. A local transaction can do that only by a scan. */
@@ -181,112 +170,99 @@ public final class CatalogStore {
   }
 
   private Catalog load(Transaction transaction, String stamp) {
-    Changes changes = tryReadChanges(transaction, stamp);
-    Map<ByteBuffer, byte[]> values = changes != null ? changes.values() : readAll(transaction);
+    CatalogDifference difference =
+        tryReadDifference(
+            transaction,
+            stamp,
+            largeLoadLock.isHeldByCurrentThread() ? Long.MAX_VALUE : LARGE_LOAD_BYTES);
+    if (difference == null) {
+      return loadExclusively(transaction, stamp);
+    }
     // Any scan can advance a writer's snapshot. Values from both sides of a schema change belong to
-    // no catalog, and may not even decode.
+    // no catalog.
     String currentStamp = readStamp(transaction);
     if (!currentStamp.equals(stamp)) {
       return getByStamp(transaction, currentStamp);
     }
-    Catalog loaded =
-        changes != null ? applyChanges(changes.base(), changes.keys(), values) : decodeAll(values);
     // Statements that load at once agree on one instance, by which plans are cached.
-    return catalogsByStamp.computeIfAbsent(stamp, _ -> loaded);
+    return recentCatalogs.addIfAbsent(stamp, difference.createCatalog(), difference.getBase());
+  }
+
+  private Catalog loadExclusively(Transaction transaction, String stamp) {
+    if (!transaction.isBlocking()) {
+      throw WouldBlockException.forSharedWork();
+    }
+    largeLoadLock.lock();
+    try {
+      return getByStamp(transaction, stamp);
+    } finally {
+      largeLoadLock.unlock();
+    }
   }
 
   private @Nullable Catalog findCached(String stamp) {
     Versioned cached = newest;
     return cached != null && cached.stamp().equals(stamp) && !stamp.equals(NO_STAMP)
         ? cached.catalog()
-        : catalogsByStamp.get(stamp);
+        : recentCatalogs.find(stamp);
   }
 
-  /** Returns null unless the log leads back from {@code stamp} to a cached catalog. */
-  private @Nullable Changes tryReadChanges(Transaction transaction, String stamp) {
-    if (newest == null) {
-      return null;
+  /** Returns null if the records to compare exceed {@code maxBytes}. */
+  private @Nullable CatalogDifference tryReadDifference(
+      Transaction transaction, String stamp, long maxBytes) {
+    Versioned cached = newest;
+    if (cached == null) {
+      return tryReadAll(transaction, emptyCatalog, maxBytes);
     }
-    Set<Integer> changedOids = new TreeSet<>();
+    Set<ByteBuffer> changedKeys = new TreeSet<>();
     for (CatalogChangeLog.Entry entry = CatalogChangeLog.findEntry(transaction, stamp);
         entry != null;
         entry = CatalogChangeLog.findEntry(transaction, entry.previousStamp())) {
-      Arrays.stream(entry.changedOids()).forEach(changedOids::add);
+      for (int oid : entry.changedOids()) {
+        changedKeys.add(ByteBuffer.wrap(KeySpace.CATALOG.getPrefix(oid)));
+        changedKeys.add(ByteBuffer.wrap(KeySpace.COMMENT.getPrefix(oid)));
+      }
       Catalog base = findCached(entry.previousStamp());
       if (base != null) {
-        Map<ByteBuffer, byte[]> values = new HashMap<>();
-        List<ByteBuffer> keys = new ArrayList<>();
-        for (int oid : changedOids) {
-          for (KeySpace space : List.of(KeySpace.CATALOG, KeySpace.COMMENT)) {
-            keys.add(ByteBuffer.wrap(space.getPrefix(oid)));
-            values.compute(keys.getLast(), (_, _) -> readValue(transaction, space, oid));
-          }
-        }
-        return new Changes(base, keys, values);
+        return tryReadKeys(transaction, base, changedKeys, maxBytes);
       }
     }
-    return null;
+    return tryReadAll(transaction, cached.catalog(), maxBytes);
   }
 
-  private static Map<ByteBuffer, byte[]> readAll(Transaction transaction) {
-    Map<ByteBuffer, byte[]> values = new HashMap<>();
+  private static @Nullable CatalogDifference tryReadKeys(
+      Transaction transaction, Catalog base, Set<ByteBuffer> keys, long maxBytes) {
+    CatalogDifference difference = new CatalogDifference(base, keys);
+    long readBytes = 0;
+    for (ByteBuffer key : keys) {
+      KeySpace space = KeySpace.COMMENT.contains(key.array()) ? KeySpace.COMMENT : KeySpace.CATALOG;
+      byte[] record = readValue(transaction, space, KeySpace.getId(key.array()));
+      if (record != null) {
+        readBytes += record.length;
+        if (readBytes > maxBytes) {
+          return null;
+        }
+        difference.addRecord(key, record);
+      }
+    }
+    return difference;
+  }
+
+  private static @Nullable CatalogDifference tryReadAll(
+      Transaction transaction, Catalog base, long maxBytes) {
+    CatalogDifference difference = new CatalogDifference(base, base.getDigests().byKey().keySet());
+    long readBytes = 0;
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(FIRST_OBJECT_KEY, KeySpace.COMMENT.getEnd(), false)) {
       while (cursor.next()) {
-        values.put(ByteBuffer.wrap(cursor.getKey()), cursor.getValue());
+        byte[] record = cursor.getValue();
+        readBytes += record.length;
+        if (readBytes > maxBytes) {
+          return null;
+        }
+        difference.addRecord(ByteBuffer.wrap(cursor.getKey()), record);
       }
     }
-    return values;
-  }
-
-  /** Decodes only the values that differ from those of the last catalog that was decoded. */
-  private Catalog decodeAll(Map<ByteBuffer, byte[]> values) {
-    Decoded base = lastDecoded;
-    Catalog catalog =
-        applyChanges(
-            base.catalog(),
-            findChanges(base.values(), values).keySet(),
-            findChanges(values, base.values()));
-    lastDecoded = new Decoded(catalog, values);
-    return catalog;
-  }
-
-  private static Catalog applyChanges(
-      Catalog base, Collection<ByteBuffer> removedKeys, Map<ByteBuffer, byte[]> values) {
-    Catalog catalog = base;
-    boolean changesEnum = false;
-    // Removals come first, so that an object can take the name that another one had.
-    for (ByteBuffer key : removedKeys) {
-      int oid = KeySpace.getId(key.array());
-      if (Arrays.equals(key.array(), KeySpace.COMMENT.getPrefix(oid))) {
-        catalog = catalog.withComments(oid, List.of());
-      } else {
-        changesEnum |= base.find(EnumType.class, oid) != null;
-        catalog = catalog.withObject(oid, null);
-      }
-    }
-    List<ByteBuffer> addedKeys = new ArrayList<>(values.keySet());
-    // Relations come last, because their columns may have enum types.
-    addedKeys.sort(
-        Comparator.comparing(key ->
-            Relation.class.isAssignableFrom(
-                CatalogCodec.getKind(Objects.requireNonNull(values.get(key))))));
-    for (ByteBuffer key : addedKeys) {
-      Object decoded = CatalogCodec.decode(Objects.requireNonNull(values.get(key)), catalog);
-      int oid = KeySpace.getId(key.array());
-      catalog =
-          decoded instanceof Comment[] comments
-              ? catalog.withComments(oid, List.of(comments))
-              : catalog.withObject(oid, (CatalogObject) decoded);
-    }
-    return changesEnum ? catalog.withRefreshedColumnTypes() : catalog;
-  }
-
-  /** Returns the entries of {@code values} that {@code others} lacks or maps to something else. */
-  private static Map<ByteBuffer, byte[]> findChanges(
-      Map<ByteBuffer, byte[]> values, Map<ByteBuffer, byte[]> others) {
-    Map<ByteBuffer, byte[]> changes = new HashMap<>(values);
-    changes.keySet().removeIf(key -> Arrays.equals(values.get(key), others.get(key)));
-    return changes;
+    return difference;
   }
 }

@@ -3,7 +3,6 @@ package dev.quorate.sql.catalog;
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -71,7 +70,7 @@ public final class TemporaryObjects {
     return records.isEmpty();
   }
 
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return records.stream().mapToInt(record -> record.length).sum();
   }
 
@@ -136,20 +135,38 @@ public final class TemporaryObjects {
     return oids;
   }
 
-  /** Returns {@code permanent} with these objects, or with none if a type they use was dropped. */
+  /** Returns {@code permanent} with these objects, but for the tables whose types were dropped. */
   Catalog overlay(Catalog permanent) {
     Catalog catalog = permanent.withObject(SCHEMA.oid(), SCHEMA);
-    try {
-      for (byte[] record : records) {
-        Object decoded = CatalogCodec.decode(record, permanent);
-        catalog =
-            decoded instanceof Comment[] comments
-                ? catalog.withComments(comments[0].objectOid(), List.of(comments))
-                : catalog.withObject(((Relation) decoded).oid(), (Relation) decoded);
+    for (byte[] record : records) {
+      Object decoded = CatalogCodec.decode(record, permanent);
+      catalog =
+          decoded instanceof Comment[] comments
+              ? catalog.withComments(comments[0].objectOid(), List.of(comments))
+              : catalog.withObject(((Relation) decoded).oid(), (Relation) decoded);
+    }
+    for (Relation relation : catalog.listTemporaryRelations()) {
+      if (!permanent.hasTypesOf(relation)) {
+        catalog = removeTable(catalog, relation);
       }
-    } catch (UncheckedIOException _) {
-      return permanent;
     }
     return catalog.asOverlayOf(permanent);
+  }
+
+  private static Catalog removeTable(Catalog original, Relation table) {
+    Catalog catalog = original;
+    for (Catalog.Referrer referrer : original.getReferrers(table.oid())) {
+      Table child = catalog.get(Table.class, referrer.table().oid());
+      List<Constraint> constraints = new ArrayList<>(child.constraints());
+      constraints.remove(referrer.foreignKey());
+      catalog = catalog.withObject(child.oid(), child.withConstraints(constraints));
+    }
+    for (Sequence sequence : original.getOwnedSequences(table.oid())) {
+      catalog = catalog.withObject(sequence.oid(), null);
+    }
+    for (int oid : listOids(table)) {
+      catalog = catalog.withComments(oid, List.of());
+    }
+    return catalog.withObject(table.oid(), null);
   }
 }

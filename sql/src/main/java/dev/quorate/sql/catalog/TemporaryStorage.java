@@ -4,6 +4,7 @@ import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,7 +18,10 @@ import java.util.Map;
  * so a claim that was seen while its process ID had no session can be freed at any later time.
  */
 public final class TemporaryStorage {
-  /** The session {@code processId} owns the key range or the sequence state {@code id}. */
+  /**
+   * The session {@code processId} owns the key range or sequence state {@code id}, or uses that
+   * enum.
+   */
   public record Claim(int processId, int id) {
     private byte[] toKey() {
       return ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Integer.BYTES)
@@ -33,6 +37,9 @@ public final class TemporaryStorage {
 
   /** A key range that a loader writes, so that a scan may not see its keys yet. */
   private static final byte[] LOADED_KEY_RANGE = {2};
+
+  /** An enum that a temporary table uses, so that no other session drops it unknowingly. */
+  private static final byte[] TYPE = {3};
 
   /** Frequent range deletions slow every read of the row store, so small tables avoid them. */
   private static final int MAX_DELETED_KEY_COUNT = 1_000;
@@ -90,7 +97,7 @@ public final class TemporaryStorage {
       transaction.dropSequence(claim.id());
     } else if (kind[0] == KEY_RANGE[0]) {
       discardKeys(transaction, claim.id());
-    } else {
+    } else if (kind[0] == LOADED_KEY_RANGE[0]) {
       transaction.discardRange(
           KeySpace.DATA.getPrefix(claim.id()), KeySpace.DATA.getPrefix(claim.id() + 1));
     }
@@ -108,6 +115,9 @@ public final class TemporaryStorage {
         table.getStorageIds().forEach(id -> kindsById.put(id, KEY_RANGE));
         // The source of row IDs.
         kindsById.put(table.oid(), SEQUENCE);
+        if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+          Catalog.listEnumTypes(table).forEach(type -> kindsById.put(type.getOid(), TYPE));
+        }
       } else {
         kindsById.put(((Sequence) relation).storageId(), SEQUENCE);
       }
@@ -117,7 +127,12 @@ public final class TemporaryStorage {
         free(transaction, claim);
       }
     }
-    kindsById.forEach(
-        (id, kind) -> transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL));
+    kindsById.forEach((id, kind) -> {
+      if (kind[0] == TYPE[0]) {
+        // DROP TYPE waits for this lock, and then sees the claim.
+        transaction.lockTable(id, TableLockMode.WRITE);
+      }
+      transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL);
+    });
   }
 }

@@ -223,6 +223,11 @@ final class ColumnDefinitions {
   static Scalar compileGenerated(DdlContext context, Table table, int position) {
     Column column = table.columns().get(position);
     String text = Objects.requireNonNull(column.expression());
+    if (RowReferences.usesWholeRow(table, Parser.parseExpression(text))) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "cannot use whole-row variable in column generation expression");
+    }
     for (int used : StoredExpressions.findColumns(table, text)) {
       if (table.columns().get(used).generation() == Generation.STORED) {
         throw new SqlException(

@@ -63,7 +63,13 @@ public record DdlPlan(CatalogStore store, DdlStatement statement) implements Sta
           throw SqlException.unsupported(command)
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
+    DefinitionCheck.checkChanges(context);
+    IndexDdl.rebuildWholeRowIndexes(context);
     context.editor.publish();
+    // New storage IDs can have more digits, which must not stop a TRUNCATE.
+    if (!(statement instanceof DdlStatement.Truncate)) {
+      context.editor.checkGrowth();
+    }
     return result;
   }
 

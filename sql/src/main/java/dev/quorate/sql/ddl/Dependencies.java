@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -16,9 +17,9 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** What depends on what in one catalog. It is derived on demand, so it is never out of date. */
@@ -90,7 +91,7 @@ final class Dependencies {
         if (item.equals(constraintItem) || item.equals(indexItem)) {
           owned.addAll(List.of(constraintItem, indexItem));
         }
-      } else if (isColumn && constraint.columns().contains(item.partId())) {
+      } else if (isColumn && findColumns(table, constraint).contains(item.partId())) {
         owned.add(constraintItem);
       }
     }
@@ -115,9 +116,14 @@ final class Dependencies {
           dependents.add(Item.of(member));
         }
       }
-    } else if (item.part() == Part.WHOLE
-        && (object instanceof Relation || object instanceof EnumType)) {
+    }
+    if (item.part() == Part.WHOLE) {
       dependents.addAll(findUsers(object));
+    }
+    if (object instanceof Table table) {
+      table.indexes().stream()
+          .filter(index -> item.part() == Part.WHOLE || item.equals(Item.ofIndex(index)))
+          .forEach(index -> dependents.addAll(findUsers(index)));
     }
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       if (view.references().stream()
@@ -186,6 +192,13 @@ final class Dependencies {
     };
   }
 
+  /** A check that was stored before cluster version 3 may list only some of its columns. */
+  private static List<Integer> findColumns(Table table, Constraint constraint) {
+    return constraint instanceof Constraint.Check check
+        ? StoredExpressions.findColumns(table, check.expression())
+        : constraint.columns();
+  }
+
   static boolean usesColumn(Table table, Index index, int position) {
     return index.includedColumns().contains(position)
         || index.keys().stream().anyMatch(key -> key.position() == position)
@@ -198,16 +211,14 @@ final class Dependencies {
   }
 
   /**
-   * Returns the columns, expressions and views that name the relation or enum {@code object} in a
-   * constant or as a type.
+   * Returns the columns, expressions and views that name {@code object} in a constant or as a type.
    */
   private List<Item> findUsers(CatalogObject object) {
     List<Item> users = new ArrayList<>();
     for (Table table : catalog.list(Table.class)) {
       for (int position = 0; position < table.columns().size(); position++) {
         Column column = table.columns().get(position);
-        DataType type = column.type().isArray() ? column.type().getElementType() : column.type();
-        if (type.getOid() == object.oid()) {
+        if (hasType(column, object)) {
           users.add(Item.ofColumn(table, position));
         } else if (column.expression() != null
             && isNaming(column.expression(), Parser::parseExpression, object)) {
@@ -225,27 +236,34 @@ final class Dependencies {
         }
       }
       for (Index index : table.indexes()) {
-        if (index.getExpressions().stream()
-            .anyMatch(text -> isNaming(text, Parser::parseExpression, object))) {
+        if (index.columns().stream().anyMatch(key -> hasType(key, object))
+            || index.getExpressions().stream()
+                .anyMatch(text -> isNaming(text, Parser::parseExpression, object))) {
           users.add(Item.ofIndex(index));
         }
       }
     }
     catalog.list(ViewDefinition.class).stream()
-        .filter(view -> isNaming(view.query(), Parser::parseQuery, object))
+        .filter(view ->
+            view.columns().stream().anyMatch(column -> hasType(column, object))
+                || isNaming(view.query(), Parser::parseQuery, object))
         .map(Item::of)
         .forEach(users::add);
     return users;
   }
 
   private boolean isNaming(String text, Function<String, Object> parser, CatalogObject object) {
-    // A name that quoting leaves unchanged appears verbatim, so most texts need no parsing.
-    boolean mayName =
-        text.contains(object.name())
-            || object.name().chars().anyMatch(character -> "'\"\\".indexOf(character) >= 0);
-    return mayName
-        && StoredExpressions.findReferences(
-                parser.apply(text), NameResolver.forStoredExpressions(catalog))
-            .contains(object.oid());
+    if (!StoredExpressions.mayName(text, object.name())) {
+      return false;
+    }
+    Set<Integer> oids =
+        NameTranslator.findNamedOids(parser.apply(text), context.forStoredExpressions());
+    return oids.contains(object.oid())
+        || (object instanceof EnumType type && oids.contains(type.arrayOid()));
+  }
+
+  private static boolean hasType(Column column, CatalogObject type) {
+    return (column.type().isArray() ? column.type().getElementType() : column.type()).getOid()
+        == type.oid();
   }
 }

@@ -6,12 +6,14 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
@@ -28,6 +30,9 @@ import java.util.Set;
 
 /** Drops objects together with what they own and, under CASCADE, with what depends on them. */
 final class Dropper {
+  private static final String CASCADE_HINT =
+      "Use DROP ... CASCADE to drop the dependent objects too.";
+
   private final DdlContext context;
   private final Dependencies dependencies;
   private final Set<Item> items = new LinkedHashSet<>();
@@ -60,6 +65,7 @@ final class Dropper {
     Dropper dropper = new Dropper(context);
     targets.forEach(dropper::addWithOwnedItems);
     dropper.addDependents(targets, cascade);
+    dropper.checkTemporaryUsers(cascade);
     dropper.apply();
   }
 
@@ -135,12 +141,37 @@ final class Dropper {
               : "desired object(s) because other objects depend on them";
       throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop " + subject)
           .with(SqlException.Field.DETAIL, String.join("\n", details))
-          .with(SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+          .with(SqlException.Field.HINT, CASCADE_HINT);
     }
     context.addNotice(
         SqlState.SUCCESSFUL_COMPLETION,
         "drop cascades to "
             + (details.size() == 1 ? details.getFirst() : details.size() + " other objects"));
+  }
+
+  /** The temporary tables of other sessions are in no catalog here, but they claim their enums. */
+  private void checkTemporaryUsers(boolean cascade) {
+    int ownProcessId = context.createExecutionContext().getSession().getProcessId();
+    for (Item item : items) {
+      if (context.getCatalog().find(EnumType.class, item.oid()) == null) {
+        continue;
+      }
+      context.transaction.lockTable(item.oid(), TableLockMode.EXCLUSIVE);
+      for (TemporaryStorage.Claim claim :
+          TemporaryStorage.listClaims(context.transaction, 0, Integer.MAX_VALUE)) {
+        if (!cascade && claim.id() == item.oid() && claim.processId() != ownProcessId) {
+          throw new SqlException(
+                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                  "cannot drop "
+                      + dependencies.describe(item)
+                      + " because other objects depend on it")
+              .with(
+                  SqlException.Field.DETAIL,
+                  "a temporary table of process " + claim.processId() + " depends on it")
+              .with(SqlException.Field.HINT, CASCADE_HINT);
+        }
+      }
+    }
   }
 
   private boolean isDroppedWhole(int oid) {

@@ -12,6 +12,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
@@ -46,6 +47,33 @@ final class IndexDdl {
         StorageBuilder.rebuildIndex(context, index.withValid(true));
       }
     }
+  }
+
+  /** Rebuilds the indexes on the whole row of each table whose columns the statement changed. */
+  static void rebuildWholeRowIndexes(DdlContext context) {
+    for (int oid : List.copyOf(context.editor.getEditedOids())) {
+      Table old = context.editor.getOriginal().find(Table.class, oid);
+      Table table = context.getCatalog().find(Table.class, oid);
+      if (old == null || table == null || listFields(old).equals(listFields(table))) {
+        continue;
+      }
+      for (Index index : table.indexes()) {
+        if (old.getStorageIds().contains(index.storageId())
+            && index.getExpressions().stream()
+                .anyMatch(
+                    text -> RowReferences.usesWholeRow(table, Parser.parseExpression(text)))) {
+          context.transaction.lockTable(oid, TableLockMode.EXCLUSIVE);
+          StorageBuilder.rebuildIndex(context, index);
+        }
+      }
+    }
+  }
+
+  private static List<Column> listFields(Table table) {
+    return table.columns().stream()
+        .filter(column -> !column.dropped())
+        .map(column -> Column.of(column.name(), column.type()))
+        .toList();
   }
 
   /** Returns the index that {@code statement} describes, or null if IF NOT EXISTS skips it. */

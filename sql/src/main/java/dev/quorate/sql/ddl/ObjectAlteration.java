@@ -126,13 +126,26 @@ final class ObjectAlteration {
     NameTranslator names =
         new NameTranslator(before, context.createExecutionContext().forStoredExpressions());
     Catalog catalog = context.getCatalog();
+    // A new name can also hide one that stored text uses.
+    List<String> changedNames = context.editor.listChangedNames();
     for (Table table : catalog.list(Table.class)) {
-      Table translated = StoredExpressions.rewriteAll(table, names::translate);
+      if (!StoredExpressions.mayNameAny(table, changedNames)) {
+        continue;
+      }
+      Table old = before.getCatalog().get(Table.class, table.oid());
+      Table translated =
+          StoredExpressions.rewriteAll(
+              table,
+              expression ->
+                  names.translate(RowReferences.renameTable(old, expression, table.name())));
       if (!translated.equals(table)) {
         context.editor.put(translated);
       }
     }
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
+      if (!StoredExpressions.mayNameAny(view, changedNames)) {
+        continue;
+      }
       String query = SqlPrinter.print(names.translate(Parser.parseQuery(view.query())));
       if (!query.equals(view.query())) {
         context.editor.put(view.withQuery(query));

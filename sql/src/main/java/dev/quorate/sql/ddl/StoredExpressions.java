@@ -2,15 +2,14 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -19,14 +18,14 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +51,11 @@ final class StoredExpressions {
     ExecutionContext execution = context.createExecutionContext();
     TableExpressions expressions = TableExpressions.forUserText(execution, table);
     var _ = compiler.apply(expressions, expression);
-    return Trees.rewrite(
+    // No column that is added later can hide a whole row that is written with a star.
+    return RowReferences.renameTable(
+        table,
         resolve(expression, expressions.findContextualLiterals(expression), execution),
-        node ->
-            node instanceof Expr.ColumnRef column
-                ? new Expr.ColumnRef(List.of(column.getColumnName()), column.position())
-                : node);
+        table.name());
   }
 
   /** Returns {@code tree} with the values and the objects that it denotes in {@code context}. */
@@ -76,22 +74,31 @@ final class StoredExpressions {
     }
   }
 
-  /** Returns the OIDs of the types and {@code regclass} constants in {@code tree}. */
-  static Set<Integer> findReferences(Object tree, NameResolver resolver) {
-    Set<Integer> oids = new HashSet<>();
-    for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
-      Relation relation = resolver.findRegclassConstant(cast);
-      if (relation != null) {
-        oids.add(relation.oid());
-      }
-    }
-    for (TypeName typeName : Trees.findAll(tree, TypeName.class)) {
-      DataType type = resolver.findType(typeName.name());
-      if (type != null) {
-        oids.add(type.getOid());
-      }
-    }
-    return oids;
+  /** Returns the query of a view, or the expressions of a table. */
+  static List<String> listTexts(Relation relation) {
+    return switch (relation) {
+      case ViewDefinition view -> List.of(view.query());
+      case Table table ->
+          Stream.of(
+                  table.columns().stream().map(Column::expression).filter(Objects::nonNull),
+                  table.getConstraints(Constraint.Check.class).stream()
+                      .map(Constraint.Check::expression),
+                  table.indexes().stream().flatMap(index -> index.getExpressions().stream()))
+              .flatMap(Function.identity())
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  static boolean mayNameAny(Relation relation, List<String> names) {
+    return listTexts(relation).stream()
+        .anyMatch(text -> names.stream().anyMatch(name -> mayName(text, name)));
+  }
+
+  /** A name that quoting leaves unchanged appears verbatim, so most texts need no parsing. */
+  static boolean mayName(String text, String name) {
+    return text.contains(name)
+        || name.chars().anyMatch(character -> "'\"\\".indexOf(character) >= 0);
   }
 
   static String createNextValueText(DdlContext context, Relation sequence) {
@@ -103,12 +110,7 @@ final class StoredExpressions {
 
   /** Returns the positions of the columns that {@code text} names, in ascending order. */
   static List<Integer> findColumns(Table table, String text) {
-    return Trees.findAll(Parser.parseExpression(text), Expr.ColumnRef.class).stream()
-        .map(column -> table.findColumn(column.getColumnName()))
-        .filter(position -> position >= 0)
-        .distinct()
-        .sorted()
-        .toList();
+    return RowReferences.findColumns(table, Parser.parseExpression(text));
   }
 
   /** Returns {@code table} with {@code rewriter} applied to each of its expressions. */

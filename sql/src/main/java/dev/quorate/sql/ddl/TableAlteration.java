@@ -1,10 +1,8 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
-import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SequenceOption;
 import dev.quorate.sql.ast.TableConstraint;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
 import dev.quorate.sql.catalog.Constraint;
@@ -167,14 +165,7 @@ final class TableAlteration {
     Table changed =
         StoredExpressions.rewriteAll(
             table.withColumn(position, table.columns().get(position).withName(newName)),
-            expression ->
-                Trees.rewrite(
-                    expression,
-                    node ->
-                        node instanceof Expr.ColumnRef column
-                                && column.getColumnName().equals(action.column())
-                            ? new Expr.ColumnRef(List.of(newName), column.position())
-                            : node));
+            expression -> RowReferences.renameColumn(table, expression, action.column(), newName));
     for (Index index : changed.indexes()) {
       List<Index.Key> keys =
           index.keys().stream()

@@ -89,12 +89,31 @@ class TemporaryTableTest extends DatabaseTest {
   }
 
   @Test
-  void tableDisappearsWhenAnotherSessionDropsItsEnumType() {
-    session.execute("CREATE TYPE mood AS ENUM ('sad'); CREATE TEMP TABLE scratch (value mood)");
-    other.execute("DROP TYPE mood");
+  void anotherSessionDropsTheEnumOfATableOnlyWithCascade() {
+    session.execute("CREATE TYPE mood AS ENUM ('sad')");
+    session.execute("CREATE TEMP TABLE scratch (id serial PRIMARY KEY, value mood[])");
+    session.execute(
+        "CREATE TEMP TABLE kept (id int REFERENCES scratch); INSERT INTO kept VALUES (NULL)");
 
+    assertThat(other.getSqlState("DROP TYPE mood")).isEqualTo("2BP01");
+    other.execute("DROP TYPE mood CASCADE");
+
+    session.execute("INSERT INTO kept VALUES (1)");
+    assertThat(session.query("SELECT count(*) FROM kept")).containsExactly("2");
     assertThat(session.getSqlState("SELECT * FROM scratch")).isEqualTo("42P01");
     assertThat(session.getSqlState("CREATE TEMP TABLE scratch (id int)")).isEqualTo("00000");
+  }
+
+  @Test
+  void dropOfAnEnumWaitsForAnUncommittedTable() {
+    session.execute("CREATE TYPE mood AS ENUM ('sad')");
+    session.execute("BEGIN; CREATE TEMP TABLE scratch (value mood)");
+    var sqlState = startBlocked("DROP TYPE mood");
+    session.execute("COMMIT");
+    assertThat(sqlState.join()).isEqualTo("2BP01");
+
+    session.execute("DROP TABLE scratch");
+    assertThat(other.getSqlState("DROP TYPE mood")).isEqualTo("00000");
   }
 
   @Test

@@ -1,0 +1,67 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.catalog.RecordDigests.Digest;
+import dev.quorate.sql.table.KeySpace;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The stored records that differ from those of a base catalog. Each is decoded as it is read, so a
+ * load never holds more than one encoded record.
+ */
+final class CatalogDifference {
+  private record Addition(ByteBuffer key, Digest digest, Object decoded) {}
+
+  private final Catalog base;
+  private final Set<ByteBuffer> removedKeys;
+  private final List<Addition> additions = new ArrayList<>();
+
+  /** Each of {@code comparedKeys} counts as deleted until {@link #addRecord} is given it. */
+  CatalogDifference(Catalog base, Set<ByteBuffer> comparedKeys) {
+    this.base = base;
+    removedKeys = new HashSet<>(comparedKeys);
+  }
+
+  Catalog getBase() {
+    return base;
+  }
+
+  void addRecord(ByteBuffer key, byte[] record) {
+    Digest digest = Digest.of(record);
+    if (digest.equals(base.getDigests().byKey().get(key))) {
+      removedKeys.remove(key);
+    } else {
+      additions.add(new Addition(key, digest, CatalogCodec.decode(record, base)));
+    }
+  }
+
+  Catalog createCatalog() {
+    Catalog catalog = base;
+    boolean changesEnum = false;
+    // Removals come first, so that an object can take the name that another one had.
+    for (ByteBuffer key : removedKeys) {
+      int oid = KeySpace.getId(key.array());
+      catalog = catalog.withDigest(key, null);
+      if (KeySpace.COMMENT.contains(key.array())) {
+        catalog = catalog.withComments(oid, List.of());
+      } else {
+        changesEnum |= base.find(EnumType.class, oid) != null;
+        catalog = catalog.withObject(oid, null);
+      }
+    }
+    for (Addition addition : additions) {
+      int oid = KeySpace.getId(addition.key().array());
+      catalog = catalog.withDigest(addition.key(), addition.digest());
+      if (addition.decoded() instanceof CatalogObject object) {
+        changesEnum |= object instanceof Relation relation && !base.hasTypesOf(relation);
+        catalog = catalog.withObject(oid, object);
+      } else {
+        catalog = catalog.withComments(oid, List.of((Comment[]) addition.decoded()));
+      }
+    }
+    return changesEnum ? DroppedTypes.repairCatalog(catalog.withRefreshedColumnTypes()) : catalog;
+  }
+}

@@ -7,6 +7,7 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommitCuttingProxy.Cut;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -32,7 +33,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PgStatement;
+import org.postgresql.ssl.WrappedFactory;
 
 class JdbcWrapperIT {
   private static final String INSERT = "INSERT INTO item VALUES (1)";
@@ -287,6 +291,192 @@ class JdbcWrapperIT {
       while (terminate.executeQuery().next()) {
         Thread.sleep(5);
       }
+    }
+  }
+
+  @Test
+  void batchThatGotARetryableErrorIsEmpty() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setAutoCommit(false);
+      PreparedStatement batch = connection.prepareStatement(INSERT);
+      countItems(connection);
+      breakSocket(connection);
+      batch.addBatch();
+      assertSqlState("40001", batch::executeBatch);
+      connection.rollback();
+
+      batch.addBatch();
+      assertThat(batch.executeBatch()).containsExactly(1);
+    }
+  }
+
+  @Test
+  void queryThatSetsAnIdempotencyKeyGetsItsTrueOutcome() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      proxy.cutNextCommit(Cut.REPLY);
+      String claim = "SELECT quorate_set_idempotency_key('claimed')";
+      assertThat(connection.createStatement().executeQuery(claim).next()).isTrue();
+      assertThat(proxy.hasCut()).isTrue();
+      assertSqlState("23505", () -> connection.createStatement().execute(claim));
+    }
+  }
+
+  /** An application's own factory. */
+  public static final class PlainSocketFactory extends WrappedFactory {
+    @Override
+    public Socket createSocket() {
+      return new Socket();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateReplyOfACopyReachesNoLaterQuery(boolean hasOwnFactory) throws Exception {
+    int victimId = cluster.waitForCoordinator() % 5 + 1;
+    String url =
+        getUrl(cluster.getSqlAddresses().get(victimId - 1))
+            + (hasOwnFactory ? "&socketFactory=" + PlainSocketFactory.class.getName() : "");
+    try (Connection connection = DriverManager.getConnection(url)) {
+      CopyIn copy =
+          connection.unwrap(BaseConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN");
+      cluster.pause(victimId);
+      try {
+        assertSqlState("08006", copy::endCopy);
+      } finally {
+        cluster.resume(victimId);
+      }
+      for (int expected = 1; expected <= 3; expected++) {
+        ResultSet rows = connection.createStatement().executeQuery("SELECT " + expected);
+        rows.next();
+        assertThat(rows.getInt(1)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void queryTimeoutDoesNotDelayLeavingAPausedNode() throws Exception {
+    int victimId = cluster.waitForCoordinator() % 5 + 1;
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().get(victimId - 1)))) {
+      Statement statement = connection.createStatement();
+      statement.unwrap(PgStatement.class).setQueryTimeoutMs(200);
+      cluster.pause(victimId);
+      long startNanos = System.nanoTime();
+      try {
+        assertSqlState("40001", () -> statement.execute("SELECT 1"));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isLessThan(Duration.ofSeconds(3));
+      } finally {
+        cluster.resume(victimId);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void poolWithoutAutocommitNeverRestoresThePreviousSchema(boolean nodeFails) throws Exception {
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(getUrl(cluster.getSqlAddresses().getFirst()));
+    config.setMaximumPoolSize(1);
+    config.setAutoCommit(false);
+    config.setSchema("public");
+    try (HikariDataSource pool = new HikariDataSource(config)) {
+      try (Connection connection = pool.getConnection()) {
+        connection.setSchema("pg_catalog");
+        connection.commit();
+        assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+      }
+      try (Connection connection = pool.getConnection()) {
+        if (nodeFails) {
+          terminateSession(connection);
+          assertSqlState("40001", () -> countItems(connection));
+        }
+        connection.rollback();
+        assertThat(connection.getSchema()).isEqualTo("public");
+      }
+    }
+  }
+
+  @Test
+  void autocommitWriteThatLosesARaceIsRetried() throws Exception {
+    executeDirectly(
+        "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1, 'new')");
+    String claim = "UPDATE job SET state = 'claimed' WHERE id = 1 AND state = 'new'";
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Connection holder = cluster.connect(1);
+        Connection loser = connectWithDeferredLocks()) {
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("SELECT FROM job FOR UPDATE; " + claim);
+      Future<Integer> rowCount =
+          executor.submit(() -> loser.createStatement().executeUpdate(claim));
+      waitForLockWait();
+      holder.commit();
+      assertThat(rowCount.get()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deferredLockWaitOfAnAutocommitWriteCanBeInterrupted(boolean byTimeout) throws Exception {
+    executeDirectly(
+        "DROP TABLE IF EXISTS gate; CREATE TABLE gate (id int PRIMARY KEY, state text); INSERT INTO gate VALUES (1, 'new')");
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Connection holder = cluster.connect(1);
+        Connection waiter = connectWithDeferredLocks()) {
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("SELECT FROM gate FOR UPDATE");
+      Statement statement = waiter.createStatement();
+      statement.setQueryTimeout(byTimeout ? 1 : 0);
+      Future<?> write =
+          executor.submit(() ->
+              assertSqlState(
+                  "57014", () -> statement.execute("UPDATE gate SET state = 'open' WHERE id = 1")));
+      if (!byTimeout) {
+        waitForLockWait();
+        statement.cancel();
+      }
+      assertThat(write).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  private static Connection connectWithDeferredLocks() throws Exception {
+    return DriverManager.getConnection(
+        getUrl(cluster.getSqlAddresses().get(cluster.waitForCoordinator() % 5))
+            + "&options=-c%20quorate.local_execution=always");
+  }
+
+  private static void waitForLockWait() throws Exception {
+    try (Connection observer = cluster.connect(1);
+        PreparedStatement query =
+            observer.prepareStatement("SELECT FROM quorate_locks WHERE NOT granted")) {
+      while (!query.executeQuery().next()) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  @Test
+  void commitComputesNoUnreadRow() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setAutoCommit(false);
+      Statement statement = connection.createStatement();
+      statement.execute(INSERT);
+      statement.setFetchSize(1);
+      statement.executeQuery("SELECT 1 / (3000000 - n) FROM generate_series(1, 3000000) n");
+      connection.commit();
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void resultOverTheBufferLimitIsNotRetryable() throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(
+            getUrl(cluster.getSqlAddresses().getFirst()) + "&maxResultBuffer=1000")) {
+      assertSqlState(
+          "08S01", () -> connection.createStatement().execute("SELECT repeat('x', 5000)"));
+      assertThat(countItems(connection)).isZero();
     }
   }
 

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -18,6 +19,29 @@ import org.postgresql.core.TransactionState;
  */
 final class ConnectionHandler implements Invocation.Handler {
   private static final int MAX_SETTER_ATTEMPTS = 3;
+
+  /** As many as a node makes for a statement outside a transaction block. */
+  private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
+
+  private interface PhysicalCall {
+    @Nullable Object invoke() throws SQLException;
+  }
+
+  /**
+   * One of a statement's {@code execute} calls.
+   *
+   * @param isRepeatable whether it can be made again after a rollback, with the effects of one run
+   */
+  record Execution(
+      Invocation call,
+      Statement statement,
+      SqlKind kind,
+      BooleanSupplier isRepeatable,
+      InterruptibleCommit pendingCommit) {
+    @Nullable Object invoke() throws SQLException {
+      return call.invokeOn(statement);
+    }
+  }
 
   private final NodeConnector connector;
   private final Connection proxy = Invocation.createProxy(Connection.class, this);
@@ -33,6 +57,11 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /** SQL text has left state in the session that {@link #settings} would not restore. */
   private boolean hasSessionState;
+
+  private boolean hasHoldableCursor;
+
+  /** A statement with a fetch size has run since the last commit. */
+  private boolean mayHaveUnreadRows;
 
   private ConnectionHandler(NodeConnector connector) {
     this.connector = connector;
@@ -67,6 +96,10 @@ final class ConnectionHandler implements Invocation.Handler {
       case "setAutoCommit" -> setAutoCommit(call);
       case "setNetworkTimeout" -> setNetworkTimeout(call);
       case "setClientInfo" -> setClientInfo(call);
+      case "getSchema" -> {
+        BaseConnection physical = getPhysical();
+        return run(physical, () -> invokeWithoutBegin(physical, call), SqlKind.READ);
+      }
       case "createStatement", "prepareStatement", "prepareCall" -> {
         leaveFailedNodeIfIdle();
         Statement statement = StatementHandler.open(this, call);
@@ -164,7 +197,11 @@ final class ConnectionHandler implements Invocation.Handler {
       BaseConnection physical = getPhysical();
       boolean inTransaction = isInTransaction(physical);
       try {
-        call.invokeOn(physical);
+        if (settings.replacesCommittedSchema(call)) {
+          invokeWithoutBegin(physical, call);
+        } else {
+          call.invokeOn(physical);
+        }
         return physical;
       } catch (SQLException e) {
         if (closed || !(SqlErrors.isNodeFailure(e) || physical.isClosed())) {
@@ -174,6 +211,25 @@ final class ConnectionHandler implements Invocation.Handler {
         if (attempt == MAX_SETTER_ATTEMPTS) {
           throw closeAfterFailure(e);
         }
+      }
+    }
+  }
+
+  /**
+   * Makes {@code call} without beginning a transaction. A pool does not commit its reset of the
+   * schema, so the next borrower's rollback or failover would restore the previous borrower's.
+   */
+  private @Nullable Object invokeWithoutBegin(BaseConnection physical, Invocation call)
+      throws SQLException {
+    if (autoCommit || isInTransaction(physical)) {
+      return call.invokeOn(physical);
+    }
+    physical.setAutoCommit(true);
+    try {
+      return call.invokeOn(physical);
+    } finally {
+      if (!physical.isClosed()) {
+        physical.setAutoCommit(false);
       }
     }
   }
@@ -223,38 +279,70 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /** Makes a call that cannot commit. */
   private @Nullable Object forward(Invocation call) throws SQLException {
-    return run(getPhysical(), call, getPhysical(), SqlKind.READ);
+    BaseConnection physical = getPhysical();
+    return run(physical, () -> call.invokeOn(physical), SqlKind.READ);
   }
 
-  /** Makes one of a statement's {@code execute} calls. The statement is on {@code physical}. */
-  @Nullable Object execute(
-      BaseConnection physical, Invocation call, Statement statement, SqlKind kind)
-      throws SQLException {
+  /** Makes {@code execution}, whose statement is on {@code physical}. */
+  @Nullable Object execute(BaseConnection physical, Execution execution) throws SQLException {
     checkTransactionNotLost();
+    SqlKind kind = execution.kind();
+    hasHoldableCursor |= kind == SqlKind.HOLDABLE_CURSOR;
     hasSessionState |=
-        kind == SqlKind.SESSION || (kind == SqlKind.CONTROL && settings.hasUncommitted());
+        kind.compareTo(SqlKind.SESSION) >= 0
+            || (kind == SqlKind.CONTROL && settings.hasUncommitted());
     if (autoCommit && kind == SqlKind.WRITE && !isInTransaction(physical)) {
-      return executeInOwnTransaction(physical, call, statement);
+      return executeWithRetries(physical, execution);
     }
-    return run(physical, call, statement, kind);
+    mayHaveUnreadRows |= !autoCommit && execution.statement().getFetchSize() > 0;
+    return run(physical, execution::invoke, kind);
+  }
+
+  /** The node does not retry a conflict inside a transaction block, so this does. */
+  private @Nullable Object executeWithRetries(BaseConnection physical, Execution execution)
+      throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return executeInOwnTransaction(physical, execution, attempt > 1);
+      } catch (SQLException e) {
+        if (!SqlErrors.isConflict(e)
+            || physical.isClosed()
+            || !execution.isRepeatable().getAsBoolean()
+            || attempt == MAX_AUTOCOMMIT_ATTEMPTS) {
+          throw e;
+        }
+        execution.pendingCommit().checkNotInterrupted();
+      }
+    }
   }
 
   /** Gives an autocommit write an explicit commit, so that its outcome can be resolved by ID. */
   private @Nullable Object executeInOwnTransaction(
-      BaseConnection physical, Invocation call, Statement statement) throws SQLException {
+      BaseConnection physical, Execution execution, boolean isRetry) throws SQLException {
+    Statement statement = execution.statement();
     // In a transaction block a fetch size opens a cursor, which the commit would close.
     int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
     physical.setAutoCommit(false);
     try {
-      Object result = run(physical, call, statement, SqlKind.WRITE);
-      commit();
+      if (isRetry) {
+        run(physical, () -> disableDeferredLocks(physical), SqlKind.WRITE);
+      }
+      Object result = run(physical, execution::invoke, SqlKind.WRITE);
+      commit(execution.pendingCommit());
       return result;
     } finally {
       restoreAutoCommit(physical);
       if (!statement.isClosed()) {
         statement.setFetchSize(fetchSize);
       }
+    }
+  }
+
+  /** A write that waits for its locks before it replies cannot lose the same race again. */
+  private static boolean disableDeferredLocks(BaseConnection physical) throws SQLException {
+    try (Statement setting = physical.createStatement()) {
+      return setting.execute("SET LOCAL quorate.local_execution = off");
     }
   }
 
@@ -271,23 +359,34 @@ final class ConnectionHandler implements Invocation.Handler {
     }
   }
 
-  private @Nullable Object run(
-      BaseConnection physical, Invocation call, Object target, SqlKind kind) throws SQLException {
-    boolean inTransaction = isInTransaction(physical);
+  private @Nullable Object run(BaseConnection physical, PhysicalCall call, SqlKind kind)
+      throws SQLException {
+    boolean inTransaction = isInTransaction(physical) || !autoCommit;
     try {
-      return call.invokeOn(target);
+      return call.invoke();
     } catch (SQLException e) {
       if (closed || !SqlErrors.isNodeFailure(e)) {
         throw e;
       }
-      abandonTransaction(inTransaction || !autoCommit);
-      throw kind.compareTo(SqlKind.CONTROL) < 0
-          ? SqlErrors.createRolledBack(e)
-          : SqlErrors.createOutcomeUnknown("the statement", e);
+      if (SqlErrors.isResultTooLarge(e)) {
+        // pgjdbc has stopped in the middle of a message, but the node is healthy.
+        discardPhysical();
+        abandonTransaction(inTransaction);
+        throw e;
+      }
+      abandonTransaction(inTransaction);
+      throw kind.compareTo(SqlKind.CONTROL) >= 0
+              || (kind == SqlKind.IMMEDIATE_EFFECT && !inTransaction)
+          ? SqlErrors.createOutcomeUnknown("the statement", e)
+          : SqlErrors.createRolledBack(e);
     }
   }
 
   private void commit() throws SQLException {
+    commit(new InterruptibleCommit(0));
+  }
+
+  private void commit(InterruptibleCommit pendingCommit) throws SQLException {
     detectClosedPhysical();
     if (transactionLost) {
       endLostTransaction();
@@ -298,20 +397,25 @@ final class ConnectionHandler implements Invocation.Handler {
     boolean canCommit = physical.getTransactionState() == TransactionState.OPEN;
     boolean committed = false;
     try {
-      commitPhysical(physical, canCommit);
+      commitPhysical(physical, canCommit ? pendingCommit : null);
       committed = canCommit;
     } finally {
       settings.endTransaction(committed);
+      mayHaveUnreadRows = false;
     }
   }
 
-  private void commitPhysical(BaseConnection physical, boolean canCommit) throws SQLException {
+  private void commitPhysical(BaseConnection physical, @Nullable InterruptibleCommit pendingCommit)
+      throws SQLException {
     String transactionId = null;
     try {
-      if (canCommit) {
-        transactionId = NodeConnector.readTransactionId(physical);
+      // pgjdbc refuses a commit in autocommit mode.
+      if (pendingCommit == null || physical.getAutoCommit()) {
+        physical.commit();
+      } else {
+        transactionId = pendingCommit.readId(physical, mayHaveUnreadRows && !hasHoldableCursor);
+        pendingCommit.sendCommit(physical);
       }
-      physical.commit();
     } catch (SQLException e) {
       if (closed) {
         throw e;

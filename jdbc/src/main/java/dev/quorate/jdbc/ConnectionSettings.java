@@ -22,6 +22,10 @@ final class ConnectionSettings {
     calls.put(key, call);
   }
 
+  boolean replacesCommittedSchema(Invocation call) {
+    return call.getName().equals("setSchema") && committed.containsKey(call.getName());
+  }
+
   /** While this is true, only {@link #endTransaction} keeps the record equal to the session. */
   boolean hasUncommitted() {
     return !uncommitted.isEmpty();

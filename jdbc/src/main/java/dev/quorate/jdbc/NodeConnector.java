@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 
 /** Opens physical connections, in turn on each node that has not failed recently. */
@@ -147,8 +146,12 @@ final class NodeConnector {
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
     // With sslmode=prefer, pgjdbc answers a read timeout by trying the same node again without TLS.
     attempt.setProperty("loginTimeout", Integer.toString(timeoutSeconds));
-    attempt.setProperty("socketFactory", NodeSocketFactory.class.getName());
+    // A statement does not return before its cancel request has.
+    if (silenceTimeoutSeconds > 0) {
+      attempt.setProperty("cancelSignalTimeout", Integer.toString(silenceTimeoutSeconds));
+    }
     attempt.putAll(properties);
+    NodeSocketFactory.install(attempt);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     BaseConnection connection;
     try {
@@ -165,16 +168,6 @@ final class NodeConnector {
     }
     connection.setNetworkTimeout(Runnable::run, getSilenceTimeoutMillis());
     return connection;
-  }
-
-  /** Returns the ID for {@link #resolveOutcome}, or null if the transaction wrote nothing. */
-  static @Nullable String readTransactionId(BaseConnection physical) throws SQLException {
-    try (PreparedStatement query =
-            physical.prepareStatement("SELECT pg_current_xact_id_if_assigned()");
-        ResultSet rows = query.executeQuery()) {
-      rows.next();
-      return rows.getString(1);
-    }
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.quorate.jdbc;
 
+import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -10,13 +12,16 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A socket on which the read timeout also bounds a write to a silent node.
+ * A socket on which the read timeout also bounds a write to a silent node, and closes the socket.
  *
  * <p>A live node stops reading a large batch while one of its statements waits for a lock, but it
  * sends keepalive messages. So a write times out only if no byte has left and none has arrived.
  */
-final class NodeSocket extends Socket {
+final class NodeSocket extends ForwardingSocket {
   private static final int CHECK_INTERVAL_MILLIS = 100;
+
+  /** pgjdbc looks for pending messages with this timeout, whose expiry is no failure. */
+  private static final int POLL_TIMEOUT_MILLIS = 1;
 
   /** A longer write is split, so that its progress is visible. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
@@ -34,6 +39,10 @@ final class NodeSocket extends Socket {
 
   private volatile boolean hasWriteTimedOut;
 
+  NodeSocket(Socket delegate) {
+    super(delegate);
+  }
+
   /** Its thread ends when no socket writes, and so does not keep an unloaded driver in memory. */
   private static ScheduledThreadPoolExecutor createWriteMonitor() {
     ScheduledThreadPoolExecutor executor =
@@ -47,6 +56,42 @@ final class NodeSocket extends Socket {
     executor.setKeepAliveTime(5, TimeUnit.SECONDS);
     executor.allowCoreThreadTimeOut(true);
     return executor;
+  }
+
+  /**
+   * pgjdbc's COPY calls keep a connection open after a timeout. Its next query would then get the
+   * late reply as its own.
+   */
+  @Override
+  public InputStream getInputStream() throws IOException {
+    return new FilterInputStream(super.getInputStream()) {
+      @Override
+      public int read() throws IOException {
+        byte[] bytes = new byte[1];
+        return read(bytes, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        try {
+          return in.read(bytes, offset, length);
+        } catch (SocketTimeoutException e) {
+          if (getSoTimeout() > POLL_TIMEOUT_MILLIS) {
+            resetConnection();
+          }
+          throw e;
+        }
+      }
+    };
+  }
+
+  /** A reset discards the unsent bytes, which the node must not execute when it resumes. */
+  private void resetConnection() throws IOException {
+    try {
+      setSoLinger(true, 0);
+    } finally {
+      close();
+    }
   }
 
   @Override
@@ -73,7 +118,7 @@ final class NodeSocket extends Socket {
    */
   @Override
   public void shutdownOutput() throws IOException {
-    setSoTimeout(1);
+    setSoTimeout(POLL_TIMEOUT_MILLIS);
     super.shutdownOutput();
   }
 
@@ -111,9 +156,7 @@ final class NodeSocket extends Socket {
     try {
       if (countSilenceAndCheckTimeout()) {
         hasWriteTimedOut = true;
-        // A reset discards the unsent bytes, which the node must not execute when it resumes.
-        setSoLinger(true, 0);
-        close();
+        resetConnection();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

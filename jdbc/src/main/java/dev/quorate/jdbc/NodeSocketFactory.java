@@ -1,17 +1,42 @@
 package dev.quorate.jdbc;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.sql.SQLException;
+import java.util.Properties;
 import javax.net.SocketFactory;
+import org.postgresql.PGProperty;
+import org.postgresql.core.SocketFactoryFactory;
 
 /**
  * Creates {@link NodeSocket}s. It is public only because pgjdbc loads it by name. pgjdbc connects
  * the sockets itself.
  */
 public final class NodeSocketFactory extends SocketFactory {
+  /** Holds the application's own {@code socketFactory}, whose sockets this one wraps. */
+  private static final String DELEGATE_PROPERTY = "quorateDelegateSocketFactory";
+
+  private final SocketFactory delegate;
+
+  /** pgjdbc calls this with the properties that {@link #install} has changed. */
+  public NodeSocketFactory(Properties properties) throws SQLException {
+    Properties original = (Properties) properties.clone();
+    PGProperty.SOCKET_FACTORY.set(original, properties.getProperty(DELEGATE_PROPERTY));
+    delegate = SocketFactoryFactory.getSocketFactory(original);
+  }
+
+  static void install(Properties properties) {
+    String delegateName = PGProperty.SOCKET_FACTORY.getOrDefault(properties);
+    if (delegateName != null && !delegateName.equals(NodeSocketFactory.class.getName())) {
+      properties.setProperty(DELEGATE_PROPERTY, delegateName);
+    }
+    PGProperty.SOCKET_FACTORY.set(properties, NodeSocketFactory.class.getName());
+  }
+
   @Override
-  public Socket createSocket() {
-    return new NodeSocket();
+  public Socket createSocket() throws IOException {
+    return new NodeSocket(delegate.createSocket());
   }
 
   @Override

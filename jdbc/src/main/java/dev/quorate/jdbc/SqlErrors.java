@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,16 @@ final class SqlErrors {
         || state.equals("57P01")
         || state.equals("57P02")
         || state.equals("57P03");
+  }
+
+  /** Whether {@code error} is a serialization failure or a deadlock. */
+  static boolean isConflict(SQLException error) {
+    return "40001".equals(error.getSQLState()) || "40P01".equals(error.getSQLState());
+  }
+
+  /** pgjdbc reports {@code maxResultBuffer} as a communication error that no I/O error caused. */
+  static boolean isResultTooLarge(SQLException error) {
+    return "08S01".equals(error.getSQLState()) && !(error.getCause() instanceof IOException);
   }
 
   static SQLException createClosed() {

@@ -1,51 +1,95 @@
 package dev.quorate.jdbc;
 
-import java.sql.SQLException;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
 /**
  * What SQL text may do, as far as a failover is concerned. The constants are in order of increasing
- * caution, and text that is not recognized gets the last.
+ * caution, and text that is not recognized gets {@link #SESSION}.
  */
 enum SqlKind {
   /** Stores nothing. */
   READ,
+  /** A query that calls a function whose effect needs no commit. */
+  IMMEDIATE_EFFECT,
   /** Changes rows, and cannot end a transaction block. */
   WRITE,
   /** May commit. */
   CONTROL,
   /** May commit, or leave state in the session that a new connection would lack. */
-  SESSION;
+  SESSION,
+  /** Is {@link #SESSION}, and that state includes a cursor. */
+  HOLDABLE_CURSOR;
 
-  private static final Pattern FIRST_WORDS =
-      Pattern.compile("(?:[\\s(]|--[^\\r\\n]*+|/\\*[^*]*+(?<!/)\\*/)*+(\\w*+)\\s*+(\\w*+)");
+  private static final Pattern FIRST_WORDS = Pattern.compile("[\\s(]*+(\\w*+)\\s*+(\\w*+)");
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "\\b(?:set_config|pg_(?:try_)?advisory_lock\\w*+|pg_temp|"
               + "temp(?:orary)?\\s++(?:table|view|sequence))\\b",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern WITH_HOLD =
+      Pattern.compile("\\bwith\\s++hold\\s++for\\b", Pattern.CASE_INSENSITIVE);
+  private static final Pattern WRITING_FUNCTION =
+      Pattern.compile(
+          "\\bquorate_(?:set_idempotency_key|free_temporary_storage)\\b", Pattern.CASE_INSENSITIVE);
+
+  /** An administration function counts unless it is known to only read. */
+  private static final Pattern IMMEDIATE_FUNCTION =
+      Pattern.compile(
+          "\\b(?:setval|pg_cancel_backend|pg_terminate_backend|"
+              + "quorate_(?!status|idempotency_|set_idempotency_key)\\w++)[\\s\"]*+\\(",
+          Pattern.CASE_INSENSITIVE);
+
   private static final Pattern INTO = Pattern.compile("\\binto\\b", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern INTO_TEMPORARY =
       Pattern.compile(
           "\\binto\\s++(?:(?:local|global)\\s++)?temp(?:orary)?\\b", Pattern.CASE_INSENSITIVE);
 
-  static SqlKind classify(String sql) throws SQLException {
-    if (SESSION_STATE.matcher(sql).find()) {
+  static SqlKind classify(String sql) {
+    String code = removeCommentsAndStrings(sql);
+    if (WITH_HOLD.matcher(code).find()) {
+      return HOLDABLE_CURSOR;
+    }
+    if (SESSION_STATE.matcher(code).find()) {
       return SESSION;
     }
-    if (sql.indexOf(';') < 0) {
-      return classifyStatement(sql);
-    }
     SqlKind kind = READ;
-    for (NativeQuery statement : Parser.parseJdbcSql(sql, true, false, true, false, false)) {
-      kind = kind.combine(classifyStatement(statement.nativeSql));
+    for (String statement : code.split(";")) {
+      kind = kind.combine(classifyStatement(statement));
     }
     return kind;
+  }
+
+  /** Returns whether {@code sql} calls a function whose effect a rollback does not undo. */
+  static boolean hasImmediateEffect(String sql) {
+    return IMMEDIATE_FUNCTION.matcher(removeCommentsAndStrings(sql)).find();
+  }
+
+  /** Each semicolon of the result ends a statement. */
+  private static String removeCommentsAndStrings(String sql) {
+    char[] text = sql.toCharArray();
+    StringBuilder code = new StringBuilder();
+    for (int index = 0; index < text.length; index++) {
+      int lastIndex =
+          switch (text[index]) {
+            case '-' -> Parser.parseLineComment(text, index);
+            case '/' -> Parser.parseBlockComment(text, index);
+            case '\'' -> Parser.parseSingleQuotes(text, index, true);
+            case '"' -> Parser.parseDoubleQuotes(text, index);
+            case '$' -> Parser.parseDollarQuotes(text, index);
+            default -> index;
+          };
+      if (text[index] == '"') {
+        code.append(sql.substring(index, lastIndex).replace(';', '_')).append('"');
+      } else {
+        code.append(lastIndex == index ? text[index] : ' ');
+      }
+      index = lastIndex;
+    }
+    return code.toString();
   }
 
   SqlKind combine(SqlKind other) {
@@ -58,9 +102,9 @@ enum SqlKind {
       return READ;
     }
     return switch (words.group(1).toLowerCase(Locale.ROOT)) {
-      case "select" -> INTO.matcher(sql).find() ? classifyQueryWithTarget(sql) : READ;
+      case "select", "values" -> classifyQuery(sql);
       case "with" -> classifyQueryWithTarget(sql);
-      case "show", "values", "table" -> READ;
+      case "show", "table" -> READ;
       case "insert", "update", "delete", "merge", "truncate" -> WRITE;
       // Some DDL cannot run in a transaction block, so it is never wrapped in one.
       case "create",
@@ -85,6 +129,13 @@ enum SqlKind {
       case "set" -> words.group(2).matches("(?i)local|transaction|constraints") ? READ : SESSION;
       default -> SESSION;
     };
+  }
+
+  private static SqlKind classifyQuery(String sql) {
+    if (INTO.matcher(sql).find() || WRITING_FUNCTION.matcher(sql).find()) {
+      return classifyQueryWithTarget(sql);
+    }
+    return IMMEDIATE_FUNCTION.matcher(sql).find() ? IMMEDIATE_EFFECT : READ;
   }
 
   private static SqlKind classifyQueryWithTarget(String sql) {

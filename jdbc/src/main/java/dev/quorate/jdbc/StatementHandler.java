@@ -1,14 +1,18 @@
 package dev.quorate.jdbc;
 
+import java.io.InputStream;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.temporal.Temporal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.util.ByteStreamWriter;
 
 /**
  * A statement that is created again, with its options and parameters, on its connection's next
@@ -20,6 +24,8 @@ final class StatementHandler implements Invocation.Handler {
   private final SqlKind preparedKind;
   private final Map<String, Invocation> options = new HashMap<>();
   private final Map<Object, Invocation> parameters = new HashMap<>();
+  private final Set<Object> streamParameters = new HashSet<>();
+  private volatile @Nullable InterruptibleCommit pendingCommit;
   private BaseConnection physical;
   private volatile Statement delegate;
   private boolean closed;
@@ -46,7 +52,7 @@ final class StatementHandler implements Invocation.Handler {
     return (Statement) Objects.requireNonNull(creation.invokeOn(physical));
   }
 
-  private static SqlKind classify(Invocation call, SqlKind defaultKind) throws SQLException {
+  private static SqlKind classify(Invocation call, SqlKind defaultKind) {
     return call.getFirstArgument() instanceof String sql ? SqlKind.classify(sql) : defaultKind;
   }
 
@@ -66,8 +72,17 @@ final class StatementHandler implements Invocation.Handler {
           connection.onStatementClosed();
         }
       }
+      case "cancel" -> {
+        InterruptibleCommit commit = pendingCommit;
+        if (commit != null) {
+          commit.cancel();
+        }
+      }
       case "clearBatch" -> batchKind = null;
-      case "clearParameters" -> parameters.clear();
+      case "clearParameters" -> {
+        parameters.clear();
+        streamParameters.clear();
+      }
       case "addBatch" -> {
         followConnection();
         SqlKind kind = classify(call, preparedKind);
@@ -91,22 +106,53 @@ final class StatementHandler implements Invocation.Handler {
   private @Nullable Object execute(Invocation call) throws SQLException {
     followConnection();
     SqlKind kind = classify(call, preparedKind);
-    if (call.getName().endsWith("Batch")) {
+    boolean isBatch = call.getName().endsWith("Batch");
+    if (isBatch) {
       kind = batchKind == null ? SqlKind.READ : batchKind;
       batchKind = null;
     }
-    return connection.execute(physical, call, delegate, kind);
+    Object sql =
+        call.arguments().length == 0 ? creation.getFirstArgument() : call.getFirstArgument();
+    InterruptibleCommit commit = new InterruptibleCommit(delegate.getQueryTimeout());
+    pendingCommit = commit;
+    try {
+      return connection.execute(
+          physical,
+          new ConnectionHandler.Execution(
+              call,
+              delegate,
+              kind,
+              () ->
+                  !isBatch
+                      && streamParameters.isEmpty()
+                      && !SqlKind.hasImmediateEffect(String.valueOf(sql)),
+              commit));
+    } finally {
+      // pgjdbc empties a batch only if the call reaches it.
+      if (isBatch && !delegate.isClosed()) {
+        delegate.clearBatch();
+      }
+    }
   }
 
   private void rememberSetter(Invocation call) {
     if (call.arguments().length == 1 || !call.getName().startsWith("set")) {
       options.put(
           call.getName() + (call.arguments().length > 1 ? call.getFirstArgument() : ""), call);
-    } else if (isImmutable(call.arguments()[1])) {
-      parameters.put(Objects.requireNonNull(call.getFirstArgument()), call);
+      return;
+    }
+    Object index = Objects.requireNonNull(call.getFirstArgument());
+    Object value = call.arguments()[1];
+    if (value instanceof InputStream || value instanceof ByteStreamWriter) {
+      streamParameters.add(index);
+    } else {
+      streamParameters.remove(index);
+    }
+    if (isImmutable(value)) {
+      parameters.put(index, call);
     } else {
       // A stream is consumed and an array may change. Unset, it fails instead of being stale.
-      parameters.remove(call.getFirstArgument());
+      parameters.remove(index);
     }
   }
 

@@ -29,7 +29,17 @@ class SqlKindTest {
           SESSION | SELECT set_config('search_path', 'other', false)
           SESSION | SELECT pg_try_advisory_lock(1)
           SESSION | CREATE TEMP TABLE a (b int)
-          SESSION | /* nested /* comment */ select */ COMMIT
+          CONTROL | /* nested /* comment */ select */ COMMIT
+          READ    | /* select count(*) from Payment */ SELECT 1; -- end
+          WRITE   | /** it's a note */ INSERT INTO a VALUES ('temp table', $x$; set_config($x$)
+          WRITE   | INSERT INTO "a;'b" VALUES (E'\\'; COMMIT')
+          SESSION | CREATE TEMP /* note */ TABLE a (b int)
+          WRITE   | SELECT quorate_set_idempotency_key(?)
+          WRITE   | VALUES (pg_catalog."quorate_set_idempotency_key"('k'))
+          READ    | SELECT quorate_idempotency_status(?), * FROM quorate_locks
+          IMMEDIATE_EFFECT | SELECT setval('s', 1)
+          IMMEDIATE_EFFECT | SELECT quorate_switchover ()
+          HOLDABLE_CURSOR  | DECLARE c CURSOR WITH HOLD FOR SELECT 1
           """)
   void classifiesByTheMostCautiousStatement(SqlKind expected, String sql) throws SQLException {
     assertThat(SqlKind.classify(sql)).isEqualTo(expected);

@@ -53,14 +53,14 @@ public record ReplayStep(
   }
 
   /** Returns this step after an execution that gave {@code reply}. */
-  public ReplayStep withResult(Reply reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
+  public ReplayStep withResult(ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
     return new ReplayStep(
         request,
         settings,
         statementTimestamp,
         volatileValues,
         newAccessLog,
-        ReplyDigest.of(reply),
+        reply,
         wroteRows,
         hasProvisionalValues);
   }

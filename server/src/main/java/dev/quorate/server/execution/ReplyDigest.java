@@ -1,5 +1,7 @@
 package dev.quorate.server.execution;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -12,12 +14,39 @@ import java.util.Arrays;
 public record ReplyDigest(String tag, byte[] output) {
   private static final int MAX_UNHASHED_BYTES = 128;
 
-  static ReplyDigest of(Reply reply) {
-    return new ReplyDigest(reply.tag(), digest(reply.output()));
+  /** A column of a RowDescription has these bytes between its name and its type modifier. */
+  private static final int TYPE_MODIFIER_OFFSET = 2 * (Integer.BYTES + Short.BYTES);
+
+  /**
+   * With {@code omitsTypeModifiers}, the digest still matches after a column's limit is raised. A
+   * release before cluster version 3 would never match such a digest.
+   */
+  public static ReplyDigest of(Reply reply, boolean omitsTypeModifiers) {
+    return new ReplyDigest(
+        reply.tag(), digest(omitsTypeModifiers ? clearTypeModifiers(reply.output()) : reply.output()));
   }
 
   public boolean matches(Reply reply) {
-    return tag.equals(reply.tag()) && Arrays.equals(output, digest(reply.output()));
+    return tag.equals(reply.tag()) && matchesOutput(reply.output());
+  }
+
+  private boolean matchesOutput(byte[] actual) {
+    return Arrays.equals(output, digest(clearTypeModifiers(actual)))
+        || Arrays.equals(output, digest(actual));
+  }
+
+  /** Returns {@code output} without the type modifiers of the RowDescription that may start it. */
+  private static byte[] clearTypeModifiers(byte[] output) {
+    if (output.length == 0 || output[0] != 'T') {
+      return output;
+    }
+    byte[] cleared = output.clone();
+    ByteBuf message = Unpooled.wrappedBuffer(cleared).skipBytes(1 + Integer.BYTES);
+    for (int count = message.readUnsignedShort(); count > 0; count--) {
+      message.skipBytes(message.bytesBefore((byte) 0) + 1 + TYPE_MODIFIER_OFFSET);
+      message.setInt(message.readerIndex(), -1).skipBytes(Integer.BYTES + Short.BYTES);
+    }
+    return cleared;
   }
 
   private static byte[] digest(byte[] output) {

@@ -1,6 +1,8 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,9 @@ public interface Routes {
 
   /** Returns whether every member understands {@link Request.Replay}. */
   boolean supportsReplay();
+
+  /** Returns the digest of {@code reply} in a form that every member can compare. */
+  ReplyDigest digestReply(Reply reply);
 
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();

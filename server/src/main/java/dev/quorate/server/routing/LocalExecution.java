@@ -9,6 +9,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.StatementSource;
+import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
@@ -65,6 +66,7 @@ final class LocalExecution {
   private final SessionState session;
   private final LocalBackend backend;
   private final CoordinatorLink link;
+  private final Routes routes;
   private final LocalTransaction transaction;
 
   /** Whether the coordinator has met newer rows than the snapshot has. */
@@ -83,7 +85,8 @@ final class LocalExecution {
   /** The statements that have changed stored rows since the coordinator last confirmed one. */
   private int deferredLockCount;
 
-  LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
+  LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link, Routes routes) {
+    this.routes = routes;
     this.session = session;
     this.backend = backend;
     this.link = link;
@@ -213,7 +216,7 @@ final class LocalExecution {
                 effects.writesRows()
                     || requireNonNull(request.findStatement()).getLockDeferral().hasNestedWrite();
             ReplayStep executed =
-                addValues(step, values, effects).withResult(reply, effects.accessLog(), writesRows);
+                addValues(step, values, effects).withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(decide(request, executed, reply, effects, checkpoint));
             }

@@ -296,7 +296,7 @@ public final class RoutedTransaction {
             && !link.holdsSessionLocks();
     forwardsNextTransaction = false;
     state = isLocal ? State.LOCAL : State.FORWARDED;
-    local = isLocal ? new LocalExecution(session, replicaBackend, link) : null;
+    local = isLocal ? new LocalExecution(session, replicaBackend, link, routes) : null;
     return dispatch(request, isLocal);
   }
 
@@ -411,7 +411,7 @@ public final class RoutedTransaction {
         && request instanceof Request.Execute
         && session.isInTransactionBlock()
         && routes.supportsReplay()) {
-      link.getRecord().addSent(step.withValues(values, false).withResult(reply, null, false));
+      link.getRecord().addSent(step.withValues(values, false).withResult(routes.digestReply(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

@@ -25,6 +25,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VerifiedIndexes;
 import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
 import dev.quorate.transaction.MemoryBudget;
@@ -58,10 +59,15 @@ public final class SqlEngine {
   private final StatementCache statementCache =
       new StatementCache(MemoryBudget.PROCESS.getCacheBytes());
 
-  /** The first two parameters are those of {@link EngineEnvironment}. */
+  /**
+   * The first two parameters are those of {@link EngineEnvironment}.
+   *
+   * @param readerFactory begins a read-only transaction on this node
+   */
   public SqlEngine(
       Path temporaryDirectory,
       Supplier<Transaction> transactionFactory,
+      Supplier<Transaction> readerFactory,
       List<Extension> extensions) {
     FunctionRegistry.Builder functions = FunctionRegistry.createBuilder();
     WindowFunction.register(functions);
@@ -78,6 +84,7 @@ public final class SqlEngine {
             BuiltInExtensions.OBJECT_NAMES,
             temporaryDirectory,
             transactionFactory,
+            context -> readNewestCatalog(context, readerFactory),
             new VerifiedIndexes());
     catalogStore = new CatalogStore(relations);
     classifier = new StatementClassifier(writingFunctionNames);
@@ -275,6 +282,20 @@ public final class SqlEngine {
 
   boolean isWriting(Query query) {
     return classifier.classify(query) == StatementKind.WRITE;
+  }
+
+  private Catalog readNewestCatalog(ExecutionContext context, Supplier<Transaction> readerFactory) {
+    if (context.getTransaction().getSchemaVersion() < 0) {
+      // A transaction that has changed the schema holds its lock.
+      return context.getCatalog();
+    }
+    context.requireBlocking();
+    Transaction reader = readerFactory.get();
+    try {
+      return SideTransactions.runStatement(context, reader, () -> catalogStore.getCatalog(reader));
+    } finally {
+      SideTransactions.abandon(reader);
+    }
   }
 
   private static boolean hasCommitActions(SessionState session) {

@@ -110,7 +110,11 @@ public final class TestDatabase implements AutoCloseable {
   }
 
   private SqlEngine createEngine() {
-    return new SqlEngine(directory.resolve("temporary"), this::beginSideTransaction, List.of());
+    return new SqlEngine(
+        directory.resolve("temporary"),
+        this::beginSideTransaction,
+        () -> storage.beginReadOnly(Isolation.SERIALIZABLE),
+        List.of());
   }
 
   private Transaction beginSideTransaction() {

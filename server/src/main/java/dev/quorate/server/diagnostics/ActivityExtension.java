@@ -107,11 +107,13 @@ final class ActivityExtension implements Extension {
         Acl.PUBLIC_READ,
         COLUMNS,
         context -> {
+          Viewer viewer = Viewer.of(context);
           List<SessionActivity[]> sessions = sessionSource.apply(context);
           Map<Integer, BackendActivity> backends = getBackends(context);
           return sessions.stream()
               .flatMap(Arrays::stream)
-              .map(session -> createRow(context, session, backends.get(session.processId())))
+              .map(
+                  session -> createRow(context, viewer, session, backends.get(session.processId())))
               .toList();
         });
   }
@@ -165,8 +167,10 @@ final class ActivityExtension implements Extension {
   }
 
   private Object[] createRow(
-      ExecutionContext context, SessionActivity session, @Nullable BackendActivity backend) {
-    Viewer viewer = Viewer.of(context);
+      ExecutionContext context,
+      Viewer viewer,
+      SessionActivity session,
+      @Nullable BackendActivity backend) {
     boolean isVisible = viewer.canInspect(session.userOid());
     Role user = context.getCatalog().find(Role.class, session.userOid());
     String address = isVisible ? session.clientAddress() : null;

@@ -6,7 +6,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 /** The role that queries a view or signals a session. */
 record Viewer(int roleOid, boolean superuser) {
   static Viewer of(ExecutionContext context) {
-    Role role = context.getCurrentRole();
+    Role role = context.readNewestRole();
     return new Viewer(role.oid(), role.superuser());
   }
 

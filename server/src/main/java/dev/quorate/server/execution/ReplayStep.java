@@ -53,7 +53,8 @@ public record ReplayStep(
   }
 
   /** Returns this step after an execution that gave {@code reply}. */
-  public ReplayStep withResult(ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
+  public ReplayStep withResult(
+      ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
     return new ReplayStep(
         request,
         settings,

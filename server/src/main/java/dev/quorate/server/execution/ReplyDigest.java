@@ -23,7 +23,8 @@ public record ReplyDigest(String tag, byte[] output) {
    */
   public static ReplyDigest of(Reply reply, boolean omitsTypeModifiers) {
     return new ReplyDigest(
-        reply.tag(), digest(omitsTypeModifiers ? clearTypeModifiers(reply.output()) : reply.output()));
+        reply.tag(),
+        digest(omitsTypeModifiers ? clearTypeModifiers(reply.output()) : reply.output()));
   }
 
   public boolean matches(Reply reply) {

@@ -216,7 +216,8 @@ final class LocalExecution {
                 effects.writesRows()
                     || requireNonNull(request.findStatement()).getLockDeferral().hasNestedWrite();
             ReplayStep executed =
-                addValues(step, values, effects).withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
+                addValues(step, values, effects)
+                    .withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(decide(request, executed, reply, effects, checkpoint));
             }

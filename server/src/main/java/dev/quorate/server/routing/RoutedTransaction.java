@@ -411,7 +411,9 @@ public final class RoutedTransaction {
         && request instanceof Request.Execute
         && session.isInTransactionBlock()
         && routes.supportsReplay()) {
-      link.getRecord().addSent(step.withValues(values, false).withResult(routes.digestReply(reply), null, false));
+      link.getRecord()
+          .addSent(
+              step.withValues(values, false).withResult(routes.digestReply(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

@@ -159,7 +159,11 @@ public final class SqlServer implements AutoCloseable {
     Diagnostics diagnostics = new Diagnostics(node, registry);
     allExtensions.addAll(diagnostics.createExtensions());
     SqlEngine engine =
-        new SqlEngine(temporaryDirectory, () -> beginIndependentTransaction(node), allExtensions);
+        new SqlEngine(
+            temporaryDirectory,
+            () -> beginIndependentTransaction(node),
+            () -> node.getDatabase().beginReadOnly(Isolation.SERIALIZABLE),
+            allExtensions);
 
     ExecutionServices execution =
         new ExecutionServices(

@@ -123,7 +123,11 @@ public final class WriteWarmUp {
             address);
     services =
         new ExecutionServices(
-            new SqlEngine(directory, () -> coordinator.begin(Isolation.READ_COMMITTED), List.of()),
+            new SqlEngine(
+                directory,
+                () -> coordinator.begin(Isolation.READ_COMMITTED),
+                () -> database.beginReadOnly(Isolation.SERIALIZABLE),
+                List.of()),
             database,
             new WorkerPool(),
             new AdmissionGate(SESSION_COUNT),

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class OpenTransactionDdlTest {
   @Test
-  void widenedColumnDoesNotFailATransactionThatSelectedIt(@TempDir Path directory) throws Exception {
+  void widenedColumnDoesNotFailATransactionThatSelectedIt(@TempDir Path directory)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Connection writer = cluster.connect(TestCluster.FOLLOWER);
         Connection migrator = cluster.connect(TestCluster.FOLLOWER)) {
@@ -26,7 +27,9 @@ class OpenTransactionDdlTest {
           """);
       execute(writer, "SET quorate.local_execution = always");
       execute(writer, "BEGIN; SELECT * FROM invoice WHERE id = 1");
-      execute(migrator, "ALTER TABLE invoice ALTER reference TYPE varchar(80), ALTER total TYPE numeric(9, 2)");
+      execute(
+          migrator,
+          "ALTER TABLE invoice ALTER reference TYPE varchar(80), ALTER total TYPE numeric(9, 2)");
 
       execute(writer, "UPDATE invoice SET total = total + 1 WHERE id = 1; COMMIT");
 

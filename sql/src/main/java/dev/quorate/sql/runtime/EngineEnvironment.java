@@ -1,8 +1,10 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -11,10 +13,13 @@ import java.util.function.Supplier;
  * @param temporaryDirectory where sorts and aggregations spill
  * @param transactionFactory begins a READ COMMITTED transaction on this node's coordinator, for
  *     work that is independent of the statement's own transaction
+ * @param newestCatalogReader reads a catalog that has every acknowledged schema change, for the
+ *     statement of its argument
  */
 public record EngineEnvironment(
     FunctionRegistry functions,
     ObjectNames objectNames,
     Path temporaryDirectory,
     Supplier<Transaction> transactionFactory,
+    Function<ExecutionContext, Catalog> newestCatalogReader,
     VerifiedIndexes verifiedIndexes) {}

@@ -49,6 +49,10 @@ public final class ExecutionContext implements QueryContext {
   private final Transaction transaction;
   private final Object[] parameters;
   private final Settings initialSettings;
+
+  /** The settings as of the last {@link #applyRoleSettings}. */
+  private Settings appliedSettings;
+
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
@@ -81,6 +85,7 @@ public final class ExecutionContext implements QueryContext {
     this.reader = transaction;
     this.parameters = parameters;
     initialSettings = session.getSettings();
+    appliedSettings = initialSettings;
   }
 
   /** Returns {@code context}, which the engine passed to a function. */
@@ -285,7 +290,12 @@ public final class ExecutionContext implements QueryContext {
   /** Binds the session to the roles that a change of its settings named, and checks them. */
   public void applyRoleSettings() {
     session.setSessionSettings(session.getSessionSettings().resolveRoles(catalog));
-    checkRoleSettings();
+    Role role = checkRoleSettings();
+    // The change needs the current role's privilege, but the value outlasts a later SET ROLE.
+    if (session.getSettings().skipsForeignKeys() && !appliedSettings.skipsForeignKeys()) {
+      requireForeignKeyBypass(role);
+    }
+    appliedSettings = session.getSettings();
   }
 
   /** Checks that the session may use the role that its settings name, and returns that role. */
@@ -296,14 +306,19 @@ public final class ExecutionContext implements QueryContext {
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
     }
     Settings settings = session.getSettings();
-    if (settings.skipsForeignKeys()
-        && !maySkipForeignKeys(requireRole(settings.getEnvironment().authenticatedUser()))) {
+    if (settings.skipsForeignKeys()) {
+      requireForeignKeyBypass(requireRole(settings.getEnvironment().authenticatedUser()));
+    }
+    currentRole = role;
+    return role;
+  }
+
+  private void requireForeignKeyBypass(Role role) {
+    if (!maySkipForeignKeys(role)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to set parameter \"session_replication_role\"");
     }
-    currentRole = role;
-    return role;
   }
 
   /** Only a superuser can store this default for a role. */
@@ -332,9 +347,17 @@ public final class ExecutionContext implements QueryContext {
         catalog, getCurrentRole(), session.getSettings().getEnvironment().searchPath());
   }
 
-  /** Throws 42501 unless the current role is a superuser. */
+  /**
+   * Returns {@code current_user} as the newest catalog has it. An operation on the running cluster
+   * must not rely on a snapshot, which can be from before a role was dropped or restricted.
+   */
+  public Role readNewestRole() {
+    return withCatalog(environment.newestCatalogReader().apply(this)).getCurrentRole();
+  }
+
+  /** Throws 42501 unless the current role is a superuser in the newest catalog. */
   public void requireSuperuser(String action) {
-    if (!getCurrentRole().superuser()) {
+    if (!readNewestRole().superuser()) {
       throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be superuser to " + action);
     }
   }

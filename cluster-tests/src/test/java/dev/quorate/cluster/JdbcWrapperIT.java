@@ -457,6 +457,25 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void resolvedCommitThatClosesItsConnectionFailsNoBorrower() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1))) {
+      HikariConfig config = new HikariConfig();
+      config.setJdbcUrl(getUrl("127.0.0.1:" + proxy.getPort()));
+      config.setMaximumPoolSize(1);
+      config.setConnectionInitSql("SET statement_timeout = 60000");
+      try (HikariDataSource pool = new HikariDataSource(config)) {
+        proxy.cutNextCommit(Cut.REPLY);
+        insertWithRetries(pool);
+        assertThat(proxy.hasCut()).isTrue();
+        insertWithRetries(pool);
+      }
+    }
+    try (Connection observer = connect()) {
+      assertThat(countItems(observer)).isEqualTo(2);
+    }
+  }
+
+  @Test
   void commitComputesNoUnreadRow() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);
@@ -573,20 +592,24 @@ class JdbcWrapperIT {
     long longestNanos = 0;
     while (running.get()) {
       long startNanos = System.nanoTime();
-      while (true) {
-        try (Connection connection = pool.getConnection()) {
-          insert(connection, false);
-          break;
-        } catch (SQLException e) {
-          if (!"40001".equals(e.getSQLState())) {
-            throw e;
-          }
-        }
-      }
+      insertWithRetries(pool);
       commitCount.incrementAndGet();
       longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
     }
     return Duration.ofNanos(longestNanos);
+  }
+
+  private static void insertWithRetries(HikariDataSource pool) throws SQLException {
+    while (true) {
+      try (Connection connection = pool.getConnection()) {
+        insert(connection, false);
+        break;
+      } catch (SQLException e) {
+        if (!"40001".equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static void insert(Connection connection, boolean autoCommit) throws SQLException {

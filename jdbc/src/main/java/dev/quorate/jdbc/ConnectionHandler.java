@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,18 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /** As many as a node makes for a statement outside a transaction block. */
   private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
+
+  private static final Set<String> RESET_METHODS =
+      Set.of(
+          "rollback",
+          "clearWarnings",
+          "setAutoCommit",
+          "setReadOnly",
+          "setTransactionIsolation",
+          "setCatalog",
+          "setSchema",
+          "setNetworkTimeout",
+          "endRequest");
 
   private interface PhysicalCall {
     @Nullable Object invoke() throws SQLException;
@@ -58,6 +71,9 @@ final class ConnectionHandler implements Invocation.Handler {
   /** SQL text has left state in the session that {@link #settings} would not restore. */
   private boolean hasSessionState;
 
+  /** A node's failure closed the connection during a call that succeeded, so no pool knows it. */
+  private boolean isClosureUnreported;
+
   private boolean hasHoldableCursor;
 
   /** A statement with a fetch size has run since the last commit. */
@@ -83,6 +99,10 @@ final class ConnectionHandler implements Invocation.Handler {
 
   @Override
   public @Nullable Object handle(Invocation call) throws SQLException {
+    if (isClosureUnreported && RESET_METHODS.contains(call.getName())) {
+      // The borrower would take an error of the pool's reset for that of its transaction.
+      return null;
+    }
     switch (call.getName()) {
       case "close", "abort" -> close(call);
       case "isClosed" -> {
@@ -141,10 +161,15 @@ final class ConnectionHandler implements Invocation.Handler {
         current.connection().close();
       }
     }
+    if (isClosureUnreported) {
+      isClosureUnreported = false;
+      throw closeAfterFailure(SqlErrors.createRolledBack(null));
+    }
     throw SqlErrors.createClosed();
   }
 
   private void close(Invocation call) throws SQLException {
+    isClosureUnreported = false;
     closed = true;
     NodeConnection current = node;
     if (current != null) {
@@ -273,7 +298,9 @@ final class ConnectionHandler implements Invocation.Handler {
         throw closeAfterFailure(e);
       }
     }
-    invokeSetter(call);
+    if (!isClosureUnreported) {
+      invokeSetter(call);
+    }
     autoCommit = enabled;
   }
 
@@ -432,6 +459,7 @@ final class ConnectionHandler implements Invocation.Handler {
       if (transactionId == null || !connector.resolveOutcome(transactionId, e)) {
         throw SqlErrors.createRolledBack(e);
       }
+      isClosureUnreported = closed;
     }
   }
 
@@ -457,6 +485,7 @@ final class ConnectionHandler implements Invocation.Handler {
         throw e;
       }
       disconnect();
+      isClosureUnreported = closed;
     }
     settings.endTransaction(false);
   }

@@ -26,7 +26,8 @@ enum SqlKind {
   private static final Pattern FIRST_WORDS = Pattern.compile("[\\s(]*+(\\w*+)\\s*+(\\w*+)");
   private static final Pattern SESSION_STATE =
       Pattern.compile(
-          "\\b(?:set_config|pg_(?:try_)?advisory_lock\\w*+|pg_temp|"
+          "\\b(?:set_config(?!\\s*+\\([^()]*,\\s*+true\\s*+\\))|"
+              + "pg_(?:try_)?advisory_lock\\w*+|pg_temp|"
               + "temp(?:orary)?\\s++(?:table|view|sequence))\\b",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern WITH_HOLD =

@@ -27,6 +27,7 @@ class SqlKindTest {
           CONTROL | EXPLAIN ANALYZE DELETE FROM a
           SESSION | SET search_path = other
           SESSION | SELECT set_config('search_path', 'other', false)
+          READ    | SELECT set_config('app.tenant', ?, true)
           SESSION | SELECT pg_try_advisory_lock(1)
           SESSION | CREATE TEMP TABLE a (b int)
           CONTROL | /* nested /* comment */ select */ COMMIT

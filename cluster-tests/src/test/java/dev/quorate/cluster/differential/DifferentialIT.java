@@ -86,6 +86,16 @@ final class DifferentialIT {
   }
 
   @Test
+  void evaluationMatchesPostgres() throws Exception {
+    assertNoDifferences(ScriptWorkloads::compareEvaluation);
+  }
+
+  @Test
+  void partialIndexPredicatesMatchPostgres() throws Exception {
+    assertNoDifferences(ScriptWorkloads::comparePredicates);
+  }
+
+  @Test
   void customSettingsOutliveTheirValues() throws Exception {
     for (int nodeId : cluster.getNodeIds()) {
       try (DatabasePair databases =

@@ -13,6 +13,16 @@ final class ScriptWorkloads {
     compareSteps(databases, new Grammar("foreign-keys.grammar"), 12, seed);
   }
 
+  /** Runs volatile calls, grouping sets, spilled rows and implicit casts. */
+  static void compareEvaluation(DatabasePair databases, long seed) throws IOException {
+    compareSteps(databases, new Grammar("evaluation.grammar"), 80, seed);
+  }
+
+  /** Uses partial indexes in queries and as the arbiters of ON CONFLICT. */
+  static void comparePredicates(DatabasePair databases, long seed) throws IOException {
+    compareSteps(databases, new Grammar("predicates.grammar"), 10, seed);
+  }
+
   private static void compareSteps(
       DatabasePair databases, Grammar grammar, int stepCount, long seed) {
     RandomGenerator random = new SplittableRandom(seed);

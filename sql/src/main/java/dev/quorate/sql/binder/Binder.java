@@ -153,15 +153,21 @@ public final class Binder {
     }
   }
 
-  /** Binds {@code SET (targets) = (query)}. */
-  public List<Scalar> bindRowAssignment(Query query, Scope scope, List<Column> targets) {
-    List<Scalar> values = Subqueries.bindRow(query, scope.withClause(Clause.UPDATE));
+  /**
+   * Binds {@code SET (targets) = (query)}. For each row, the caller must evaluate the value at
+   * {@code firstIndex}, which runs the query, before the others.
+   */
+  public List<Scalar> bindRowAssignment(
+      Query query, Scope scope, List<Column> targets, int firstIndex) {
+    SharedValues shared = new SharedValues(scope);
+    List<Scalar> values = Subqueries.bindRow(query, scope.withClause(Clause.UPDATE), shared);
     if (values.size() != targets.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
     }
     for (int i = 0; i < values.size(); i++) {
-      values.set(i, compile(coerceAssignment(values.get(i), targets.get(i)), Clause.UPDATE));
+      Scalar value = coerceAssignment(values.get(i), targets.get(i));
+      values.set(i, compile(i == firstIndex ? shared.prependTo(value) : value, Clause.UPDATE));
     }
     return values;
   }

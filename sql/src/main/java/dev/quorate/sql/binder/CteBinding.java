@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,17 @@ final class CteBinding {
       scope.level.ctes.put(name, binding);
     });
     return scope;
+  }
+
+  /** Binds a query with {@code bodyBinder}, in the scope of its {@code with} clause. */
+  static BoundQuery bindUnderWith(
+      @Nullable With with, Scope outer, Function<Scope, BoundQuery> bodyBinder) {
+    Scope scope = bindWith(with, outer);
+    BoundQuery body = bodyBinder.apply(scope);
+    return new BoundQuery(
+        with == null ? body.node() : scope.level.addRunCounter(body.node()),
+        body.columns(),
+        body.lockable());
   }
 
   BoundQuery bindReference(String referenceName, Scope scope) {
@@ -123,6 +135,9 @@ final class CteBinding {
             query.node(),
             query.getValues().stream().map(Slot.class::cast).toList(),
             mayInline());
+    if (table.isVolatileAndCorrelated()) {
+      table.addDependency(definitionScope.level.requireRunCounter(definitionScope.statement.slots));
+    }
     if (!(definition.statement() instanceof Query)) {
       definitionScope.statement.modifications.add(table.createScan(List.of()));
     }
@@ -177,7 +192,10 @@ final class CteBinding {
         || union.operator() != Query.SetOperator.UNION) {
       return QueryBinder.bindQuery(query, definitionScope);
     }
-    Scope scope = bindWith(query.with(), definitionScope);
+    return bindUnderWith(query.with(), definitionScope, scope -> bindUnion(query, union, scope));
+  }
+
+  private BoundQuery bindUnion(Query query, Query.SetOperation union, Scope scope) {
     BoundQuery anchor = QueryBinder.bindQuery(union.left(), scope);
     columns = renameColumns(QueryBinder.resolveUnknownColumns(anchor, scope));
     Slot workTableSlot = scope.statement.slots.allocate(Types.VOID, "work table");

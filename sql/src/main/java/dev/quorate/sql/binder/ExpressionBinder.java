@@ -3,8 +3,10 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
@@ -20,6 +22,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
+  /** Nested CASE expressions that repeat their operands grow exponentially without this limit. */
+  private static final int MAX_REPEATED_OPERAND_NODES = 1_000;
 
   private final Scope scope;
   private final Coercions coercions;
@@ -317,16 +322,14 @@ final class ExpressionBinder {
       tests.add(
           operand == null
               ? bindCondition(branch.condition(), "CASE/WHEN")
-              : operators.resolveEquality(operand, bind(branch.condition())).right());
+              : operators.resolveEquality(operand, bind(branch.condition())));
       results.add(bind(branch.result()));
     }
     Expr fallback = expr.elseResult();
     results.addFirst(fallback == null ? new Constant(Types.UNKNOWN, null) : bind(fallback));
     results = coercions.unify(results, "CASE");
     if (operand != null) {
-      tests.addFirst(operand);
-      tests = coercions.unify(tests, "CASE/WHEN");
-      operand = tests.removeFirst();
+      operand = extractCaseOperand(operand, tests);
     }
     List<Scalar> branches = new ArrayList<>();
     for (int i = 0; i < tests.size(); i++) {
@@ -337,11 +340,44 @@ final class ExpressionBinder {
     return new Case(results.getFirst().type(), operand, branches, results.getFirst());
   }
 
+  /**
+   * Replaces the {@code equalities} of a simple CASE by their right operands, and returns what to
+   * compare those with. If they cast {@code operand} differently, it keeps them and returns null,
+   * unless the operand cannot be repeated.
+   */
+  private @Nullable Scalar extractCaseOperand(Scalar operand, List<Scalar> equalities) {
+    Scalar common = equalities.getFirst().getChildren().getFirst();
+    List<Scalar> values = Scalars.mapAll(equalities, equality -> equality.getChildren().getLast());
+    if (!equalities.stream()
+        .map(equality -> equality.getChildren().getFirst().type())
+        .allMatch(common.type()::is)) {
+      if (!Scalars.isVolatile(operand)
+          && !Scalars.hasMoreNodes(operand, MAX_REPEATED_OPERAND_NODES)) {
+        return null;
+      }
+      values.addFirst(operand);
+      values = coercions.unify(values, "CASE/WHEN");
+      common = values.removeFirst();
+    }
+    Collections.copy(equalities, values);
+    return common;
+  }
+
+  /** PostgreSQL compares dates and timestamps without a cast, so the result keeps its type. */
+  private Scalar bindNullIf(Scalar value, Scalar other) {
+    Compare equality = operators.resolveEquality(value, other);
+    return (value.type().is(Types.DATE) || value.type().is(Types.TIMESTAMP))
+            && equality.left() instanceof Call cast
+            && !cast.type().is(value.type())
+        ? Constructs.createNullIfBeforeCast(cast, equality.right())
+        : Constructs.createNullIf(equality);
+  }
+
   private Scalar bindConditional(Expr.Conditional expr) {
     int setCallCount = scope.level.setCalls.size();
     List<Scalar> arguments = bindAll(expr.arguments());
     if (expr.kind() == Expr.ConditionalKind.NULLIF) {
-      return Constructs.createNullIf(operators.resolveEquality(arguments.get(0), arguments.get(1)));
+      return bindNullIf(arguments.get(0), arguments.get(1));
     }
     List<Scalar> operands = coercions.unify(arguments, expr.kind().name());
     DataType type = operands.getFirst().type();

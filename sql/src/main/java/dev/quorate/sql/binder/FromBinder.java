@@ -170,7 +170,8 @@ final class FromBinder {
       }
       columns.add(BoundColumn.of(name + "." + column.name(), value));
     }
-    BoundQuery rows = QueryBinder.materializeColumns(query.withColumns(columns), scope);
+    BoundQuery rows =
+        QueryBinder.materializeColumns(query.withColumns(columns), scope, hasGroupingSets());
     return new Result(
         rows.node(), Source.ofRelation(name, view, rows.getValues(), rows.lockable()));
   }
@@ -178,9 +179,18 @@ final class FromBinder {
   private Result bindSubquery(FromItem.Subquery item, Scope lateralScope) {
     BoundQuery query =
         QueryBinder.materializeColumns(
-            QueryBinder.bindQuery(item.query(), item.lateral() ? lateralScope : scope), scope);
+            QueryBinder.bindQuery(item.query(), item.lateral() ? lateralScope : scope),
+            scope,
+            hasGroupingSets());
     return new Result(
         query.node(), Source.of(null, query.columns(), query.lockable()).withAlias(item.alias()));
+  }
+
+  /** A grouping set can make one of two names for the same column null, and not the other. */
+  private boolean hasGroupingSets() {
+    return query != null
+        && query.body() instanceof Query.Select select
+        && select.groupBy().stream().anyMatch(Expr.GroupingSet.class::isInstance);
   }
 
   private Result bindFunctions(FromItem.Functions item, Scope lateralScope) {

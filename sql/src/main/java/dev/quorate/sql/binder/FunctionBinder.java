@@ -25,6 +25,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,7 @@ final class FunctionBinder {
 
   private List<Scalar> bindArguments(Expr.FunctionCall call) {
     List<Expr> arguments = listArguments(call);
+    List<Expr> elements = List.of();
     if (call.variadic()) {
       if (!(arguments.removeLast() instanceof Expr.ArrayConstructor array)) {
         throw SqlException.unsupported("VARIADIC with an argument other than ARRAY[...]");
@@ -143,11 +145,13 @@ final class FunctionBinder {
       if (array.elements().stream().anyMatch(Expr.ArrayConstructor.class::isInstance)) {
         throw SqlException.unsupported("VARIADIC with a multidimensional array");
       }
-      arguments.addAll(array.elements());
+      elements = array.elements();
     }
     arguments.replaceAll(item -> item instanceof Expr.NamedArgument named ? named.value() : item);
+    List<Scalar> values = expressions.bindAll(arguments);
+    values.addAll(coercions.unify(expressions.bindAll(elements), "ARRAY"));
     // A driver sends a void parameter where a routine would have an OUT parameter.
-    return expressions.bindAll(arguments).stream()
+    return values.stream()
         .filter(argument -> !(argument instanceof Parameter && argument.type().is(Types.VOID)))
         .toList();
   }
@@ -212,8 +216,13 @@ final class FunctionBinder {
           SqlState.FEATURE_NOT_SUPPORTED,
           "set-returning functions are not allowed in " + scope.clause);
     }
-    return scope.level.setCalls.computeIfAbsent(
-        call, _ -> statement.slots.allocate(call.getResultType(), call.toString()));
+    Map<SetCall, Slot> calls = scope.level.setCalls;
+    boolean isRepeated = scope.clause == Clause.SELECT && calls.containsKey(call);
+    return calls.computeIfAbsent(
+        isRepeated
+            ? call.mapArguments(value -> Constructs.createOccurrence(value, calls.size()))
+            : call,
+        _ -> statement.slots.allocate(call.getResultType(), call.toString()));
   }
 
   private Scalar bindAggregate(Expr.FunctionCall expr, Routine routine, List<Scalar> arguments) {
@@ -251,10 +260,13 @@ final class FunctionBinder {
     Scope owner = findOwner(call.getInputs());
     checkAggregate(call, owner);
     Slot result = owner.level.reusableAggregates.get(call);
-    if (result == null || call.getInputs().stream().anyMatch(Scalars::isVolatile)) {
+    // A sort key denotes the output that it equals.
+    if (result == null
+        || (owner.clause != Clause.ORDER_BY
+            && call.getInputs().stream().anyMatch(Scalars::isVolatile))) {
       result = statement.slots.allocate(routine.resultType(), call.toString());
       owner.level.aggregates.put(result, call);
-      owner.level.reusableAggregates.put(call, result);
+      owner.level.reusableAggregates.putIfAbsent(call, result);
     }
     return result;
   }

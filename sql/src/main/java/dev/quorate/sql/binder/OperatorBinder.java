@@ -6,7 +6,9 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
@@ -59,10 +61,12 @@ final class OperatorBinder {
             binary.operator(), expressions.bindFields(row), expressions.bindFields(other));
       }
       if (binary.right() instanceof Expr.ScalarSubquery subquery) {
-        return compareRows(
-            binary.operator(),
-            expressions.bindFields(row),
-            Subqueries.bindRow(subquery.query(), scope));
+        SharedValues shared = new SharedValues(scope);
+        return shared.prependTo(
+            compareRows(
+                binary.operator(),
+                expressions.bindFields(row),
+                Subqueries.bindRow(subquery.query(), scope, shared)));
       }
     }
     return applyOperator(
@@ -196,7 +200,8 @@ final class OperatorBinder {
   }
 
   Scalar bindQuantifiedSubquery(Expr.QuantifiedSubquery expr) {
-    List<Scalar> operand = bindComparand(expr.operand());
+    SharedValues shared = new SharedValues(scope);
+    List<Scalar> operand = Scalars.mapAll(bindComparand(expr.operand()), shared::shareValue);
     BoundQuery query = Subqueries.bindQuery(expr.query(), scope);
     if (operand.size() != query.columns().size()) {
       String amount = operand.size() < query.columns().size() ? "many" : "few";
@@ -206,9 +211,10 @@ final class OperatorBinder {
     Scalar test =
         coercions.coerceOperand(
             compareRows(expr.operator(), operand, rows.getValues()), Types.BOOL, "ANY/ALL");
-    return expr.quantifier() == Expr.Quantifier.ANY
-        ? new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), test)
-        : new Not(new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), new Not(test)));
+    return shared.prependTo(
+        expr.quantifier() == Expr.Quantifier.ANY
+            ? new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), test)
+            : new Not(new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), new Not(test))));
   }
 
   /** Binds the fields of a row, or one value, for a comparison that may repeat them. */
@@ -254,10 +260,29 @@ final class OperatorBinder {
     Scalar test = applyOperator(symbol, left.get(last), right.get(last));
     for (int i = last - 1; i >= 0; i--) {
       Scalar decides = applyOperator(strictSymbol, left.get(i), right.get(i));
+      if (decides instanceof Compare compare && Scalars.isVolatile(compare)) {
+        test = compareOnce(compare, test);
+        continue;
+      }
       Scalar admits = applyOperator(strictSymbol + "=", left.get(i), right.get(i));
       test = Junction.and(List.of(admits, Junction.or(List.of(decides, test))));
     }
     return test;
+  }
+
+  /** Returns the strict {@code comparison}, or {@code tieBreaker} if its operands are equal. */
+  private static Scalar compareOnce(Compare comparison, Scalar tieBreaker) {
+    List<Scalar> branches = new ArrayList<>();
+    for (int sign = -1; sign <= 1; sign++) {
+      branches.add(new Constant(Types.INT4, (long) sign));
+      branches.add(
+          sign == 0 ? tieBreaker : new Constant(Types.BOOL, comparison.comparison().test(sign)));
+    }
+    return new Case(
+        Types.BOOL,
+        Constructs.createOrdering(comparison),
+        branches,
+        new Constant(Types.BOOL, null));
   }
 
   private static void requireEqualWidth(List<Scalar> left, List<Scalar> right) {

@@ -7,6 +7,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.SetCall;
 import dev.quorate.sql.executor.WindowCall;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -76,11 +77,16 @@ final class PlanBuilder {
    * Groups by {@code sets}, and checks that {@code consumers} and the pending calls read only what
    * a group has. Returns the mapping of an expression over the input rows to one over the groups.
    *
+   * @param keys those of {@code sets}, in the order of their evaluation
    * @param keyCopies the values of those keys that are copies
+   * @param constantKeys the copy that a constant denotes as an argument of GROUPING
    */
   UnaryOperator<Scalar> addAggregate(
-      GroupingSets sets, Map<Slot, Scalar> keyCopies, List<Scalar> consumers) {
-    List<Scalar> keys = sets.getKeys();
+      GroupingSets sets,
+      List<Scalar> keys,
+      Map<Slot, Scalar> keyCopies,
+      Map<Scalar, Scalar> constantKeys,
+      List<Scalar> consumers) {
     List<Scalar> originalKeys = Scalars.mapAll(keys, key -> keyCopies.getOrDefault(key, key));
     Map<Scalar, Scalar> repetitions = level.findRepeatedSubqueries(originalKeys);
     UnaryOperator<Scalar> toKeySubqueries = value -> Scalars.substitute(value, repetitions);
@@ -125,7 +131,11 @@ final class PlanBuilder {
             List.copyOf(level.aggregates.keySet()));
     node =
         sets.createPlan(
-            plain, keySlots, level.groupingCalls, toKeySubqueries, scope.statement.slots);
+            plain,
+            keySlots,
+            level.groupingCalls,
+            value -> constantKeys.getOrDefault(value, toKeySubqueries.apply(value)),
+            scope.statement.slots);
     return toGrouped;
   }
 
@@ -168,34 +178,45 @@ final class PlanBuilder {
     return primaryKey.keys().stream().allMatch(key -> groupedPositions.get(key.position()));
   }
 
-  /** Adds one node for each distinct window. */
-  void addWindows(UnaryOperator<Scalar> toGrouped) {
-    Map<List<?>, Map<QueryLevel.WindowUse, Slot>> usesByWindow = new LinkedHashMap<>();
+  /**
+   * Adds one node for each distinct window. Returns the slots of the windows' volatile keys, which
+   * equal expressions share. Every other volatile argument is evaluated by itself.
+   */
+  Map<Scalar, Slot> addWindows(UnaryOperator<Scalar> toGrouped) {
+    List<Scalar> keys = new ArrayList<>();
+    level.windows.keySet().forEach(use -> keys.addAll(Scalars.mapAll(use.getKeys(), toGrouped)));
+    Map<Scalar, Slot> volatileKeys = addProject(keys.stream().filter(Scalars::isVolatile).toList());
     List<Scalar> inputs = new ArrayList<>();
-    level.windows.forEach((use, result) -> {
+    UnaryOperator<Scalar> addInput =
+        value -> {
+          Scalar input = Scalars.substitute(toGrouped.apply(value), volatileKeys);
+          inputs.add(Constructs.createOccurrence(input, inputs.size()));
+          return inputs.getLast();
+        };
+    Map<List<?>, Map<Slot, QueryLevel.WindowUse>> usesByWindow = new LinkedHashMap<>();
+    level.windows.forEach((bound, result) -> {
+      QueryLevel.WindowUse use = bound.mapInputs(addInput);
       usesByWindow
           .computeIfAbsent(List.of(use.partitionKeys(), use.order()), _ -> new LinkedHashMap<>())
-          .put(use, result);
-      inputs.addAll(use.getInputs());
+          .put(result, use);
     });
-
-    Map<Scalar, Slot> slots = addProject(Scalars.mapAll(inputs, toGrouped));
-    UnaryOperator<Scalar> toSlot =
-        value -> Objects.requireNonNull(slots.get(toGrouped.apply(value)));
-    for (Map<QueryLevel.WindowUse, Slot> uses : usesByWindow.values()) {
-      QueryLevel.WindowUse first = uses.keySet().iterator().next();
+    Map<Scalar, Slot> slots = addProject(inputs);
+    UnaryOperator<Scalar> toSlot = value -> Objects.requireNonNull(slots.get(value));
+    for (Map<Slot, QueryLevel.WindowUse> uses : usesByWindow.values()) {
+      QueryLevel.WindowUse first = uses.values().iterator().next();
       List<OrderKey> order = new ArrayList<>(OrderKey.createAscending(first.partitionKeys()));
       order.addAll(first.order());
       order = OrderKey.mapValues(order, toSlot);
       addSort(order);
       List<WindowCall> calls =
-          uses.keySet().stream()
+          uses.values().stream()
               .map(use -> use.call().mapInputs(toSlot, UnaryOperator.identity()))
               .toList();
       node =
           new LogicalNode.WindowAggregate(
-              node, first.partitionKeys().size(), order, calls, List.copyOf(uses.values()));
+              node, first.partitionKeys().size(), order, calls, List.copyOf(uses.keySet()));
     }
+    return volatileKeys;
   }
 
   /** Adds the pending set-returning calls. Those at one depth of nesting run in step. */

@@ -19,7 +19,12 @@ final class QueryBinder {
   /** Binds {@code query} as a new query level inside {@code outer}. */
   static BoundQuery bindQuery(Query query, Scope outer) {
     outer.statement.context.chargeWork(1);
-    Scope scope = CteBinding.bindWith(query.with(), outer);
+    return query.with() == null
+        ? bindBody(query, outer)
+        : CteBinding.bindUnderWith(query.with(), outer, scope -> bindBody(query, scope));
+  }
+
+  private static BoundQuery bindBody(Query query, Scope scope) {
     return switch (query.body()) {
       case Query.Select select -> SelectBinder.bindSelect(query, select, scope);
       case Query.Values values ->
@@ -44,6 +49,11 @@ final class QueryBinder {
    * outer join can set it to null.
    */
   static BoundQuery materializeColumns(BoundQuery query, Scope scope) {
+    return materializeColumns(query, scope, false);
+  }
+
+  /** With {@code separatesDuplicates}, no two outputs have the same slot. */
+  static BoundQuery materializeColumns(BoundQuery query, Scope scope, boolean separatesDuplicates) {
     BitSet producedSlots = query.node().getProducedSlots();
     List<Slot> slots = new ArrayList<>();
     List<Scalar> values = new ArrayList<>();
@@ -51,6 +61,7 @@ final class QueryBinder {
     for (BoundColumn column : resolveUnknownColumns(query, scope).columns()) {
       if (column.value() instanceof Slot slot && producedSlots.get(slot.index())) {
         columns.add(column);
+        producedSlots.set(slot.index(), !separatesDuplicates);
       } else {
         slots.add(
             scope.statement.slots.allocate(Collations.deriveType(column.value()), column.name()));

@@ -10,12 +10,15 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.SlotAllocator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +28,21 @@ import org.jspecify.annotations.Nullable;
 final class QueryLevel {
   /** A window call with the window that it ranges over. */
   record WindowUse(List<Scalar> partitionKeys, List<OrderKey> order, WindowCall call) {
+    List<Scalar> getKeys() {
+      List<Scalar> keys = new ArrayList<>(partitionKeys);
+      keys.addAll(OrderKey.getValues(order));
+      return keys;
+    }
+
+    WindowUse mapInputs(UnaryOperator<Scalar> mapper) {
+      return new WindowUse(
+          Scalars.mapAll(partitionKeys, mapper),
+          OrderKey.mapValues(order, mapper),
+          call.mapInputs(mapper, UnaryOperator.identity()));
+    }
+
     List<Scalar> getInputs() {
-      List<Scalar> inputs = new ArrayList<>(partitionKeys);
-      inputs.addAll(OrderKey.getValues(order));
+      List<Scalar> inputs = getKeys();
       inputs.addAll(call.getInputs());
       return inputs;
     }
@@ -52,6 +67,9 @@ final class QueryLevel {
   /** A call follows those whose results it reads. */
   final Map<SetCall, Slot> setCalls = new LinkedHashMap<>();
 
+  /** The counter of the query's runs, if a volatile subquery or WITH definition needs one. */
+  private @Nullable Slot runCounter;
+
   /** At the root level of a statement or a view, its syntax tree. */
   @Nullable DataStatement tree;
 
@@ -62,6 +80,18 @@ final class QueryLevel {
   /** Returns whether the level has no aggregate, window or set-returning call. */
   boolean isPlain() {
     return !hasAggregates() && windows.isEmpty() && setCalls.isEmpty();
+  }
+
+  Slot requireRunCounter(SlotAllocator slots) {
+    if (runCounter == null) {
+      runCounter = slots.allocateRunCounter();
+    }
+    return runCounter;
+  }
+
+  /** Returns the {@code root} of the query, under the node that sets the run counter. */
+  LogicalNode addRunCounter(LogicalNode root) {
+    return runCounter == null ? root : new LogicalNode.CountRuns(root, runCounter);
   }
 
   boolean hasAggregates() {

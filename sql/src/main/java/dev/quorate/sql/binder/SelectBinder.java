@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -42,6 +43,12 @@ final class SelectBinder {
 
   /** The values of the outputs that {@link #bindGroupKey} has replaced by copies. */
   private final Map<Slot, Scalar> keyCopies = new LinkedHashMap<>();
+
+  /** The first copy of each constant key. */
+  private final Map<Scalar, Scalar> constantKeys = new HashMap<>();
+
+  /** For each volatile value that is a key, the index of the output that it was bound from. */
+  private final Map<Scalar, Integer> volatileKeyOutputs = new HashMap<>();
 
   private List<OrderKey> order = new ArrayList<>();
   private List<Scalar> distinctKeys = new ArrayList<>();
@@ -100,6 +107,11 @@ final class SelectBinder {
   private BoundQuery bindClauses(Query.Select select) {
     WindowBinder.defineWindows(select.windows(), scope.level);
     outputs = bindItems(select.items(), scope.withClause(Clause.SELECT));
+    if (select.distinct() && select.distinctOn().isEmpty()) {
+      for (int index = 0; index < outputs.size(); index++) {
+        useOutputAsKey(index);
+      }
+    }
     plan.addFilter(bindCondition(select.where(), Clause.WHERE));
     Scalar having = bindCondition(select.having(), Clause.HAVING);
     GroupingSets groupKeys = bindGroupBy(select.groupBy());
@@ -116,7 +128,8 @@ final class SelectBinder {
       lockable = Lockable.forbid("GROUP BY clause or aggregate functions");
     }
     if (!scope.level.windows.isEmpty()) {
-      plan.addWindows(toGrouped);
+      Map<Scalar, Slot> volatileKeys = plan.addWindows(toGrouped);
+      mapExpressions(value -> Scalars.substitute(value, volatileKeys));
       lockable = Lockable.forbid("window functions");
     }
     if (!expandsAfterSort) {
@@ -192,8 +205,8 @@ final class SelectBinder {
 
   /**
    * Binds a key of grouping sets. Two outputs with equal values are two keys, each of which is null
-   * in the sets that lack it, so the second one becomes a copy. So does a constant, which must not
-   * make the equal constants of other expressions null.
+   * in the sets that lack it, so the second one becomes a copy. So does a constant expression,
+   * which must not make the equal constants of other expressions null.
    *
    * @param outputIndexes for each key so far, the index of its output, or -1
    */
@@ -202,11 +215,18 @@ final class SelectBinder {
     int index = findOutput(expr, Clause.GROUP_BY, "GROUP BY");
     index = index >= 0 ? index : BoundColumn.getValues(outputs).indexOf(key);
     outputIndexes.putIfAbsent(key, index);
-    if (Objects.equals(outputIndexes.get(key), index) && !(key instanceof Constant)) {
+    boolean isConstant = Scalars.isImmutable(key) && Scalars.getSlots(key).isEmpty();
+    if (Objects.equals(outputIndexes.get(key), index) && !isConstant) {
       return key;
+    }
+    if (index < 0 && constantKeys.containsKey(key)) {
+      return constantKeys.get(key);
     }
     Slot copy = scope.statement.slots.allocate(key.type(), key.toString());
     keyCopies.put(copy, key);
+    if (isConstant) {
+      constantKeys.putIfAbsent(key, copy);
+    }
     if (index >= 0) {
       setOutput(index, copy);
     }
@@ -231,17 +251,36 @@ final class SelectBinder {
         Scalar key =
             coercions.resolveKey(new ExpressionBinder(scope, clause).bind(expr), operatorKind);
         // An expression denotes the first output that equals it.
-        return BoundColumn.getValues(outputs).stream()
-            .filter(value -> getOriginal(value).equals(key))
-            .findFirst()
-            .orElse(key);
+        int index = Scalars.mapAll(BoundColumn.getValues(outputs), this::getOriginal).indexOf(key);
+        return index < 0 ? key : useOutputAsKey(index);
       }
       Scalar key = coercions.resolveKey(outputs.get(outputIndex).value(), operatorKind);
       setOutput(outputIndex, key);
-      return key;
+      return useOutputAsKey(outputIndex);
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
     }
+  }
+
+  /**
+   * Returns the value of an output that is a key. As in PostgreSQL, each volatile key is evaluated
+   * by itself, and an output that is no key shares the value of an equal key.
+   */
+  private Scalar useOutputAsKey(int index) {
+    Scalar value = outputs.get(index).value();
+    if (Scalars.isVolatile(value)
+        && volatileKeyOutputs.computeIfAbsent(value, _ -> index) != index) {
+      setOutput(index, Constructs.createOccurrence(value, index));
+    }
+    return outputs.get(index).value();
+  }
+
+  /** Returns {@code keys}, preceded by the volatile outputs among them in their written order. */
+  private List<Scalar> toEvaluationOrder(List<Scalar> keys) {
+    List<Scalar> ordered = BoundColumn.getValues(outputs);
+    ordered.removeIf(value -> !Scalars.isVolatile(value) || !keys.contains(value));
+    ordered.addAll(keys);
+    return ordered;
   }
 
   private int findOutput(Expr expr, Clause clause, String construct) {
@@ -269,8 +308,8 @@ final class SelectBinder {
     for (int i = outputs.size() - 1; i >= 0; i--) {
       if (outputs.get(i).name().equals(name)) {
         if (found >= 0
-            && !getOriginal(outputs.get(found).value())
-                .equals(getOriginal(outputs.get(i).value()))) {
+            && !Constructs.unwrapOccurrence(getOriginal(outputs.get(found).value()))
+                .equals(Constructs.unwrapOccurrence(getOriginal(outputs.get(i).value())))) {
           throw new SqlException(
               SqlState.AMBIGUOUS_COLUMN, construct + " \"" + name + "\" is ambiguous");
         }
@@ -286,7 +325,9 @@ final class SelectBinder {
     consumers.add(having);
     consumers.addAll(OrderKey.getValues(order));
     consumers.addAll(distinctKeys);
-    UnaryOperator<Scalar> toGrouped = plan.addAggregate(groupKeys, keyCopies, consumers);
+    UnaryOperator<Scalar> toGrouped =
+        plan.addAggregate(
+            groupKeys, toEvaluationOrder(groupKeys.getKeys()), keyCopies, constantKeys, consumers);
     plan.addFilter(toGrouped.apply(having));
     mapExpressions(toGrouped);
     return toGrouped;
@@ -329,7 +370,7 @@ final class SelectBinder {
 
   /** Computes {@code values} into slots, which replace them in the later clauses. */
   private List<Slot> materialize(List<Scalar> values) {
-    Map<Scalar, Slot> slots = plan.addProject(values);
+    Map<Scalar, Slot> slots = plan.addProject(toEvaluationOrder(values));
     mapExpressions(value -> slots.containsKey(value) ? slots.get(value) : value);
     return List.copyOf(slots.values());
   }
@@ -349,11 +390,24 @@ final class SelectBinder {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
     }
+    if (query.offset() != null) {
+      evaluateVolatileOutputs();
+    }
     plan.addLimit(
         bindRowCount(query.limit(), Clause.LIMIT),
         bindRowCount(query.offset(), Clause.OFFSET),
         query.withTies() ? order : List.of());
-    return new BoundQuery(plan.getNode(), outputs, lockable);
+    return new BoundQuery(scope.level.addRunCounter(plan.getNode()), outputs, lockable);
+  }
+
+  /** The rows that OFFSET skips have their side effects too. */
+  private void evaluateVolatileOutputs() {
+    List<Scalar> values = BoundColumn.getValues(outputs);
+    for (int index = 0; index < values.size(); index++) {
+      values.set(index, Constructs.createOccurrence(values.get(index), index));
+    }
+    outputs = BoundColumn.withValues(outputs, values);
+    materialize(values.stream().filter(Scalars::isVolatile).toList());
   }
 
   private @Nullable Scalar bindRowCount(@Nullable Expr expr, Clause clause) {

@@ -6,8 +6,10 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.Subquery;
 import dev.quorate.sql.type.Types;
+import java.util.BitSet;
 import java.util.List;
 
 /** Binds the subqueries that appear in expressions. */
@@ -25,31 +27,57 @@ final class Subqueries {
   static Scalar bindScalar(Query query, Scope scope) {
     BoundQuery bound = bindQuery(query, scope);
     Scalar value = getOnlyValue(bound);
-    return new Subquery(Subplan.Kind.SCALAR, Collations.deriveType(value), bound.node(), value);
+    return limitRuns(
+        new Subquery(Subplan.Kind.SCALAR, Collations.deriveType(value), bound.node(), value),
+        scope);
   }
 
   static Scalar bindExists(Query query, Scope scope) {
-    return new Subquery(
-        Subplan.Kind.EXISTS, Types.BOOL, bindQuery(query, scope).node(), Constant.TRUE);
+    return limitRuns(
+        new Subquery(
+            Subplan.Kind.EXISTS, Types.BOOL, bindQuery(query, scope).node(), Constant.TRUE),
+        scope);
   }
 
   static Scalar bindArray(Query query, Scope scope) {
     BoundQuery bound = bindQuery(query, scope);
     Scalar value = getOnlyValue(bound);
-    return new Subquery(
-        Subplan.Kind.ARRAY,
-        Collations.applyTo(value.type().getArrayType(), List.of(value)),
-        bound.node(),
-        value);
+    return limitRuns(
+        new Subquery(
+            Subplan.Kind.ARRAY,
+            Collations.applyTo(value.type().getArrayType(), List.of(value)),
+            bound.node(),
+            value),
+        scope);
   }
 
   /** Returns the columns of the only row of {@code query}. They share one execution. */
-  static List<Scalar> bindRow(Query query, Scope scope) {
+  static List<Scalar> bindRow(Query query, Scope scope, SharedValues shared) {
     BoundQuery bound = bindQuery(query, scope);
     Scalar row = new ExpressionBinder(scope).createRow(bound.getValues());
     return BoundColumn.getValues(
         ExpressionBinder.expandFields(
-            new Subquery(Subplan.Kind.SCALAR, row.type(), bound.node(), row)));
+            shared.shareValue(new Subquery(Subplan.Kind.SCALAR, row.type(), bound.node(), row))));
+  }
+
+  /**
+   * As in PostgreSQL, a volatile subquery that reads only the columns of queries around the
+   * enclosing SELECT runs once for each run of that SELECT, and not for each of its rows.
+   */
+  private static Scalar limitRuns(Subquery subquery, Scope scope) {
+    if (!Scalars.isVolatile(subquery)
+        || (scope.clause != Clause.SELECT && scope.clause != Clause.WHERE)) {
+      return subquery;
+    }
+    BitSet localSlots = Scalars.getSlots(subquery);
+    for (Scope outer = scope.parent; outer != null; outer = outer.parent) {
+      for (Source source : outer.sources) {
+        localSlots.andNot(Scalars.getSlots(BoundColumn.getValues(source.columns())));
+      }
+    }
+    return localSlots.isEmpty()
+        ? subquery.withRunCounter(scope.level.requireRunCounter(scope.statement.slots))
+        : subquery;
   }
 
   private static Scalar getOnlyValue(BoundQuery query) {

@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowCall;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
@@ -20,6 +21,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** Binds a call with OVER, and its window. */
 final class WindowBinder {
@@ -108,6 +110,13 @@ final class WindowBinder {
     }
     if (QueryLevel.readsAny(inputs, scope.level.setCalls.values())) {
       throw SqlException.unsupported("a set-returning function in a window function call");
+    }
+    if (scope.clause == Clause.SELECT
+        && scope.level.windows.containsKey(new QueryLevel.WindowUse(partitionKeys, order, call))) {
+      int number = scope.level.windows.size();
+      call =
+          call.mapInputs(
+              input -> Constructs.createOccurrence(input, number), UnaryOperator.identity());
     }
     return scope.level.windows.computeIfAbsent(
         new QueryLevel.WindowUse(partitionKeys, order, call),

@@ -58,7 +58,10 @@ public final class CopyFromPlan implements StatementPlan {
         new CopyOptions(statement.options(), columns.stream().map(Column::name).toList(), true);
     TableExpressions expressions = new TableExpressions(context, table);
     inserter = new RowInserter(expressions);
-    condition = statement.where() == null ? null : expressions.compileCondition(statement.where());
+    condition =
+        statement.where() == null
+            ? null
+            : TableExpressions.forUserText(context, table).compileCondition(statement.where());
     defaults = new Scalar[table.columns().size()];
     table.getLivePositions().stream()
         .filter(position -> !copied.contains(position))

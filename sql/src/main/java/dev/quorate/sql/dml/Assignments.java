@@ -19,6 +19,7 @@ import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -70,9 +71,15 @@ final class Assignments {
     TargetColumn first = assignment.columns().getFirst();
     int position = resolveColumn(table, first);
     if (columns.size() > 1) {
+      // Assignments are evaluated in the order of the table's columns.
+      List<Integer> positions =
+          assignment.columns().stream().map(target -> resolveColumn(table, target)).toList();
       List<Scalar> values =
           binder.bindRowAssignment(
-              ((Expr.ScalarSubquery) assignment.value()).query(), scope, columns);
+              ((Expr.ScalarSubquery) assignment.value()).query(),
+              scope,
+              columns,
+              positions.indexOf(Collections.min(positions)));
       for (int index = 0; index < values.size(); index++) {
         TargetColumn target = assignment.columns().get(index);
         if (!target.subscripts().isEmpty()) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the query whose every row gives {@code rows[0]}; null if {@code rows} is VALUES
  * @param rows a value for every column of the table
+ * @param evaluationOrder the positions of all columns, in the order of their side effects
  * @param firstSlot where to put the row for RETURNING, or -1
  * @param xmaxSlot where to put 0 for an inserted row and 1 for an updated one, or -1
  */
@@ -22,6 +23,7 @@ record Insert(
     Table table,
     @Nullable Operator source,
     Scalar[][] rows,
+    int[] evaluationOrder,
     RowInserter inserter,
     @Nullable ConflictHandler conflictHandler,
     int firstSlot,
@@ -65,7 +67,11 @@ record Insert(
   }
 
   private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
-    Object[] row = inserter.prepare(context, values, frame);
+    Object[] row = new Object[values.length];
+    for (int position : evaluationOrder) {
+      row[position] = values[position].evaluate(frame, context);
+    }
+    inserter.prepare(context, row);
     if (conflictHandler != null) {
       ConflictHandler.Resolution resolution = conflictHandler.resolve(context, row, frame);
       if (resolution != ConflictHandler.Resolution.INSERT) {

@@ -19,7 +19,8 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Implications;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.FunctionDefinition;
@@ -31,8 +32,10 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one INSERT. */
@@ -127,11 +130,25 @@ final class InsertPlanner {
             table,
             source,
             rows.toArray(Scalar[][]::new),
+            getEvaluationOrder(query),
             new RowInserter(expressions),
             conflictHandler,
             firstSlot,
             xmax == null ? -1 : xmax.index());
     return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+  }
+
+  /**
+   * As in PostgreSQL, a single row of VALUES is evaluated in the order of the table's columns. The
+   * row of any other source is evaluated as it is written, before the defaults.
+   */
+  private int[] getEvaluationOrder(@Nullable Query query) {
+    boolean hasSource =
+        query != null
+            && !(query.body() instanceof Query.Values values && values.rows().size() == 1);
+    IntStream written =
+        hasSource ? targetPositions.stream().mapToInt(Integer::intValue) : IntStream.empty();
+    return IntStream.concat(written, IntStream.range(0, defaults.length)).distinct().toArray();
   }
 
   /** Binds the statement of a MERGE action, and returns a value for every column. */
@@ -293,17 +310,19 @@ final class InsertPlanner {
       }
       return requireImmediate(candidates);
     }
+    TableExpressions userText = TableExpressions.forUserText(context, table);
     Set<Scalar> keys =
-        Set.copyOf(clause.indexKeys().stream().map(expressions::compileIndexKey).toList());
+        Set.copyOf(clause.indexKeys().stream().map(userText::compileIndexKey).toList());
     Scalar predicate =
         clause.indexPredicate() == null
-            ? null
-            : expressions.compileIndexPredicate(clause.indexPredicate());
+            ? Constant.TRUE
+            : userText.compileIndexPredicate(clause.indexPredicate());
     List<IndexWriter> arbiters =
         candidates.stream()
             .filter(index ->
                 keys.equals(Set.copyOf(index.getParts()))
-                    && splitConjuncts(predicate).containsAll(splitConjuncts(index.getPredicate())))
+                    && Implications.implies(
+                        predicate, Objects.requireNonNullElse(index.getPredicate(), Constant.TRUE)))
             .toList();
     if (arbiters.isEmpty()) {
       throw new SqlException(
@@ -320,9 +339,5 @@ final class InsertPlanner {
           "ON CONFLICT does not support deferrable unique constraints as arbiters");
     }
     return arbiters;
-  }
-
-  private static List<Scalar> splitConjuncts(@Nullable Scalar condition) {
-    return condition == null ? List.of() : Junction.getConjuncts(condition);
   }
 }

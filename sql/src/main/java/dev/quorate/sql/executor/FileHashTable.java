@@ -80,9 +80,15 @@ final class FileHashTable implements AutoCloseable {
       long entryOffset = (long) ENTRY_BYTES * entry;
       entries.set(LONG, entryOffset, offset);
       entries.set(INT, entryOffset + ENTRY_HASH_OFFSET, hash);
-      entries.set(INT, entryOffset + ENTRY_LINK_OFFSET, buckets.getAtIndex(INT, hash & bucketMask));
-      buckets.setAtIndex(INT, hash & bucketMask, entry + 1);
       offset += RECORD_HEADER_BYTES + records.get(INT, offset + Integer.BYTES);
+    }
+    // Prepending from the last entry leaves each chain in insertion order.
+    for (int entry = entryCount - 1; entry >= 0; entry--) {
+      context.chargeWork(1);
+      int bucket = getHash(entry) & bucketMask;
+      entries.set(
+          INT, (long) ENTRY_BYTES * entry + ENTRY_LINK_OFFSET, buckets.getAtIndex(INT, bucket));
+      buckets.setAtIndex(INT, bucket, entry + 1);
     }
   }
 

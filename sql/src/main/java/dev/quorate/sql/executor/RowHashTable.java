@@ -23,7 +23,7 @@ final class RowHashTable {
    */
   private long[] buckets = new long[2 * INITIAL_CAPACITY];
 
-  /** For each entry, the previous one with its hash. */
+  /** For each entry, the one that a lookup of its hash returns next. */
   private int[] links = new int[INITIAL_CAPACITY];
 
   private int entryCount;
@@ -52,6 +52,20 @@ final class RowHashTable {
     }
   }
 
+  /** Makes lookups return the entries of a hash in insertion order. No addition may follow. */
+  void finishBuild() {
+    for (int bucket = 0; hashCount < entryCount && bucket < buckets.length; bucket++) {
+      int head = NONE;
+      for (int entry = (int) buckets[bucket] - 1; entry != NONE; ) {
+        int older = links[entry];
+        links[entry] = head;
+        head = entry;
+        entry = older;
+      }
+      buckets[bucket] = (buckets[bucket] & (-1L << Integer.SIZE)) | (head + 1);
+    }
+  }
+
   /** Returns the newest entry that has {@code key}, or {@link #NONE}. */
   int findFirst(Object[] key, int hash) {
     int entry = findCandidate(NONE, hash);
@@ -61,7 +75,7 @@ final class RowHashTable {
     return entry;
   }
 
-  /** Returns the next older entry than {@code previous}, or the newest, that has {@code hash}. */
+  /** Returns the entry after {@code previous}, or the first, that has {@code hash}. */
   int findCandidate(int previous, int hash) {
     if (previous == NONE) {
       return (int) buckets[findBucket(hash)] - 1;

@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transient index on the leading values of rows: the build side of a hash join. The rows that fit
- * the memory limit are on the heap, and the others in a file. They are numbered in that order. Once
- * it is built, several threads may read it.
+ * the memory limit are on the heap, and the others in a file. They are numbered, and found, in
+ * insertion order. Once it is built, several threads may read it.
  */
 final class RowIndex implements Spillable {
   private final RowLayout layout;
@@ -40,6 +40,7 @@ final class RowIndex implements Spillable {
 
   /** Ends the additions. Call it before any lookup. */
   void finishBuild() {
+    table.finishBuild();
     if (overflow != null) {
       overflow.finishBuild(context);
     }

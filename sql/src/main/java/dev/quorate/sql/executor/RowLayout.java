@@ -1,6 +1,5 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
@@ -11,7 +10,7 @@ import java.util.List;
 /** The slots that an operator saves when it holds a row, and their encoding in temporary files. */
 public final class RowLayout {
   private final int[] slots;
-  private final RowCodec codec;
+  private final SpillCodec codec;
 
   public RowLayout(List<Slot> slots) {
     this(Slot.toIndexes(slots), Scalars.getTypes(slots));
@@ -19,7 +18,7 @@ public final class RowLayout {
 
   private RowLayout(int[] slots, List<DataType> types) {
     this.slots = slots;
-    this.codec = new RowCodec(types);
+    this.codec = new SpillCodec(types);
   }
 
   /** Returns the layout of rows that are computed instead of captured from slots. */

@@ -16,6 +16,7 @@ import java.util.List;
 public final class Constructs {
   private static final String ARRAY_NAME = "ARRAY";
   private static final String ROW_NAME = "ROW";
+  private static final String OCCURRENCE_NAME = "OCCURRENCE";
 
   private Constructs() {}
 
@@ -63,6 +64,12 @@ public final class Constructs {
   }
 
   public static Scalar createFieldAccess(Scalar row, int fieldIndex) {
+    // As in PostgreSQL, the other fields of a row constructor have no side effects.
+    if (row instanceof Call call
+        && call.getRoutine().name().equals(ROW_NAME)
+        && Scalars.isVolatile(call)) {
+      return call.getChildren().get(fieldIndex);
+    }
     DataType.Field field = row.type().getFields().get(fieldIndex);
     return createStrictCall(
         "field" + (fieldIndex + 1),
@@ -117,6 +124,30 @@ public final class Constructs {
         (_, values) -> Values.compareNullsLast(type, values[0], values[1]) == 0 ? null : values[0]);
   }
 
+  /** Is {@link #createNullIf} with the first operand as it is before {@code cast}. */
+  public static Scalar createNullIfBeforeCast(Call cast, Scalar right) {
+    Routine routine = cast.getRoutine();
+    Implementation.Unary convert = (Implementation.Unary) routine.implementation();
+    Implementation.Nary body =
+        (context, values) ->
+            values[0] != null
+                    && Values.compareNullsLast(
+                            cast.type(), convert.call(context, values[0]), values[1])
+                        == 0
+                ? null
+                : values[0];
+    List<Scalar> operands = List.of(cast.getChildren().getFirst(), right);
+    return Call.create(
+        new Routine(
+            "NULLIF",
+            Scalars.getTypes(operands),
+            operands.getFirst().type(),
+            routine.volatility(),
+            false,
+            body),
+        operands);
+  }
+
   /** Returns {@code IS DISTINCT FROM} for the operands of {@code equality}. */
   public static Scalar createDistinctTest(Compare equality) {
     DataType type = equality.operandType();
@@ -125,6 +156,34 @@ public final class Constructs {
         Types.BOOL,
         equality.getChildren(),
         (_, values) -> Values.compareNullsLast(type, values[0], values[1]) != 0);
+  }
+
+  /** Returns -1, 0 or 1 for the order of the operands of {@code compare}, or null. */
+  public static Scalar createOrdering(Compare compare) {
+    DataType type = compare.operandType();
+    return createStrictCall(
+        "compare",
+        Types.INT4,
+        compare.getChildren(),
+        (_, values) -> (long) Integer.signum(type.compare(values[0], values[1])));
+  }
+
+  /**
+   * Returns {@code value}, but if it is volatile, in a form that equals only the occurrence with
+   * the same {@code number}. So it shares no evaluation with other occurrences.
+   */
+  public static Scalar createOccurrence(Scalar value, int number) {
+    return Scalars.isVolatile(value)
+        ? createCall(
+            OCCURRENCE_NAME + number, value.type(), List.of(value), (_, values) -> values[0])
+        : value;
+  }
+
+  /** Is the inverse of {@link #createOccurrence}. */
+  public static Scalar unwrapOccurrence(Scalar value) {
+    return value instanceof Call call && call.getRoutine().name().startsWith(OCCURRENCE_NAME)
+        ? call.getChildren().getFirst()
+        : value;
   }
 
   /** Returns an immutable call of {@code body}, which also receives null operands. */

@@ -115,6 +115,12 @@ public final class Casts {
         // Each value keeps its own fields, so the result must not declare those of one branch.
         return Types.RECORD;
       }
+      if (type.isArray()
+          && type.getElementType().is(Types.RECORD)
+          && type.is(candidate)
+          && !type.equals(candidate)) {
+        return Types.RECORD.getArrayType();
+      }
     }
     return candidate.is(Types.UNKNOWN) ? Types.TEXT : candidate;
   }

@@ -4,20 +4,15 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.codec.KeyCodec;
-import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Implications;
 import dev.quorate.sql.expression.Junction;
-import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.expression.Simplifier;
-import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.TypeCategory;
-import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -98,42 +93,8 @@ record BoundIndex(
 
   /** Returns whether every row that satisfies {@code conjuncts} has an entry. */
   boolean coversRows(List<Scalar> conjuncts) {
-    return predicate.stream()
-        .allMatch(required -> conjuncts.stream().anyMatch(known -> implies(known, required)));
-  }
-
-  private static boolean implies(Scalar known, Scalar required) {
-    if (known.equals(required)) {
-      return true;
-    }
-    if (required instanceof Junction(boolean isAnd, List<Scalar> operands) && !isAnd) {
-      return operands.stream().anyMatch(operand -> implies(known, operand));
-    }
-    if (!(known instanceof Compare compare)) {
-      return false;
-    }
-    if (required instanceof NullTest test
-        && test.isNegated()
-        && !test.operand().type().is(Types.RECORD)) {
-      return compare.getChildren().contains(test.operand());
-    }
-    Compare oriented = compare.left() instanceof Constant ? compare.commute() : compare;
-    if (oriented.equals(required) || oriented.commute().equals(required)) {
-      return true;
-    }
-    // A comparison holds for all the values of a range if it holds for the range's nearer end.
-    boolean isDecidedByConstant =
-        oriented.comparison() == Comparison.EQUAL
-            ? required instanceof Compare || required instanceof ArrayCompare
-            : required instanceof Compare other
-                && getDirection(other) != 0
-                && getDirection(other) == getDirection(oriented);
-    return isDecidedByConstant
-        && oriented.right() instanceof Constant
-        && required.getChildren().getFirst().equals(oriented.left())
-        && Simplifier.simplify(
-                required.withChildren(List.of(oriented.right(), required.getChildren().getLast())))
-            .equals(Constant.TRUE);
+    return predicate.isEmpty()
+        || Implications.implies(Junction.and(conjuncts), Junction.and(predicate));
   }
 
   /** Returns 1 if the right operand is a lower bound, -1 if it is an upper bound, and else 0. */

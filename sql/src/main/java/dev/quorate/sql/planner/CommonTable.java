@@ -21,6 +21,16 @@ public final class CommonTable {
     this.mayInline = mayInline && !body.hasSideEffects();
   }
 
+  /** Returns whether an execution for one outer row must not serve another with equal values. */
+  public boolean isVolatileAndCorrelated() {
+    return !freeSlots.isEmpty() && body.hasSideEffects();
+  }
+
+  /** Limits an execution, and all that is cached from it, to one value of {@code slot}. */
+  public void addDependency(Slot slot) {
+    freeSlots.set(slot.index());
+  }
+
   /** Returns a scan that copies the leading columns to {@code slots}. */
   public LogicalNode createScan(List<Slot> slots) {
     scanCount++;

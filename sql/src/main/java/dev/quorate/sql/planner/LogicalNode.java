@@ -104,6 +104,9 @@ public sealed interface LogicalNode {
 
   record Repeat(LogicalNode input, Scalar count) implements Unary {}
 
+  /** {@code counter} gets a new value for each run. */
+  record CountRuns(LogicalNode input, Slot counter) implements Unary {}
+
   record Lock(LogicalNode input, RowLock lock) implements Unary {}
 
   /** All inputs write the slots that later nodes read. */
@@ -157,6 +160,7 @@ public sealed interface LogicalNode {
       case Aggregate node -> node.results;
       case WindowAggregate node -> node.results;
       case RecursiveUnion node -> List.of(node.workTable);
+      case CountRuns node -> List.of(node.counter);
       case ProjectSet node -> {
         List<Slot> slots = new ArrayList<>(node.slots);
         Optional.ofNullable(node.ordinality).ifPresent(slots::add);
@@ -188,7 +192,7 @@ public sealed interface LogicalNode {
   default boolean hasSideEffects() {
     boolean isVolatile =
         switch (this) {
-          case Lock _ -> true;
+          case Lock _, CountRuns _ -> true;
           case Planned node -> node.isModification;
           case ProjectSet node ->
               node.calls.stream()

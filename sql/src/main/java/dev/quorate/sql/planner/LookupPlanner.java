@@ -216,6 +216,9 @@ final class LookupPlanner {
         SlotSets.subtract(
             SlotSets.unite(keyed.getFreeSlots(), Scalars.getSlots(request.conjuncts())),
             keyed.getProducedSlots());
+    if (!dependencies.isEmpty() && node.hasSideEffects()) {
+      dependencies.set(planner.allocateRunCounter().index());
+    }
     HashLookup lookup =
         new HashLookup(
             build.operator(),

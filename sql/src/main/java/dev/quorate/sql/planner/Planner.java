@@ -2,6 +2,7 @@ package dev.quorate.sql.planner;
 
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.ComputedScan;
+import dev.quorate.sql.executor.CountRuns;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
@@ -69,6 +70,7 @@ public final class Planner {
   final FunctionRegistry functions;
   private final QueryContext context;
   private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
+  private final List<Slot> pendingRunCounters = new ArrayList<>();
   private @Nullable CustomPlanOptions customOptions;
   private boolean isMeasured;
   private int plannedNodeCount;
@@ -142,7 +144,8 @@ public final class Planner {
   Plan planNode(LogicalNode node, PlanRequirements request) {
     context.chargeWork(WORK_PER_NODE + request.conjuncts().size());
     plannedNodeCount += node instanceof LogicalNode.TableScan ? 0 : 1;
-    return measure(
+    int counterCount = pendingRunCounters.size();
+    Plan plan =
         switch (node) {
           case LogicalNode.TableScan scan -> access.planScan(scan.table(), request);
           case LogicalNode.Join join when join.type() == FromItem.JoinType.FULL ->
@@ -168,7 +171,21 @@ public final class Planner {
           default ->
               planBelowFilter(
                   request, conjunct -> commutesWith(node, conjunct), rest -> planOther(node, rest));
-        });
+        };
+    while (pendingRunCounters.size() > counterCount) {
+      plan = countRuns(plan, pendingRunCounters.removeLast());
+    }
+    return measure(plan);
+  }
+
+  /** Returns a slot that changes with each run of the node that is being planned. */
+  Slot allocateRunCounter() {
+    pendingRunCounters.add(slots.allocateRunCounter());
+    return pendingRunCounters.getLast();
+  }
+
+  private static Plan countRuns(Plan input, Slot counter) {
+    return input.extend(new CountRuns(input.operator(), counter.index()), 1);
   }
 
   /** Is {@link #planNode} for a parent that cannot itself be a part of a parallel pipeline. */
@@ -225,7 +242,7 @@ public final class Planner {
   /** Returns whether {@code conjunct} can be applied to the input of {@code node} instead. */
   private static boolean commutesWith(LogicalNode node, Scalar conjunct) {
     return switch (node) {
-      case LogicalNode.Repeat _ -> true;
+      case LogicalNode.Repeat _, LogicalNode.CountRuns _ -> true;
       case LogicalNode.Unique unique -> readsOnlyKeys(conjunct, node, unique.keys());
       case LogicalNode.WindowAggregate window ->
           readsOnlyKeys(conjunct, node, OrderKey.getValues(getPartitionKeys(window)));
@@ -269,6 +286,8 @@ public final class Planner {
       case LogicalNode.WindowAggregate window -> planWindow(window, request);
       case LogicalNode.ProjectSet projectSet -> planProjectSet(projectSet, request);
       case LogicalNode.Limit limit -> new SortPlanner(this).planLimit(limit, request);
+      case LogicalNode.CountRuns counted ->
+          countRuns(planNode(counted.input(), request), counted.counter());
       case LogicalNode.Unique unique -> {
         Plan input = planInParallel(unique.input(), request.requiring(unique.keys()));
         RowOrder keys = new RowOrder(OrderKey.createAscending(unique.keys()));

@@ -36,6 +36,11 @@ public final class SlotAllocator {
     return allocate(value.type(), Scalars.hasMoreNodes(value, 20) ? "?column?" : value.toString());
   }
 
+  /** Allocates the slot of a {@link LogicalNode.CountRuns}. */
+  public Slot allocateRunCounter() {
+    return allocate(Types.INT8, "run count");
+  }
+
   /** Allocates a cache that is valid while {@code dependencies} keep their values. */
   FrameCache allocateCache(BitSet dependencies) {
     return new FrameCache(allocate(Types.VOID, "cache").index(), dependencies.stream().toArray());

@@ -4,6 +4,7 @@ import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import java.util.BitSet;
@@ -21,6 +22,7 @@ public final class Subquery implements Scalar {
   private final Scalar value;
   private final BitSet freeSlots;
   private final boolean hasSideEffects;
+  private boolean hasRunCounter;
 
   /** Kept, because BETWEEN repeats a subquery, and nested ones would be visited exponentially. */
   private @Nullable Boolean isThreadSafe;
@@ -36,6 +38,14 @@ public final class Subquery implements Scalar {
             node.getFreeSlots(),
             SlotSets.subtract(Scalars.getSlots(value), node.getProducedSlots()));
     this.hasSideEffects = node.hasSideEffects() || Scalars.isVolatile(value);
+  }
+
+  /** Returns a copy that runs once for each value of {@code runCounter}, whatever it calls. */
+  public Subquery withRunCounter(Slot runCounter) {
+    Subquery copy = new Subquery(kind, type, node, value);
+    copy.freeSlots.set(runCounter.index());
+    copy.hasRunCounter = true;
+    return copy;
   }
 
   static boolean isPartOf(Scalar scalar) {
@@ -84,7 +94,9 @@ public final class Subquery implements Scalar {
   /** A subquery that reads no outer slot runs once, so its value is stable whatever it calls. */
   @Override
   public Volatility getOwnVolatility() {
-    return hasSideEffects && !freeSlots.isEmpty() ? Volatility.VOLATILE : Volatility.STABLE;
+    return hasSideEffects && !freeSlots.isEmpty() && !hasRunCounter
+        ? Volatility.VOLATILE
+        : Volatility.STABLE;
   }
 
   @Override

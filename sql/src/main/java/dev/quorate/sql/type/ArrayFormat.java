@@ -15,6 +15,11 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
   }
 
   @Override
+  public Object parseText(String text, int typmod, TypeContext context) {
+    return new ArrayFormat(elementType.withTypmod(typmod)).parseText(text, context);
+  }
+
+  @Override
   public String formatText(Object value, TypeContext context) {
     ArrayValue array = (ArrayValue) value;
     if (array.isEmpty()) {

@@ -18,7 +18,7 @@ final class IntervalParser {
   private static final String NUMBER = "\\d+\\.?\\d*|\\.\\d+";
   private static final Pattern TOKEN =
       Pattern.compile(
-          "[\\s,@]*(?:(?<word>[a-z]+)|(?<sign>[+-]?)\\s*(?:(?<time>\\d+:\\d+(?::\\d+)?(?:\\.\\d*)?)|(?<years>\\d+)-(?<months>\\d+)|(?<number>"
+          "[\\s,@]*(?:(?<word>[a-z]+)|(?<sign>[+-]?)\\s*(?:(?<time>\\d+:\\d+(?::\\d+)?(?:\\.\\d*)?)|(?<years>\\d+)-(?<months>\\d++)(?!-)|(?<number>"
               + NUMBER
               + ")\\s*(?<unit>(?!ago)[a-z]+)?))[\\s,]*");
   private static final Pattern ISO_TOKEN = Pattern.compile("t|(-?(?:" + NUMBER + "))([ymwdhs])");

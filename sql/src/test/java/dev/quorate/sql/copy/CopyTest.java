@@ -62,6 +62,23 @@ class CopyTest extends DatabaseTest {
     assertThat(session.query("SELECT * FROM t ORDER BY id")).isEqualTo(expectedRows);
   }
 
+  @Test
+  void conditionHasTheTimeZoneOfItsSession() {
+    session.execute("CREATE TABLE scan (scanned_at timestamptz)");
+    String copy = "; COPY scan FROM STDIN WHERE scanned_at >= '2026-01-01'";
+    byte[] data = "2025-12-31 23:00+00\n".getBytes(UTF_8);
+    assertThat(session.copyIn("SET TimeZone = 'Asia/Tokyo'" + copy, data).tag).isEqualTo("COPY 1");
+    assertThat(session.copyIn("SET TimeZone = 'UTC'" + copy, data).tag).isEqualTo("COPY 0");
+  }
+
+  @Test
+  void intervalArrayElementsTakeTheUnitOfTheirColumn() {
+    session.execute("CREATE TABLE policy (retries interval minute[], terms interval year[])");
+    session.copyIn("COPY policy FROM STDIN", "{5}\t{{5},{NULL}}\n".getBytes(UTF_8));
+    assertThat(session.query("SELECT retries[1], terms[1][1] FROM policy"))
+        .containsExactly("00:05:00|5 years");
+  }
+
   static List<Arguments> listInvalidInputs() {
     return List.of(
         arguments("", "1\ta\nx\tb\n", "22P02", "line 2, column id: \"x\""),

@@ -1,0 +1,24 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Parameters where a statement treats them as constants. */
+class ParametersTest extends DatabaseTest {
+  @BeforeEach
+  void createTable() {
+    session.execute("CREATE TABLE invoice (amount int); INSERT INTO invoice VALUES (10), (20)");
+  }
+
+  @Test
+  void groupingKeyDoesNotMakeOtherUsesOfItsParameterNull() {
+    String sql = "SELECT $1::int, sum(amount) * $1 FROM invoice GROUP BY ROLLUP (1) ORDER BY 1";
+    assertThat(execute(sql, 2L).formatRows()).containsExactly("2|60", "NULL|60");
+  }
+
+  private TestSession.Result execute(String sql, Object... parameters) {
+    return session.execute(database.getEngine().prepare(sql, new int[0]), parameters);
+  }
+}

@@ -1,0 +1,29 @@
+-- NULLIF keeps the type of a date or timestamp.
+SET TimeZone = 'Asia/Tokyo'
+SELECT NULLIF(date '2024-03-10', timestamptz '2024-01-01'), NULLIF(date '2024-03-10', timestamp '2024-03-10'), NULLIF(date '2024-03-10', NULL::timestamp)
+  2024-03-10|NULL|2024-03-10
+SELECT NULLIF(timestamp '2024-03-10', timestamptz '2024-03-10 00:00+00'), NULLIF(timestamp '2024-03-10', timestamptz '2024-03-10 00:00+09'), NULLIF(NULL::date, now())
+  2024-03-10 00:00:00|NULL|NULL
+-- A simple CASE resolves the equality of each branch by itself.
+SELECT CASE 'a '::varchar WHEN 'a'::char(2) THEN 'equal' ELSE 'other' END, CASE 'a'::char(2) WHEN 'a '::text THEN 'equal' ELSE 'other' END
+  equal|other
+SELECT CASE 'a '::varchar WHEN 'a'::text THEN 'text' WHEN 'a'::char(2) THEN 'char' END
+  char
+SELECT CASE 9007199254740993 WHEN 0::float8 THEN 'zero' WHEN 9007199254740992 THEN 'rounded' ELSE 'exact' END
+  exact
+SELECT CASE 1::int2 WHEN 5000000000 THEN 'large' WHEN 1 THEN 'one' END, CASE 0.1::real WHEN 0.1 THEN 'equal' ELSE 'other' END, CASE 16777217 WHEN 16777216::real THEN 'rounded' ELSE 'exact' END
+  one|other|exact
+-- The elements of a VARIADIC array have one type.
+SELECT jsonb_build_array(VARIADIC ARRAY['1', 2]), concat_ws(',', VARIADIC ARRAY[date '2024-03-10', timestamp '2024-03-10', NULL])
+  [1, 2]|2024-03-10 00:00:00,2024-03-10 00:00:00
+SELECT concat(VARIADIC ARRAY[1, true])
+  ERROR 42804
+-- A date is not an interval.
+SELECT '2024-03-10' - interval '1 day'
+  ERROR 22007
+SELECT interval '2024-03 -10', interval '1-2+3'
+  2024 years 3 mons -00:00:10|1 year 2 mons 00:00:03
+SELECT interval '1-10-3 days'
+  ERROR 22007
+SELECT interval '-1-2-3'
+  ERROR 22007

@@ -1,5 +1,9 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.replication.MalformedDataException;
+import dev.quorate.replication.LogEvent;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.BackupStatus;
@@ -71,6 +75,44 @@ final class AdminConnection implements AutoCloseable {
   /** Returns whether the cluster of that node has the functions for archives and backup ages. */
   static boolean tracksBackups(NodeStatus status) {
     return status.clusterVersion() != null && status.clusterVersion() >= 2;
+  }
+
+  /**
+   * Returns committed events from {@code fromLsn}; none if {@code source} has not applied that one.
+   */
+  List<LogEvent> readEvents(NodeStatus source, long fromLsn) throws SQLException {
+    boolean servesSlices = source.clusterVersion() != null && source.clusterVersion() >= 3;
+    ByteBuffer chunk =
+        ByteBuffer.wrap(
+            servesSlices ? readLogSlices(fromLsn) : (byte[]) callFunction("quorate_read_log", fromLsn));
+    List<LogEvent> events = new ArrayList<>();
+    try {
+      // A slice can end inside a later event, which the next call reads again.
+      while (chunk.hasRemaining() && (events.isEmpty() || startsWithWholeEvent(chunk))) {
+        events.add(LogEvent.readFrom(chunk));
+      }
+    } catch (MalformedDataException e) {
+      throw new SQLException(
+          "the log from LSN " + fromLsn + " arrived damaged: " + e.getMessage(), e);
+    }
+    return events;
+  }
+
+  /** Joins slices until they hold the whole event at {@code fromLsn}, which starts with its size. */
+  private byte[] readLogSlices(long fromLsn) throws SQLException {
+    byte[] slice = (byte[]) callFunction("quorate_read_log", fromLsn, 0L);
+    int eventBytes = slice.length < Integer.BYTES ? 0 : ByteBuffer.wrap(slice).getInt();
+    ByteArrayOutputStream slices = new ByteArrayOutputStream();
+    slices.writeBytes(slice);
+    while (slice.length > 0 && slices.size() < eventBytes) {
+      slice = (byte[]) callFunction("quorate_read_log", fromLsn, (long) slices.size());
+      slices.writeBytes(slice);
+    }
+    return slices.toByteArray();
+  }
+
+  private static boolean startsWithWholeEvent(ByteBuffer chunk) {
+    return chunk.remaining() >= Integer.BYTES && chunk.remaining() >= chunk.getInt(chunk.position());
   }
 
   BackupStatus fetchBackupStatus() throws SQLException, IOException {

@@ -1,5 +1,6 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.server.archive.EventDigest;
 import dev.quorate.cli.local.StatusClient;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
@@ -93,6 +94,7 @@ final class Archiver implements Closeable {
   private String chooseHost() throws IOException, SQLException {
     String coordinatorHost = null;
     SQLException failure = null;
+    List<String> failedHosts = new ArrayList<>();
     for (String host : hosts) {
       try (AdminConnection connection = connect(host)) {
         NodeStatus status = connection.fetchStatus();
@@ -105,17 +107,20 @@ final class Archiver implements Closeable {
         }
       } catch (SQLException e) {
         failure = e;
+        failedHosts.add(host);
       }
     }
     if (coordinatorHost != null) {
       return coordinatorHost;
     }
-    if (failure != null) {
+    // A host may stay down for good, so a majority that lacks the event ends the archive.
+    if (failure != null && failedHosts.size() * 2 >= hosts.size()) {
       throw failure;
     }
     throw new IOException(
-        "no node in --hosts still has LSN %d, so %s cannot be continued. Run `quorate archive release`, start an archive in a new directory, and take a backup"
-            .formatted(Objects.requireNonNull(writer).getManifest().lastLsn(), directory));
+        "no node in --hosts still has LSN %d, so %s cannot be continued%s. Run `quorate archive release`, start an archive in a new directory, and take a backup"
+            .formatted(Objects.requireNonNull(writer).getManifest().lastLsn(), directory,
+               failedHosts.isEmpty() ? "" : ", unless one of the unreachable hosts " + failedHosts + " has it"));
   }
 
   /** Checks that the node's cluster is the archive's, and has no other archive. */
@@ -150,14 +155,14 @@ final class Archiver implements Closeable {
       throws IOException, SQLException, InterruptedException {
     NodeStatus source = connection.fetchStatus();
     ArchiveWriter output = openWriter(connection, source);
-    long nextLsn = findNextLsn(connection, source, output.getManifest());
+    long nextLsn = findNextLsn(connection, source, output);
     reportPosition(connection, output.syncEvents(), nextLsn);
     LOGGER.info("archiving from node {} ({}) at LSN {}", source.nodeId(), source.role(), nextLsn);
     IntervalTimer syncTimer = new IntervalTimer(SYNC_INTERVAL);
     IntervalTimer reportTimer = new IntervalTimer(REPORT_INTERVAL);
     IntervalTimer progressTimer = new IntervalTimer(PROGRESS_INTERVAL);
     while (true) {
-      List<LogEvent> events = readEvents(connection, nextLsn);
+      List<LogEvent> events = connection.readEvents(source, nextLsn);
       output.appendEvents(events);
       nextLsn += events.size();
       if (syncTimer.restartIfElapsed()) {
@@ -190,8 +195,9 @@ final class Archiver implements Closeable {
         > Objects.requireNonNullElse(before.replicaMargin(), 0);
   }
 
-  private long findNextLsn(AdminConnection connection, NodeStatus source, ArchiveManifest manifest)
+  private long findNextLsn(AdminConnection connection, NodeStatus source, ArchiveWriter output)
       throws IOException, SQLException {
+    ArchiveManifest manifest = output.getManifest();
     if (manifest.lastLsn() == 0) {
       BackupStatus status = connection.fetchBackupStatus();
       BackupStatus.LastBackup backup = status.lastBackup();
@@ -203,17 +209,21 @@ final class Archiver implements Closeable {
       LOGGER.warn("the archive continues no existing backup; run `quorate backup` now");
       return status.replayLsn();
     }
-    // After `quorate recover --trust-disk`, the cluster may have replaced archived events.
-    List<LogEvent> events = readEvents(connection, manifest.lastLsn());
-    if (events.isEmpty()) {
-      throw new SQLException(
-          "node " + source.nodeId() + " has not applied LSN " + manifest.lastLsn());
-    }
-    if (events.getFirst().getTerm() != manifest.lastTerm()) {
-      throw new IOException(
-          "the cluster and %s have different histories: LSN %d has terms %d and %d. Start a new archive"
-              .formatted(
-                  directory, manifest.lastLsn(), events.getFirst().getTerm(), manifest.lastTerm()));
+    // The cluster may have other events at these LSNs after `quorate recover --trust-disk`, and
+    // even in the same term after a second restore with the same --cluster-id.
+    for (EventDigest archived : output.readTailDigests()) {
+      if (archived.lsn() < Math.min(source.firstLsn(), manifest.lastLsn())) {
+        continue;
+      }
+      List<LogEvent> events = connection.readEvents(source, archived.lsn());
+      if (events.isEmpty()) {
+        throw new SQLException("node " + source.nodeId() + " has not applied LSN " + archived.lsn());
+      }
+      if (!EventDigest.of(events.getFirst()).equals(archived)) {
+        throw new IOException(
+            "the cluster and %s have different histories: their events at LSN %d differ. Run `quorate archive release`, start an archive in a new directory, and take a backup"
+                .formatted(directory, archived.lsn()));
+      }
     }
     return manifest.lastLsn() + 1;
   }
@@ -228,22 +238,6 @@ final class Archiver implements Closeable {
       connection.fetchTableNames().mergeInto(directory);
       knownSchemaVersion = schemaVersion;
     }
-  }
-
-  private static List<LogEvent> readEvents(AdminConnection connection, long fromLsn)
-      throws SQLException {
-    ByteBuffer chunk =
-        ByteBuffer.wrap((byte[]) connection.callFunction("quorate_read_log", fromLsn));
-    List<LogEvent> events = new ArrayList<>();
-    try {
-      while (chunk.hasRemaining()) {
-        events.add(LogEvent.readFrom(chunk));
-      }
-    } catch (MalformedDataException e) {
-      throw new SQLException(
-          "the log from LSN " + fromLsn + " arrived damaged: " + e.getMessage(), e);
-    }
-    return events;
   }
 
   @Override

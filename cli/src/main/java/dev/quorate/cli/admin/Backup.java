@@ -1,5 +1,7 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.storage.rows.RowStore;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.archive.LogArchive;
@@ -182,7 +184,9 @@ record Backup(Path directory, Manifest manifest) {
   /** Opens the log archive in {@code archiveDirectory}, which must continue this backup. */
   LogArchive openArchive(Path archiveDirectory) throws IOException {
     LogArchive archive = LogArchive.open(archiveDirectory, new ProgressPrinter()::printProgress);
-    archive.checkContinues(manifest.clusterId(), readState().replayLsn(), manifest.lsn());
+    AppliedState state = readState();
+    archive.checkContinues(manifest.clusterId(), state.replayLsn(), manifest.lsn());
+    archive.checkHistory(state, RowStore.getFromCheckpoint(directory.resolve(ROWS_DIRECTORY), ReservedKeys.LOG_ARCHIVE));
     return archive;
   }
 

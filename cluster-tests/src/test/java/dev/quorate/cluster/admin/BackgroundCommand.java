@@ -36,6 +36,10 @@ final class BackgroundCommand implements AutoCloseable {
     }
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   /** Waits until {@code condition} holds, and fails at once if the command has exited. */
   void waitUntil(BooleanSupplier condition) {
     PairWriters.waitUntil(() -> {

@@ -1,5 +1,10 @@
 package dev.quorate.cluster.admin;
 
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.server.archive.ArchiveWriter;
 import static dev.quorate.cluster.CommandResult.runQuorate;
 import static dev.quorate.cluster.NodeMetrics.readMetric;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
@@ -157,6 +162,12 @@ class PointInTimeRecoveryIT {
       assertThat(readAge(cluster, "archive")).isNaN();
       assertThat(runCommand(cluster, "archive", "run", archive.toString()).output())
           .contains("cannot be continued");
+      // The node is listed twice, so that a majority of the hosts answer.
+      try (Socket unlistening = new Socket()) {
+        unlistening.bind(new InetSocketAddress("127.0.0.1", 0));
+        assertArchiverExits(
+          cluster, "cannot be continued", "--hosts=127.0.0.1:" + unlistening.getLocalPort() + "," + cluster.getSqlAddresses().getFirst());
+      }
     }
 
     String[] truncation = listTransaction("--table=item");
@@ -165,6 +176,46 @@ class PointInTimeRecoveryIT {
     assertThat(restoreItems("to-time", "--to-time=" + time)).isEqualTo("1,2,3");
     assertThat(restoreItems("to-lsn", "--to-lsn=" + truncation[2])).isNull();
     assertRestoreFails("has no commit after", "--to-time=2999-01-01T00:00:00Z");
+  }
+
+  @Test
+  void archivesAnEventThatExceedsTheLimitOfAFunctionResult() throws Exception {
+    try (LocalCluster cluster =
+            AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start();
+        BackgroundCommand archiver = startArchiver(cluster)) {
+      runCommand(cluster, "backup", backup.toString()).assertSuccess();
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY, head text, tail text)");
+      runSql(cluster, 1, "INSERT INTO item VALUES (1, repeat('x', 4500000), repeat('y', 4500000))");
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      waitUntilArchived(cluster, archiver);
+    }
+    long lastLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
+    assertThat(restoreItems("restored", "--to-lsn=" + lastLsn)).isEqualTo("1,2");
+  }
+
+  @Test
+  void refusesAnotherHistoryWithTheSameClusterIdAndTerm() throws Exception {
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      NodeStatus status = cluster.getStatus(1).orElseThrow();
+      try (ArchiveWriter writer = ArchiveWriter.open(archive, status.clusterId())) {
+        writer.appendEvents(
+            List.of(LogEvent.of(status.term(), status.commitLsn(), 1, EventStatus.ABORTED, new byte[0])));
+        writer.syncEvents();
+      }
+      assertArchiverExits(cluster, "different histories");
+    }
+  }
+
+  private void assertArchiverExits(LocalCluster cluster, String expectedMessage, String... options)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of("archive", "run", archive.toString()));
+    command.addAll(List.of(options));
+    try (BackgroundCommand archiver =
+        new BackgroundCommand(cluster, directory.resolve("archiver.log"), command.toArray(String[]::new))) {
+      waitUntil(() -> !archiver.isAlive());
+      assertThat(archiver.readOutput()).contains(expectedMessage);
+    }
   }
 
   /** A node trims its log in steps, which a few rows would not fill. */

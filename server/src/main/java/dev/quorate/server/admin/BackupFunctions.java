@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.sql.type.Texts;
 import static dev.quorate.server.admin.AdminFunctions.define;
 import static dev.quorate.server.admin.AdminFunctions.defineWithContext;
 
@@ -17,6 +18,9 @@ import java.io.IOException;
 /** The SQL functions that {@code quorate backup} and {@code quorate archive} call. */
 final class BackupFunctions {
   private static final int LOG_CHUNK_BYTES = 1 << 20;
+
+  /** An event can exceed the limit of a function's result, so it is also served in slices. */
+  private static final int LOG_SLICE_BYTES = Texts.MAX_LENGTH / 2;
 
   private final LocalReplica replica;
   private final AdminRouter router;
@@ -41,7 +45,8 @@ final class BackupFunctions {
         builder,
         "quorate_read_backup(text) bytea",
         arguments -> streams.readChunk((String) arguments[0]));
-    define(builder, "quorate_read_log(int8) bytea", arguments -> readLog((Long) arguments[0]));
+    define(builder, "quorate_read_log(int8) bytea", arguments -> readLog((Long) arguments[0], 0, Integer.MAX_VALUE));
+    define(builder, "quorate_read_log(int8, int8) bytea", arguments -> readLog((Long) arguments[0], (Long) arguments[1], LOG_SLICE_BYTES));
     defineWithContext(
         builder, "quorate_backup_status() text", (context, _) -> Json.format(readStatus(context)));
     defineWithContext(
@@ -67,12 +72,21 @@ final class BackupFunctions {
         (context, _) -> sendRequest(context, new AdminRequest.ReleaseArchive()));
   }
 
-  /** Returns the encoded committed events from {@code fromLsn}; none if it is not applied yet. */
-  private byte[] readLog(long fromLsn) {
+  /**
+   * Returns up to {@code maxBytes} of the encoded committed events from {@code fromLsn}, without
+   * their first {@code offset} bytes. The result is empty if that event is not applied yet.
+   */
+  private byte[] readLog(long fromLsn, long offset, int maxBytes) {
+    if (offset < 0) {
+      throw new AdminException("offset " + offset + " is negative");
+    }
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+    long remainingOffset = offset;
     try {
       for (LogEvent event : replica.getLogHold().readEvents(fromLsn, LOG_CHUNK_BYTES)) {
-        chunk.writeBytes(event.getEncodedBytes());
+        int start = (int) Math.min(remainingOffset, event.getEncodedSize());
+        remainingOffset -= start;
+        chunk.write(event.getEncodedBytes(), start, Math.min(event.getEncodedSize() - start, maxBytes - chunk.size()));
       }
     } catch (IOException e) {
       throw new AdminException("cannot read the log: " + e.getMessage());

@@ -1,5 +1,6 @@
 package dev.quorate.server.archive;
 
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -91,6 +92,30 @@ public final class ArchiveWriter implements Closeable {
     return manifest;
   }
 
+  /**
+   * Returns the digests of the events by which another history is recognized: the last event, and
+   * the last commit with a time in the same file. The archive must not be empty.
+   */
+  public List<EventDigest> readTailDigests() throws IOException {
+    syncEvents();
+    LogArchive archive = LogArchive.open(directory, _ -> {});
+    List<EventDigest> digests = new ArrayList<>();
+    try (ArchiveReader reader =
+        archive.openReader(archive.getFileLsns().getLast(), archive.getLastLsn(), "read")) {
+      while (reader.hasNext()) {
+        LogEvent event = reader.readEvent();
+        boolean hasTime = CommitTimes.getCommitMicros(event) != Payload.NO_TIME;
+        if (hasTime) {
+          digests.clear();
+        }
+        if (hasTime || !reader.hasNext()) {
+          digests.add(EventDigest.of(event));
+        }
+      }
+    }
+    return digests;
+  }
+
   /** Appends {@code events}, which must continue the archive unless it is empty. */
   public void appendEvents(List<LogEvent> events) throws IOException {
     if (events.isEmpty()) {
@@ -132,9 +157,10 @@ public final class ArchiveWriter implements Closeable {
     if (channel != null) {
       syncEvents();
       channel.close();
-    } else if (manifest.lastLsn() == 0) {
-      // A run that ended before its first sync may have begun at another LSN.
-      for (Path file : DurableFiles.listDirectory(logDirectory)) {
+    } else {
+      // A crash or a copy can leave files beyond the manifest. Once it covered their first LSNs,
+      // readers would prefer them to the complete file that starts here.
+      for (Path file : LogArchive.listFiles(directory).tailMap(manifest.lastLsn(), false).values()) {
         Files.delete(file);
       }
     }

@@ -68,11 +68,9 @@ public final class CommitScanner {
       while (reader.hasNext()) {
         LogEvent event = reader.readEvent();
         long micros = CommitTimes.getCommitMicros(event);
-        if (micros > untilMicros) {
-          return;
-        }
-        scanner.addEvent(
-            event, micros == Payload.NO_TIME || micros >= sinceMicros ? consumer : _ -> {});
+        // A later time does not end the scan, because the clock may have been set back since.
+        boolean isInPeriod = micros >= sinceMicros && micros <= untilMicros;
+        scanner.addEvent(event, micros == Payload.NO_TIME || isInPeriod ? consumer : _ -> {});
       }
     }
   }

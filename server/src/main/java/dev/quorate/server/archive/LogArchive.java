@@ -1,5 +1,15 @@
 package dev.quorate.server.archive;
 
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.AppliedState;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.replication.EventStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
@@ -42,20 +52,27 @@ public final class LogArchive {
       throw new IOException("the archive " + directory + " has no events yet");
     }
     Path logDirectory = directory.resolve(LOG_DIRECTORY);
-    if (Files.isDirectory(logDirectory)) {
-      for (Path file : DurableFiles.listDirectory(logDirectory)) {
-        String name = file.getFileName().toString();
-        if (name.matches("0[0-9]{18}\\.log\\.gz")) {
-          archive.filesByFirstLsn.put(Long.valueOf(name.substring(0, LSN_DIGIT_COUNT)), file);
-        }
-      }
-    }
-    archive.filesByFirstLsn.tailMap(archive.getLastLsn(), false).clear();
+    archive.filesByFirstLsn.putAll(listFiles(directory).headMap(archive.getLastLsn(), true));
     if (archive.filesByFirstLsn.isEmpty()) {
       throw new CorruptDataException(
           "the archive is incomplete: " + logDirectory + " has no files");
     }
     return archive;
+  }
+
+  /** Returns the log files by their first LSNs, whether or not the manifest covers them. */
+  static NavigableMap<Long, Path> listFiles(Path directory) throws IOException {
+    NavigableMap<Long, Path> files = new TreeMap<>();
+    Path logDirectory = directory.resolve(LOG_DIRECTORY);
+    if (Files.isDirectory(logDirectory)) {
+      for (Path file : DurableFiles.listDirectory(logDirectory)) {
+        String name = file.getFileName().toString();
+        if (name.matches("0[0-9]{18}\\.log\\.gz")) {
+          files.put(Long.valueOf(name.substring(0, LSN_DIGIT_COUNT)), file);
+        }
+      }
+    }
+    return files;
   }
 
   static Path getFile(Path directory, long firstLsn) {
@@ -79,6 +96,11 @@ public final class LogArchive {
 
   public long getLastLsn() {
     return manifest.lastLsn();
+  }
+
+  /** Returns the first LSN of each file. */
+  NavigableSet<Long> getFileLsns() {
+    return filesByFirstLsn.navigableKeySet();
   }
 
   /** Returns a reader of the events from {@code fromLsn} to {@code toLsn}, both included. */
@@ -125,6 +147,39 @@ public final class LogArchive {
     }
   }
 
+  /**
+   * Refuses a backup of another history with this cluster ID, as a repeated restore creates. Terms
+   * can be equal in both, so the archiver's last position, which has a time, is compared too.
+   *
+   * @param storedPosition the backup's value of {@link ReservedKeys#LOG_ARCHIVE}
+   */
+  public void checkHistory(AppliedState backup, byte @Nullable [] storedPosition) throws IOException {
+    Long fileLsn = filesByFirstLsn.floorKey(backup.appliedLsn());
+    if (fileLsn == null) {
+      return;
+    }
+    List<Change> positionChanges = new ArrayList<>();
+    long lastTerm = 0;
+    try (ArchiveReader reader = openReader(fileLsn, backup.appliedLsn(), "compared")) {
+      while (reader.hasNext()) {
+        LogEvent event = reader.readEvent();
+        lastTerm = event.getTerm();
+        if (event.getStatus() == EventStatus.COMMITTED) {
+          Payload.decodeChanges(event.getPayload(), change -> {
+            if (Arrays.equals(change.key(), ReservedKeys.LOG_ARCHIVE)) {
+              positionChanges.add(change);
+            }
+          });
+        }
+      }
+    }
+    if (lastTerm != backup.appliedTerm()
+        || (!positionChanges.isEmpty() && !Arrays.equals(positionChanges.getLast().value(), storedPosition))) {
+      throw new IOException(
+          "the backup and the archive have different histories up to LSN " + backup.appliedLsn());
+    }
+  }
+
   /** Deletes the files that hold only events before {@code lsn}, and returns their count. */
   public int deleteFilesBefore(long lsn) throws IOException {
     int fileCount = 0;
@@ -139,22 +194,26 @@ public final class LogArchive {
 
   /**
    * Returns the first LSN of a file that precedes the commits from {@code micros} on. It is one
-   * file earlier than necessary, because a transaction's changes precede its commit.
+   * file earlier than necessary, because a transaction's changes precede its commit. The search
+   * starts at the oldest file, since a later one can start with an early time after a clock step.
    */
   long findLsnBefore(long micros) throws IOException {
-    for (long firstLsn : filesByFirstLsn.descendingKeySet()) {
+    long earlierLsn = getFirstLsn();
+    for (long firstLsn : getFileLsns()) {
       try (ArchiveReader reader = openReader(firstLsn, getLastLsn(), "searched")) {
         long commitMicros = Payload.NO_TIME;
         while (commitMicros == Payload.NO_TIME && reader.hasNext()) {
           commitMicros = CommitTimes.getCommitMicros(reader.readEvent());
         }
-        if (commitMicros != Payload.NO_TIME && commitMicros < micros) {
-          Long previousLsn = filesByFirstLsn.lowerKey(firstLsn);
-          return previousLsn == null ? firstLsn : previousLsn;
+        if (commitMicros == Payload.NO_TIME || commitMicros >= micros) {
+          break;
         }
+        earlierLsn = firstLsn;
+      } catch (CorruptDataException _) {
+        // The caller's scan reports the damage if it needs this file.
       }
     }
-    return getFirstLsn();
+    return Objects.requireNonNullElse(filesByFirstLsn.lowerKey(earlierLsn), earlierLsn);
   }
 
   public String describeContents() {

@@ -55,6 +55,9 @@ public sealed interface RecoveryTarget {
                   .formatted(event.getLsn(), base.appliedTerm(), event.getTerm()));
         }
         if (isFirstExcluded(event, base, lastCommitMicros)) {
+          if (this instanceof Time(long micros)) {
+            ClockStepCheck.checkTarget(archive, micros, event.getLsn() - 1);
+          }
           return new StopPoint(new LogPosition(lastTerm, event.getLsn() - 1), lastCommitMicros);
         }
         lastTerm = event.getTerm();

@@ -58,6 +58,16 @@ class CommitScannerTest {
         .containsExactly("4 item: 1 written", "9 item: 1 written; and earlier changes");
   }
 
+  @Test
+  void findsTheCommitsOfAPeriodAcrossClockSteps() throws IOException {
+    long[] times = {400, 9000, 410, 420, 1, 430};
+    for (int index = 0; index < times.length; index++) {
+      log.addCommit(index + 1, times[index], WRITE);
+    }
+    assertThat(describeCommits(400, 500))
+        .containsExactly("1 item: 1 written", "3 item: 1 written", "4 item: 1 written", "6 item: 1 written");
+  }
+
   private List<String> describeCommits(long sinceMicros, long untilMicros) throws IOException {
     LogArchive archive = log.writeArchive(directory, 1);
     new TableNames(Map.of(TABLE_ID, "item"), Set.of(TABLE_ID)).mergeInto(directory);

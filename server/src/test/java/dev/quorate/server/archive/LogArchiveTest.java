@@ -1,5 +1,7 @@
 package dev.quorate.server.archive;
 
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.AppliedState;
 import static dev.quorate.server.archive.TestLog.CLUSTER_ID;
 import static dev.quorate.server.archive.TestLog.openArchive;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +55,37 @@ class LogArchiveTest {
       assertThat(writer.syncEvents().lastCommitMicros()).isEqualTo(6000);
     }
     assertThat(readAllEvents()).isEqualTo(log.events);
+  }
+
+  @Test
+  void continuesACopyWithAFileBeyondItsManifest() throws IOException {
+    ArchiveManifest copied;
+    try (ArchiveWriter writer = ArchiveWriter.open(directory, CLUSTER_ID, 1)) {
+      writer.appendEvents(log.events.subList(0, 2));
+      copied = writer.syncEvents();
+      writer.appendEvents(log.events.subList(2, 3));
+      writer.appendEvents(log.events.subList(3, 4));
+    }
+    copied.write(directory);
+    try (ArchiveWriter writer = ArchiveWriter.open(directory, CLUSTER_ID)) {
+      writer.appendEvents(log.events.subList(2, EVENT_COUNT));
+      writer.syncEvents();
+    }
+    assertThat(readAllEvents()).isEqualTo(log.events);
+  }
+
+  @Test
+  void refusesABackupOfAnotherHistoryWithTheSameTerm() throws IOException {
+    byte[] position = {1};
+    log.addCommit(7, 7000, Change.put(ReservedKeys.LOG_ARCHIVE, position));
+    log.addCommit(8, 8000);
+    LogArchive archive = log.writeArchive(directory, Long.MAX_VALUE);
+    AppliedState backup = new AppliedState(8, 1, 9, 1, 0, new byte[0]);
+    archive.checkHistory(backup, position);
+    assertThatThrownBy(() -> archive.checkHistory(backup, new byte[] {2}))
+        .hasMessageContaining("different histories");
+    assertThatThrownBy(() -> archive.checkHistory(backup, null))
+        .hasMessageContaining("different histories");
   }
 
   @Test

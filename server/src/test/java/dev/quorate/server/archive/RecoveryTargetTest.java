@@ -64,6 +64,20 @@ class RecoveryTargetTest {
   }
 
   @Test
+  void refusesATimeThatTheClockPassedTwice(@TempDir Path steppedDirectory) throws IOException {
+    TestLog log = new TestLog();
+    for (long seconds : new long[] {1, 2, 3, 86_404, 5, 6, 7, 8}) {
+      log.addCommit(seconds, seconds * 1_000_000);
+    }
+    archive = log.writeArchive(steppedDirectory, 1);
+    assertThat(findPosition(new Time(2_500_000)).lsn()).isEqualTo(2);
+    assertRefused(new Time(7_500_000), "--to-lsn 3 to stop");
+    Files.write(LogArchive.getFile(steppedDirectory, 5), new byte[100]);
+    assertThat(findPosition(new Time(2_500_000)).lsn()).isEqualTo(2);
+    assertRefused(new Time(7_500_000), "--to-lsn 7 to keep");
+  }
+
+  @Test
   void refusesABackupWithAnotherHistory() {
     base = new AppliedState(7, 3, 8, 3, 0, new byte[0]);
     assertRefused(new ArchiveEnd(), "different histories");

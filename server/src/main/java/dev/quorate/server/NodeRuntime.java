@@ -156,7 +156,13 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
     return replica
         .getEndpoint()
         .openChannel(
-            peerId, ChannelKind.FORWARDING, eventLoop, (_, channel) -> initializer.accept(channel));
+            peerId,
+            ChannelKind.FORWARDING,
+            eventLoop,
+            (hello, channel) -> {
+              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
+              initializer.accept(channel);
+            });
   }
 
   @Override

@@ -1,14 +1,14 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.LogEvent;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
+import dev.quorate.replication.MalformedDataException;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.BackupStatus;
 import dev.quorate.server.archive.TableNames;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -84,7 +84,9 @@ final class AdminConnection implements AutoCloseable {
     boolean servesSlices = source.clusterVersion() != null && source.clusterVersion() >= 3;
     ByteBuffer chunk =
         ByteBuffer.wrap(
-            servesSlices ? readLogSlices(fromLsn) : (byte[]) callFunction("quorate_read_log", fromLsn));
+            servesSlices
+                ? readLogSlices(fromLsn)
+                : (byte[]) callFunction("quorate_read_log", fromLsn));
     List<LogEvent> events = new ArrayList<>();
     try {
       // A slice can end inside a later event, which the next call reads again.
@@ -98,7 +100,9 @@ final class AdminConnection implements AutoCloseable {
     return events;
   }
 
-  /** Joins slices until they hold the whole event at {@code fromLsn}, which starts with its size. */
+  /**
+   * Joins slices until they hold the whole event at {@code fromLsn}, which starts with its size.
+   */
   private byte[] readLogSlices(long fromLsn) throws SQLException {
     byte[] slice = (byte[]) callFunction("quorate_read_log", fromLsn, 0L);
     int eventBytes = slice.length < Integer.BYTES ? 0 : ByteBuffer.wrap(slice).getInt();
@@ -112,7 +116,8 @@ final class AdminConnection implements AutoCloseable {
   }
 
   private static boolean startsWithWholeEvent(ByteBuffer chunk) {
-    return chunk.remaining() >= Integer.BYTES && chunk.remaining() >= chunk.getInt(chunk.position());
+    return chunk.remaining() >= Integer.BYTES
+        && chunk.remaining() >= chunk.getInt(chunk.position());
   }
 
   BackupStatus fetchBackupStatus() throws SQLException, IOException {

@@ -1,17 +1,15 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.server.archive.EventDigest;
 import dev.quorate.cli.local.StatusClient;
 import dev.quorate.replication.LogEvent;
-import dev.quorate.replication.MalformedDataException;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.BackupStatus;
 import dev.quorate.server.archive.ArchiveManifest;
 import dev.quorate.server.archive.ArchiveWriter;
 import dev.quorate.server.archive.CommitTimes;
+import dev.quorate.server.archive.EventDigest;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -119,8 +117,12 @@ final class Archiver implements Closeable {
     }
     throw new IOException(
         "no node in --hosts still has LSN %d, so %s cannot be continued%s. Run `quorate archive release`, start an archive in a new directory, and take a backup"
-            .formatted(Objects.requireNonNull(writer).getManifest().lastLsn(), directory,
-               failedHosts.isEmpty() ? "" : ", unless one of the unreachable hosts " + failedHosts + " has it"));
+            .formatted(
+                Objects.requireNonNull(writer).getManifest().lastLsn(),
+                directory,
+                failedHosts.isEmpty()
+                    ? ""
+                    : ", unless one of the unreachable hosts " + failedHosts + " has it"));
   }
 
   /** Checks that the node's cluster is the archive's, and has no other archive. */
@@ -217,7 +219,8 @@ final class Archiver implements Closeable {
       }
       List<LogEvent> events = connection.readEvents(source, archived.lsn());
       if (events.isEmpty()) {
-        throw new SQLException("node " + source.nodeId() + " has not applied LSN " + archived.lsn());
+        throw new SQLException(
+            "node " + source.nodeId() + " has not applied LSN " + archived.lsn());
       }
       if (!EventDigest.of(events.getFirst()).equals(archived)) {
         throw new IOException(

@@ -1,16 +1,16 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.storage.rows.RowStore;
-import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.archive.LogArchive;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.snapshot.SnapshotArchive;
 import dev.quorate.storage.snapshot.SnapshotDelta;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.engine.Database;
 import java.io.ByteArrayOutputStream;
@@ -186,7 +186,9 @@ record Backup(Path directory, Manifest manifest) {
     LogArchive archive = LogArchive.open(archiveDirectory, new ProgressPrinter()::printProgress);
     AppliedState state = readState();
     archive.checkContinues(manifest.clusterId(), state.replayLsn(), manifest.lsn());
-    archive.checkHistory(state, RowStore.getFromCheckpoint(directory.resolve(ROWS_DIRECTORY), ReservedKeys.LOG_ARCHIVE));
+    archive.checkHistory(
+        state,
+        RowStore.getFromCheckpoint(directory.resolve(ROWS_DIRECTORY), ReservedKeys.LOG_ARCHIVE));
     return archive;
   }
 

@@ -1,10 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import dev.quorate.replication.EventStatus;
-import dev.quorate.replication.LogEvent;
-import dev.quorate.server.archive.ArchiveWriter;
 import static dev.quorate.cluster.CommandResult.runQuorate;
 import static dev.quorate.cluster.NodeMetrics.readMetric;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
@@ -14,10 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.archive.ArchiveWriter;
 import dev.quorate.server.archive.LogArchive;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -164,9 +165,14 @@ class PointInTimeRecoveryIT {
           .contains("cannot be continued");
       // The node is listed twice, so that a majority of the hosts answer.
       try (Socket unlistening = new Socket()) {
-        unlistening.bind(new InetSocketAddress("127.0.0.1", 0));
+        unlistening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         assertArchiverExits(
-          cluster, "cannot be continued", "--hosts=127.0.0.1:" + unlistening.getLocalPort() + "," + cluster.getSqlAddresses().getFirst());
+            cluster,
+            "cannot be continued",
+            "--hosts=127.0.0.1:"
+                + unlistening.getLocalPort()
+                + ","
+                + cluster.getSqlAddresses().getFirst());
       }
     }
 
@@ -200,7 +206,9 @@ class PointInTimeRecoveryIT {
       NodeStatus status = cluster.getStatus(1).orElseThrow();
       try (ArchiveWriter writer = ArchiveWriter.open(archive, status.clusterId())) {
         writer.appendEvents(
-            List.of(LogEvent.of(status.term(), status.commitLsn(), 1, EventStatus.ABORTED, new byte[0])));
+            List.of(
+                LogEvent.of(
+                    status.term(), status.commitLsn(), 1, EventStatus.ABORTED, new byte[0])));
         writer.syncEvents();
       }
       assertArchiverExits(cluster, "different histories");
@@ -212,7 +220,8 @@ class PointInTimeRecoveryIT {
     List<String> command = new ArrayList<>(List.of("archive", "run", archive.toString()));
     command.addAll(List.of(options));
     try (BackgroundCommand archiver =
-        new BackgroundCommand(cluster, directory.resolve("archiver.log"), command.toArray(String[]::new))) {
+        new BackgroundCommand(
+            cluster, directory.resolve("archiver.log"), command.toArray(String[]::new))) {
       waitUntil(() -> !archiver.isAlive());
       assertThat(archiver.readOutput()).contains(expectedMessage);
     }

@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.sql.type.Texts;
 import static dev.quorate.server.admin.AdminFunctions.define;
 import static dev.quorate.server.admin.AdminFunctions.defineWithContext;
 
@@ -12,6 +11,7 @@ import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.Texts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 
@@ -45,8 +45,14 @@ final class BackupFunctions {
         builder,
         "quorate_read_backup(text) bytea",
         arguments -> streams.readChunk((String) arguments[0]));
-    define(builder, "quorate_read_log(int8) bytea", arguments -> readLog((Long) arguments[0], 0, Integer.MAX_VALUE));
-    define(builder, "quorate_read_log(int8, int8) bytea", arguments -> readLog((Long) arguments[0], (Long) arguments[1], LOG_SLICE_BYTES));
+    define(
+        builder,
+        "quorate_read_log(int8) bytea",
+        arguments -> readLog((Long) arguments[0], 0, Integer.MAX_VALUE));
+    define(
+        builder,
+        "quorate_read_log(int8, int8) bytea",
+        arguments -> readLog((Long) arguments[0], (Long) arguments[1], LOG_SLICE_BYTES));
     defineWithContext(
         builder, "quorate_backup_status() text", (context, _) -> Json.format(readStatus(context)));
     defineWithContext(
@@ -86,7 +92,10 @@ final class BackupFunctions {
       for (LogEvent event : replica.getLogHold().readEvents(fromLsn, LOG_CHUNK_BYTES)) {
         int start = (int) Math.min(remainingOffset, event.getEncodedSize());
         remainingOffset -= start;
-        chunk.write(event.getEncodedBytes(), start, Math.min(event.getEncodedSize() - start, maxBytes - chunk.size()));
+        chunk.write(
+            event.getEncodedBytes(),
+            start,
+            Math.min(event.getEncodedSize() - start, maxBytes - chunk.size()));
       }
     } catch (IOException e) {
       throw new AdminException("cannot read the log: " + e.getMessage());

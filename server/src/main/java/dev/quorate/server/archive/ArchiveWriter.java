@@ -1,6 +1,5 @@
 package dev.quorate.server.archive;
 
-import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -160,7 +160,8 @@ public final class ArchiveWriter implements Closeable {
     } else {
       // A crash or a copy can leave files beyond the manifest. Once it covered their first LSNs,
       // readers would prefer them to the complete file that starts here.
-      for (Path file : LogArchive.listFiles(directory).tailMap(manifest.lastLsn(), false).values()) {
+      for (Path file :
+          LogArchive.listFiles(directory).tailMap(manifest.lastLsn(), false).values()) {
         Files.delete(file);
       }
     }

@@ -1,25 +1,25 @@
 package dev.quorate.server.archive;
 
-import dev.quorate.transaction.ReservedKeys;
-import dev.quorate.transaction.apply.AppliedState;
-import dev.quorate.transaction.apply.Change;
 import dev.quorate.replication.EventStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableSet;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.AppliedState;
+import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An archive as it was when it was opened. An {@link ArchiveWriter} may extend it meanwhile.
@@ -153,7 +153,8 @@ public final class LogArchive {
    *
    * @param storedPosition the backup's value of {@link ReservedKeys#LOG_ARCHIVE}
    */
-  public void checkHistory(AppliedState backup, byte @Nullable [] storedPosition) throws IOException {
+  public void checkHistory(AppliedState backup, byte @Nullable [] storedPosition)
+      throws IOException {
     Long fileLsn = filesByFirstLsn.floorKey(backup.appliedLsn());
     if (fileLsn == null) {
       return;
@@ -165,16 +166,19 @@ public final class LogArchive {
         LogEvent event = reader.readEvent();
         lastTerm = event.getTerm();
         if (event.getStatus() == EventStatus.COMMITTED) {
-          Payload.decodeChanges(event.getPayload(), change -> {
-            if (Arrays.equals(change.key(), ReservedKeys.LOG_ARCHIVE)) {
-              positionChanges.add(change);
-            }
-          });
+          Payload.decodeChanges(
+              event.getPayload(),
+              change -> {
+                if (Arrays.equals(change.key(), ReservedKeys.LOG_ARCHIVE)) {
+                  positionChanges.add(change);
+                }
+              });
         }
       }
     }
     if (lastTerm != backup.appliedTerm()
-        || (!positionChanges.isEmpty() && !Arrays.equals(positionChanges.getLast().value(), storedPosition))) {
+        || (!positionChanges.isEmpty()
+            && !Arrays.equals(positionChanges.getLast().value(), storedPosition))) {
       throw new IOException(
           "the backup and the archive have different histories up to LSN " + backup.appliedLsn());
     }

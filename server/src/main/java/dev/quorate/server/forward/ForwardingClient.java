@@ -1,6 +1,8 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.Backend;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +12,7 @@ import io.netty.util.collection.IntObjectMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The session node's end of a forwarding channel. */
 final class ForwardingClient extends FrameChannel implements Route {
@@ -22,6 +25,7 @@ final class ForwardingClient extends FrameChannel implements Route {
   private final TransactionIdPool transactionIds =
       new TransactionIdPool(
           count -> endFrame(beginFrame(FrameType.RESERVE_IDS, 0).writeInt(count)));
+  private final @Nullable Integer supportedVersion;
   private long term;
   private int nextStreamId;
   private boolean isClosed;
@@ -34,6 +38,14 @@ final class ForwardingClient extends FrameChannel implements Route {
     super(channel, coordinatorId, SILENCE_TIMEOUT_MILLIS);
     this.onReady = onReady;
     this.onClose = onClose;
+    supportedVersion = channel.attr(RoutingContext.SUPPORTED_VERSION).get();
+  }
+
+  /** Returns why the coordinator's release cannot run a statement of {@code session}, if so. */
+  @Nullable SqlException findCompatibilityError(SessionState session) {
+    return supportedVersion == null
+        ? null
+        : CoordinatorCompatibility.findError(session.getSessionSettings(), supportedVersion);
   }
 
   /** Asks the peer to report when it coordinates {@code term}. */

@@ -103,6 +103,14 @@ final class RemoteBackend implements Backend {
       return completedFuture(
           request instanceof Request.Settle ? Reply.createInDoubt() : Reply.createLost());
     }
+    if (request instanceof Request.Execute
+        || request instanceof Request.Replay
+        || request instanceof Request.Describe) {
+      SqlException error = channel.findCompatibilityError(state.getState());
+      if (error != null) {
+        return completedFuture(Reply.createFailure(Reply.Status.FAILED, error));
+      }
+    }
     sendRequest(request);
     canPrefetch = true;
     return consumeReply(expectReply(request));

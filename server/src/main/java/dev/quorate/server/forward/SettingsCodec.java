@@ -27,15 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SettingsCodec {
   /** {@code OID:ACTION,...;RECORD,...}, with the records in Base64. */
-  private static final String TEMPORARY_OBJECTS = "Temporary objects";
+  static final String TEMPORARY_OBJECTS = "Temporary objects";
 
   /** An optional sign for ALL, and then {@code <OID>} and a sign for each named constraint. */
-  private static final String CONSTRAINT_MODES = "Constraint modes";
+  static final String CONSTRAINT_MODES = "Constraint modes";
 
   // NAME=OID. An older release changes the role's name and leaves this, which then does not apply.
-  private static final String AUTHENTICATED_USER_OID = "Authenticated user OID";
-  private static final String SESSION_USER_OID = "Session user OID";
-  private static final String CURRENT_USER_OID = "Current user OID";
+  static final String AUTHENTICATED_USER_OID = "Authenticated user OID";
+  static final String SESSION_USER_OID = "Session user OID";
+  static final String CURRENT_USER_OID = "Current user OID";
 
   private static final Set<String> STATE_NAMES =
       Set.of(

@@ -65,7 +65,8 @@ class CommitScannerTest {
       log.addCommit(index + 1, times[index], WRITE);
     }
     assertThat(describeCommits(400, 500))
-        .containsExactly("1 item: 1 written", "3 item: 1 written", "4 item: 1 written", "6 item: 1 written");
+        .containsExactly(
+            "1 item: 1 written", "3 item: 1 written", "4 item: 1 written", "6 item: 1 written");
   }
 
   private List<String> describeCommits(long sinceMicros, long untilMicros) throws IOException {

@@ -1,7 +1,5 @@
 package dev.quorate.server.archive;
 
-import dev.quorate.transaction.ReservedKeys;
-import dev.quorate.transaction.apply.AppliedState;
 import static dev.quorate.server.archive.TestLog.CLUSTER_ID;
 import static dev.quorate.server.archive.TestLog.openArchive;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.log.CorruptDataException;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.apply.Change;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -54,6 +54,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
   private volatile boolean diskStalled;
   private volatile boolean isolated;
+  private volatile ClusterVersion supportedVersion = ClusterVersion.NEWEST;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
   private Function<DiagnosticRequest, Object> diagnosticHandler;
@@ -146,6 +147,11 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
     return isolated;
   }
 
+  /** Makes this node look like an older release on the channels that are opened from now on. */
+  void setSupportedVersion(ClusterVersion version) {
+    supportedVersion = version;
+  }
+
   void setIsolated(boolean isIsolated) {
     isolated = isIsolated;
   }
@@ -184,6 +190,10 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
         connection.addListener(_ -> {
           if (connection.isSuccess()) {
             outgoingChannels.add(connection.channel());
+            connection
+                .channel()
+                .attr(SUPPORTED_VERSION)
+                .set(peers.apply(peerId).supportedVersion.getNumber());
             initializer.accept(connection.channel());
             opened.complete(connection.channel());
           } else {

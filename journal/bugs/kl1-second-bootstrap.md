@@ -2,7 +2,8 @@
 
 Status: fixed
 
-**Found by** a reading of the code (a model), as lead KL1, and reproduced in the simulator.
+**Found by** a reading of the code (a model), as lead KL1, and reproduced in the simulator, where the peers connect late. Real processes on one machine did not show it or KL2 in
+three attempts each: their peers reached the node in time.
 
 **Symptom.** Node 1 still had `--bootstrap` and only itself in `--cluster`. With an empty disk it created a new, empty cluster.
 

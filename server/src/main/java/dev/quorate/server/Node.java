@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,8 @@ public final class Node implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final long MIN_USABLE_BYTES = 64 << 20;
+  private static final Pattern OUT_OF_SPACE =
+      Pattern.compile("No space left on device|Disk quota exceeded");
   private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeConfig config;
@@ -190,17 +195,24 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private static boolean isOutOfSpace(Throwable cause) {
+  static boolean isOutOfSpace(Throwable failure) {
     // Reopening recovers from the disk as a restart does, so no failed sync is trusted or retried.
-    return cause instanceof RowStoreException failure
-        ? failure.isOutOfSpace()
-        : cause instanceof IOException
-            && String.valueOf(cause.getMessage()).contains("No space left on device");
+    return streamCauses(failure)
+        .anyMatch(cause ->
+            cause instanceof RowStoreException rowFailure
+                ? rowFailure.isOutOfSpace()
+                : OUT_OF_SPACE.matcher(String.valueOf(cause.getMessage())).find());
   }
 
-  private static boolean isRowCorruption(Throwable cause) {
-    return cause instanceof DamagedRowsException
-        || (cause instanceof RowStoreException failure && failure.isCorruption());
+  private static boolean isRowCorruption(Throwable failure) {
+    return streamCauses(failure)
+        .anyMatch(cause ->
+            cause instanceof DamagedRowsException
+                || (cause instanceof RowStoreException rowFailure && rowFailure.isCorruption()));
+  }
+
+  private static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
   }
 
   /**

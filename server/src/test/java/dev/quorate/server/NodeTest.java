@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class NodeTest {
@@ -103,6 +109,39 @@ class NodeTest {
     }
     assertThatThrownBy(() -> Node.start(createConfig(2, true)))
         .hasMessageContaining("belongs to node 1");
+  }
+
+  /** The log is complete, so it takes the place of a peer. */
+  @ParameterizedTest
+  @CsvSource({"CURRENT, 13", "MANIFEST, 20", "MANIFEST,", ".sst,"})
+  void quarantinesAndRebuildsRowsThatAreDamagedAtItsStart(String namePart, Integer flippedOffset)
+      throws Exception {
+    try (Node node = Node.start(createConfig(1, true))) {
+      waitUntilReady(node);
+    }
+    for (Path file : DurableFiles.listDirectory(directory.resolve("rows/1"))) {
+      if (file.getFileName().toString().contains(namePart)) {
+        byte[] contents = Files.readAllBytes(file);
+        Files.delete(file);
+        if (flippedOffset != null) {
+          contents[flippedOffset] ^= 1;
+          Files.write(file, contents);
+        }
+      }
+    }
+
+    try (Node node = Node.start(createConfig(1, false))) {
+      waitUntilReady(node);
+      assertThat(directory.resolve("quarantine")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void recognizesAFullDiskUnderAnyWrapper() {
+    IOException full = new FileSystemException("ingestion", null, "No space left on device");
+    assertThat(Node.isOutOfSpace(new IllegalStateException("cannot drain", full))).isTrue();
+    assertThat(Node.isOutOfSpace(new UncheckedIOException("cannot write", full))).isTrue();
+    assertThat(Node.isOutOfSpace(new IOException("Input/output error"))).isFalse();
   }
 
   private static void waitUntilReady(Node node) throws InterruptedException {

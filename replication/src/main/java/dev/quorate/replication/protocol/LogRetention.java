@@ -69,6 +69,8 @@ final class LogRetention {
   }
 
   void onSnapshotTransferEnded(int followerId) {
+    // The follower needs that log now. The next heartbeat finds out for how long.
+    neededLsn = getNeededLsn();
     pinnedLsnsByFollower.remove(followerId);
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogRetentionTest {
   private static final long ABSENCE_MILLIS = 60_000;
@@ -58,6 +60,26 @@ class LogRetentionTest {
     scenario.network.removeCut(cut);
     scenario.waitForConvergence(ALL_NODES);
     assertThat(scenario.cluster.getCounters()).doesNotContainKey("snapshots");
+  }
+
+  /** The delays cover each phase of the timers for heartbeats and for trimming. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40})
+  void holdOfASnapshotOutlastsItsTransfer(int delayMillis) {
+    commitAndTrim(1, ALL_NODES);
+    scenario.getNode(5).wipeDisk();
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.getNode(5).start();
+    scenario.waitUntil(() -> "installing a snapshot".equals(scenario.getStatus(5).waitReason()));
+    scenario.commitTransactions(1, 30);
+    scenario.getProcess(1).flushStore();
+    scenario.runFor(100 + delayMillis);
+    long heldLsn = scenario.getStatus(1).firstLsn();
+
+    scenario.network.partition(5);
+    scenario.getNode(1).submit(replica -> replica.onSnapshotTransferEnded(5));
+    scenario.runFor(100);
+    assertThat(scenario.getStatus(1).firstLsn()).isEqualTo(heldLsn);
   }
 
   @Test

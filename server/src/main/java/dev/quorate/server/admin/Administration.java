@@ -38,7 +38,7 @@ public final class Administration implements AutoCloseable {
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
     switchover = new Switchover(nodeId, replica);
-    checksums = new RowChecksums(nodeId, replica);
+    checksums = new RowChecksums(nodeId, directory, replica);
     verifier = new Verifier(replica, checksums, router, registry);
     backups = new BackupStreams(directory, replica);
     replica.getDatabase().setChecksumListener(checksums::startScan);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.FreeSpaceGuard;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
@@ -100,7 +101,8 @@ final class BackupStreams {
                   new DataInputStream(new ByteArrayInputStream(clientListing))),
               new DataOutputStream(output));
         }
-        SnapshotArchive.writeArchive(checkpoint, output, (_, _) -> {});
+        FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
+        SnapshotArchive.moveToArchive(checkpoint, output, (bytes, _) -> guard.checkSpace(bytes));
       } catch (CorruptDataException e) {
         replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));
         throw e;

@@ -2,19 +2,25 @@ package dev.quorate.server.admin;
 
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.admin.Verification.State;
+import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.FreeSpaceGuard;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.server.replica.RateLimiter;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStoreException;
+import java.io.IOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes the checksum of this node's rows at each checksum request in the log. A newer request
  * cancels an older one. The scan reads every block, so it also finds damage in cold data.
  */
 final class RowChecksums implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowChecksums.class);
   private static final long BACKGROUND_BYTES_PER_SECOND = 32 << 20;
 
   private static final class Scan {
@@ -30,10 +36,12 @@ final class RowChecksums implements AutoCloseable {
   }
 
   private final int nodeId;
+  private final DataDirectory directory;
   private final LocalReplica replica;
   private volatile Scan latestScan = new Scan(0);
 
-  RowChecksums(int nodeId, LocalReplica replica) {
+  RowChecksums(int nodeId, DataDirectory directory, LocalReplica replica) {
+    this.directory = directory;
     this.nodeId = nodeId;
     this.replica = replica;
   }
@@ -47,6 +55,7 @@ final class RowChecksums implements AutoCloseable {
 
   private void runScan(Scan scan, RowSnapshot rows) {
     RateLimiter limiter = new RateLimiter(BACKGROUND_BYTES_PER_SECOND);
+    FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
     try (rows) {
       long checksum =
           rows.computeChecksum(rowBytes -> {
@@ -54,6 +63,12 @@ final class RowChecksums implements AutoCloseable {
               throw new CancellationException();
             }
             long totalBytes = scan.scannedBytes.addAndGet(rowBytes);
+            try {
+              guard.checkSpace(totalBytes);
+            } catch (IOException e) {
+              LOGGER.warn("abandoning the checksum at LSN {}: {}", scan.lsn, e.getMessage());
+              scan.cancelled = true;
+            }
             if (!scan.urgent) {
               limiter.awaitTotal(totalBytes);
             }

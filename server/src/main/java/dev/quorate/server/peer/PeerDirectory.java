@@ -1,17 +1,22 @@
 package dev.quorate.server.peer;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where each peer is. An address in the logged configuration comes first, then the one in {@code
- * --cluster}, and last the one that the peer announced. Thread-safe.
+ * --cluster}, and last the one that the peer announced. This node's log may be too old to know that
+ * a peer has moved, so if the peer announces another address, all three are tried. Thread-safe.
  */
 public final class PeerDirectory {
   private final Map<Integer, InetSocketAddress> optionAddresses;
   private final Map<Integer, Hello> latestHellos = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> addressIndexes = new ConcurrentHashMap<>();
   private volatile Map<Integer, InetSocketAddress> loggedAddresses = Map.of();
 
   public PeerDirectory(Map<Integer, InetSocketAddress> optionAddresses) {
@@ -35,12 +40,33 @@ public final class PeerDirectory {
 
   public void setLoggedAddresses(Map<Integer, InetSocketAddress> addresses) {
     loggedAddresses = Map.copyOf(addresses);
+    addressIndexes.clear();
   }
 
   public @Nullable InetSocketAddress findPeerAddress(int nodeId) {
-    InetSocketAddress address = loggedAddresses.getOrDefault(nodeId, optionAddresses.get(nodeId));
+    List<InetSocketAddress> addresses = listAddresses(nodeId);
+    return addresses.isEmpty()
+        ? null
+        : addresses.get(addressIndexes.getOrDefault(nodeId, 0) % addresses.size());
+  }
+
+  private List<InetSocketAddress> listAddresses(int nodeId) {
+    InetSocketAddress logged = loggedAddresses.get(nodeId);
     Hello hello = latestHellos.get(nodeId);
-    return address != null || hello == null ? address : hello.peerAddress();
+    InetSocketAddress announced = hello == null ? null : hello.peerAddress();
+    boolean mayHaveMoved = logged != null && announced != null && !announced.equals(logged);
+    return Stream.of(logged, optionAddresses.get(nodeId), announced)
+        .filter(Objects::nonNull)
+        .distinct()
+        .limit(mayHaveMoved ? Long.MAX_VALUE : 1)
+        .toList();
+  }
+
+  /** Makes the next connection to {@code nodeId} try the address after {@code failedAddress}. */
+  void recordFailure(int nodeId, InetSocketAddress failedAddress) {
+    List<InetSocketAddress> addresses = listAddresses(nodeId);
+    int nextIndex = addresses.indexOf(failedAddress) + 1;
+    addressIndexes.put(nodeId, nextIndex < addresses.size() ? nextIndex : 0);
   }
 
   /** Returns HOST:PORT, or null until the peer has connected. */

@@ -174,12 +174,19 @@ public final class PeerEndpoint {
   public CompletableFuture<Channel> openChannel(
       int peerId, ChannelKind kind, EventLoop eventLoop, BiConsumer<Hello, Channel> initializer) {
     CompletableFuture<Channel> result = new CompletableFuture<>();
+    InetSocketAddress listedAddress = directory.findPeerAddress(peerId);
     var _ =
-        result.whenComplete((_, failure) -> connectionFailures.compute(peerId, (_, _) -> failure));
+        result.whenComplete((_, failure) -> {
+          connectionFailures.compute(peerId, (_, _) -> failure);
+          // Only a control channel is always retried, and accepted in every state of the peer.
+          if (failure != null && listedAddress != null && kind == ChannelKind.CONTROL) {
+            directory.recordFailure(peerId, listedAddress);
+          }
+        });
     // Name resolution blocks, and is repeated because a peer's address can change.
     Thread.startVirtualThread(() -> {
       try {
-        InetSocketAddress address = resolveAddress(peerId);
+        InetSocketAddress address = resolveAddress(peerId, listedAddress);
         eventLoop.execute(() ->
             connectSocket(address, eventLoop)
                 .addListener((ChannelFuture connected) -> {
@@ -197,8 +204,8 @@ public final class PeerEndpoint {
     return result;
   }
 
-  private InetSocketAddress resolveAddress(int peerId) throws UnknownHostException {
-    InetSocketAddress address = directory.findPeerAddress(peerId);
+  private InetSocketAddress resolveAddress(int peerId, @Nullable InetSocketAddress address)
+      throws UnknownHostException {
     if (address == null) {
       throw new UnknownHostException("no address is known for node " + peerId);
     }

@@ -43,13 +43,13 @@ final class Rebuild {
   private long sourceSeenMillis;
   private long nextFetchMillis = getNowMillis();
 
-  Rebuild(DataDirectory directory, PeerStreams streams, long bytesPerSecond) {
+  Rebuild(DataDirectory directory, PeerStreams streams) {
     this.directory = directory;
     this.streams = streams;
     staged = new StagedSnapshot(directory);
-    selector = new SourceSelector(staged.readSourceId(), bytesPerSecond);
+    selector = new SourceSelector(staged.readSourceId());
     stagedBytes = staged.getSizeBytes();
-    selector.recordProgress(stagedBytes, getNowMillis());
+    selector.recordProgress(staged.getCopyMillis(), getNowMillis());
   }
 
   /** Starts, supervises or replaces the fetch, and returns within about the poll interval. */
@@ -97,7 +97,7 @@ final class Rebuild {
     long previousBytes = stagedBytes;
     stagedBytes = staged.getSizeBytes();
     if (stagedBytes > previousBytes || diskFull) {
-      selector.recordProgress(stagedBytes, getNowMillis());
+      selector.recordProgress(staged.getCopyMillis(), getNowMillis());
     } else {
       selector.recordFailure();
     }
@@ -108,7 +108,7 @@ final class Rebuild {
   /** Makes the next fetch update the complete checkpoint, which the log no longer continues. */
   void requestNewerCheckpoint() {
     stagedBytes = staged.getSizeBytes();
-    selector.recordProgress(stagedBytes, getNowMillis());
+    selector.recordProgress(staged.getCopyMillis(), getNowMillis());
     nextFetchMillis = getNowMillis() + POLL_INTERVAL.toMillis();
     fetch = null;
   }

@@ -36,7 +36,6 @@ final class SnapshotReceiver implements Closeable {
   private final PeerStreams streams;
   private final ProtocolThread protocolThread;
   private final ApplyThread applyThread;
-  private final long bytesPerSecond;
   private final Semaphore permit = new Semaphore(1);
   private final AtomicReference<@Nullable InputStream> latestInput = new AtomicReference<>();
   private volatile Supplier<@Nullable String> progressSupplier = () -> null;
@@ -51,13 +50,11 @@ final class SnapshotReceiver implements Closeable {
       ReplicaStorage storage,
       PeerStreams streams,
       ProtocolThread protocolThread,
-      ApplyThread applyThread,
-      long bytesPerSecond) {
+      ApplyThread applyThread) {
     this.storage = storage;
     this.streams = streams;
     this.protocolThread = protocolThread;
     this.applyThread = applyThread;
-    this.bytesPerSecond = bytesPerSecond;
     staleLastLsn = storage.log().getLastLsn();
   }
 
@@ -100,8 +97,7 @@ final class SnapshotReceiver implements Closeable {
 
   private void runRebuild(DataInputStream input, DataOutputStream output, Path checkpoint)
       throws IOException {
-    Rebuild current =
-        rebuild != null ? rebuild : new Rebuild(storage.directory(), streams, bytesPerSecond);
+    Rebuild current = rebuild != null ? rebuild : new Rebuild(storage.directory(), streams);
     rebuild = current;
     progressSupplier = current::describeProgress;
     while (true) {

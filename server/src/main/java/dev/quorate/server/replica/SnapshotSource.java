@@ -68,14 +68,12 @@ final class SnapshotSource {
       preamble.writePreamble(checkpoint, state);
       RateLimiter limiter = new RateLimiter(bytesPerSecond);
       // The checkpoint keeps the files that compaction replaces. A new one releases them.
-      long minUsableBytes = directory.getUsableBytes() / 4;
+      FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
       SnapshotArchive.moveToArchive(
           checkpoint,
           output,
           (bytes, _) -> {
-            if (directory.getUsableBytes() < minUsableBytes) {
-              throw new IOException("the free space fell below " + minUsableBytes + " bytes");
-            }
+            guard.checkSpace(bytes);
             limiter.awaitTotal(bytes);
           });
     } catch (CorruptDataException e) {

@@ -59,7 +59,7 @@ final class SnapshotTransfers implements Closeable {
     this.versions = versions;
     this.protocolThread = protocolThread;
     source = new SnapshotSource(storage, protocolThread, bytesPerSecond);
-    receiver = new SnapshotReceiver(storage, streams, protocolThread, applyThread, bytesPerSecond);
+    receiver = new SnapshotReceiver(storage, streams, protocolThread, applyThread);
   }
 
   void startAccepting() {

@@ -9,20 +9,18 @@ import java.util.Set;
 /**
  * Chooses the node that a snapshot is fetched from. Replicas compact independently, so another
  * source shares none of the staged files. A source that fails is therefore awaited for as long as
- * copying those files again would take, up to the time of a reboot.
+ * those files took to copy, up to the time of a reboot.
  */
 final class SourceSelector {
   private static final Duration MAX_WAIT = Duration.ofMinutes(10);
 
-  private final long bytesPerSecond;
   private final Set<Integer> failedIds = new HashSet<>();
   private int sourceId;
   private long waitDeadlineMillis = Long.MIN_VALUE;
 
   /** {@code sourceId} is the source of the staged files, or {@link Member#NO_NODE}. */
-  SourceSelector(int sourceId, long bytesPerSecond) {
+  SourceSelector(int sourceId) {
     this.sourceId = sourceId;
-    this.bytesPerSecond = bytesPerSecond;
   }
 
   /**
@@ -46,10 +44,9 @@ final class SourceSelector {
     return sourceId;
   }
 
-  void recordProgress(long stagedBytes, long nowMillis) {
+  void recordProgress(long copyMillis, long nowMillis) {
     failedIds.clear();
-    waitDeadlineMillis =
-        nowMillis + Math.min(MAX_WAIT.toMillis(), stagedBytes * 1000 / bytesPerSecond);
+    waitDeadlineMillis = nowMillis + Math.min(MAX_WAIT.toMillis(), copyMillis);
   }
 
   void recordFailure() {

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,31 @@ class PeerEndpointTest {
   @AfterEach
   void stopEventLoops() {
     eventLoops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void reachesAPeerThatHasMovedFromItsLoggedAddress() throws Exception {
+    PeerEndpoint moved = endpoints.createEndpoint(1, 7, null);
+    moved.setAcceptor(ChannelKind.CONTROL, eventLoops, (_, _) -> {});
+    moved.startListening(eventLoops);
+    PeerEndpoint laggard = endpoints.createEndpoint(2, 7, null);
+    Supplier<CompletableFuture<Channel>> connect =
+        () ->
+            laggard.openChannel(
+                1,
+                ChannelKind.CONTROL,
+                eventLoops.next(),
+                (hello, _) -> laggard.getDirectory().recordHello(hello));
+    connect.get().get(10, SECONDS);
+
+    laggard
+        .getDirectory()
+        .setLoggedAddresses(Map.of(1, TestEndpoints.createOnFreePort().address()));
+    assertThat(connect.get()).failsWithin(10, SECONDS);
+    // The failure may be recorded just after it is reported.
+    Executor delayed = CompletableFuture.delayedExecutor(1, SECONDS);
+    assertThat(connect.get().exceptionallyComposeAsync(_ -> connect.get(), delayed))
+        .succeedsWithin(10, SECONDS);
   }
 
   @ParameterizedTest

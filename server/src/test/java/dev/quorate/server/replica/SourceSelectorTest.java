@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SourceSelectorTest {
-  private final SourceSelector selector = new SourceSelector(3, 1_000);
+  private final SourceSelector selector = new SourceSelector(3);
 
   @Test
   void prefersTheSourceOfTheStagedFiles() {

@@ -21,6 +21,9 @@ public final class RowSnapshot extends ReferenceCounted {
 
   private static final int MAX_SIZE_SAMPLE_BYTES = 64 << 10;
 
+  /** An iterator keeps every file that compaction replaces, so a long scan uses many in turn. */
+  private static final int MAX_BYTES_PER_ITERATOR = 8 << 20;
+
   private static final int TYPICAL_STORED_ROW_BYTES = 24;
   private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
@@ -215,15 +218,20 @@ public final class RowSnapshot extends ReferenceCounted {
 
     CRC32C crc = new CRC32C();
     long checksum = 0;
-    try (RowIterator rows = iterate(FIRST_KEY, KEY_LIMIT, false, DiskPolicy.ALWAYS, false)) {
-      while (rows.next()) {
-        byte[] key = rows.getKey();
-        byte[] value = rows.getValue();
-        crc.reset();
-        crc.update(key);
-        crc.update(value);
-        checksum = checksum * 0x9E3779B97F4A7C15L + ((long) key.length << 32 | crc.getValue());
-        onProgress.accept(key.length + value.length);
+    for (byte[] from = FIRST_KEY; from != null; ) {
+      try (RowIterator rows = iterate(from, KEY_LIMIT, false, DiskPolicy.ALWAYS, false)) {
+        from = null;
+        for (long readBytes = 0; from == null && rows.next(); ) {
+          byte[] key = rows.getKey();
+          byte[] value = rows.getValue();
+          crc.reset();
+          crc.update(key);
+          crc.update(value);
+          checksum = checksum * 0x9E3779B97F4A7C15L + ((long) key.length << 32 | crc.getValue());
+          onProgress.accept(key.length + value.length);
+          readBytes += (long) key.length + value.length;
+          from = readBytes < MAX_BYTES_PER_ITERATOR ? null : Keys.getSuccessor(key);
+        }
       }
     }
     return checksum;

@@ -9,7 +9,10 @@ public final class RowStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /** A status has no errno, and only its text tells a failed read from a failed write or sync. */
-  private static final Pattern READ_FAILURE = Pattern.compile("While (pread|reading file)");
+  private static final Pattern READ_FAILURE =
+      Pattern.compile(
+          "While (pread|reading file)|(MANIFEST-[0-9]+|\\.sst): No such file or directory"
+              + "|While open.* read.*: (Input/output error|Structure needs cleaning|Bad message)");
 
   private final boolean outOfSpace;
   private final boolean corruption;
@@ -21,7 +24,7 @@ public final class RowStoreException extends RuntimeException {
     corruption = isDamage(cause);
   }
 
-  /** Returns whether {@code failure} is a checksum mismatch, or a read that the disk failed. */
+  /** Returns whether {@code failure} is a checksum mismatch, a missing file or a failed read. */
   public static boolean isDamage(RocksDBException failure) {
     Status status = failure.getStatus();
     return status != null

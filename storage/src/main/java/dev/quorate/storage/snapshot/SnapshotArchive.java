@@ -52,26 +52,12 @@ public final class SnapshotArchive {
   }
 
   /**
-   * Writes the files in {@code directory}, and flushes {@code target}.
+   * Writes the files in {@code directory}, and flushes {@code target}. It deletes each file once it
+   * is written: a checkpoint's links keep the space of the files that compaction has replaced.
    *
    * @throws CorruptDataException if one of them is damaged
    */
-  public static void writeArchive(Path directory, OutputStream target, ProgressListener listener)
-      throws IOException {
-    writeFiles(directory, target, listener, false);
-  }
-
-  /**
-   * Like {@link #writeArchive}, but deletes each file once it is written. A checkpoint's links
-   * otherwise keep the space of the files that compaction has replaced.
-   */
   public static void moveToArchive(Path directory, OutputStream target, ProgressListener listener)
-      throws IOException {
-    writeFiles(directory, target, listener, true);
-  }
-
-  private static void writeFiles(
-      Path directory, OutputStream target, ProgressListener listener, boolean deleteWritten)
       throws IOException {
     List<Path> files = DurableFiles.listDirectory(directory);
     long totalBytes = 0;
@@ -98,9 +84,7 @@ public final class SnapshotArchive {
         }
       }
       output.writeInt((int) checksum.getValue());
-      if (deleteWritten) {
-        Files.delete(file);
-      }
+      Files.delete(file);
     }
     output.flush();
   }

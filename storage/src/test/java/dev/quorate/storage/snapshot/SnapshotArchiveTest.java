@@ -60,7 +60,7 @@ class SnapshotArchiveTest {
 
   private byte[] writeArchive() throws IOException {
     ByteArrayOutputStream archive = new ByteArrayOutputStream();
-    SnapshotArchive.writeArchive(source, archive, (_, _) -> {});
+    SnapshotArchive.moveToArchive(source, archive, (_, _) -> {});
     return archive.toByteArray();
   }
 

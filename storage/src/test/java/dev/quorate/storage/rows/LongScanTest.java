@@ -1,0 +1,55 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LongScanTest {
+  private static final int ROW_COUNT = 12;
+
+  @Test
+  void checksumReleasesTheFilesThatCompactionReplaces(@TempDir Path directory) {
+    try (RowStore store = RowStore.open(directory, 256 << 20)) {
+      writeTableFile(store, 1 << 20);
+      File firstFile = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"))[0];
+      try (RowSnapshot rows = store.createSnapshot()) {
+        long expected = rows.computeChecksum(_ -> {});
+        AtomicInteger rowCount = new AtomicInteger();
+
+        long actual =
+            rows.computeChecksum(_ -> {
+              if (rowCount.incrementAndGet() <= 4) {
+                writeTableFile(store, rowCount.get());
+              } else if (rowCount.get() == ROW_COUNT) {
+                waitForDeletion(firstFile);
+              }
+            });
+
+        assertThat(actual).isEqualTo(expected);
+        assertThat(rowCount).hasValue(ROW_COUNT);
+      }
+    }
+  }
+
+  private static void writeTableFile(RowStore store, int valueBytes) {
+    RowBatch batch = new RowBatch();
+    for (byte key = 0; key < ROW_COUNT; key++) {
+      batch.put(new byte[] {1, key}, new byte[valueBytes]);
+    }
+    store.write(batch);
+    store.flush();
+  }
+
+  private static void waitForDeletion(File file) {
+    for (int count = 0; count < 3_000 && file.exists(); count++) {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    assertThat(file).doesNotExist();
+  }
+}

@@ -205,6 +205,10 @@ final class RegexParser {
     if (maximum == 0) {
       return createSequence(List.of());
     }
+    // PostgreSQL discards this quantifier, and so its preference.
+    if (minimum == 1 && maximum == 1 && atom.traits().hasGroups() && isEmpty(atom)) {
+      return atom;
+    }
     Traits traits = Traits.of(preference).combine(atom.traits());
     if (minimum == 0 || !traits.hasGroups()) {
       return new RegexNode.Repetition(atom, minimum, maximum, traits);
@@ -216,6 +220,14 @@ final class RegexParser {
             maximum == RegexNode.Repetition.UNBOUNDED ? maximum : maximum - 1,
             Traits.of(traits.preference()));
     return new RegexNode.Sequence(List.of(prefix, atom), traits);
+  }
+
+  private static boolean isEmpty(RegexNode node) {
+    return switch (node) {
+      case RegexNode.Group group -> isEmpty(group.body());
+      case RegexNode.Sequence sequence -> sequence.parts().stream().allMatch(RegexParser::isEmpty);
+      default -> false;
+    };
   }
 
   private boolean isAtBounds() {

@@ -13,6 +13,7 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code has_*_privilege}, {@code pg_has_role} and the functions on {@code aclitem}. */
 final class PrivilegeFunctions {
+  private static final int MAX_PRIVILEGE_COUNT = 1_000;
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
 
   /** The default privileges of an owner, by the object type codes of {@code acldefault}. */
@@ -128,7 +130,7 @@ final class PrivilegeFunctions {
               Role role =
                   roleParameter.isEmpty() ? call.context().getCurrentRole() : getRoleArgument(call);
               List<String> privileges =
-                  Arrays.stream(((String) arguments.getLast()).split(","))
+                  Texts.splitList((String) arguments.getLast(), ",", MAX_PRIVILEGE_COUNT).stream()
                       .map(word -> word.strip().toUpperCase(Locale.ROOT))
                       .toList();
               return inquiry.test(

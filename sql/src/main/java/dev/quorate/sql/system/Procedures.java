@@ -8,16 +8,18 @@ import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of the registry as {@code pg_proc} rows and {@code regproc} names. */
 final class Procedures {
+  private static final int MAX_ARGUMENT_COUNT = 100;
+
   /** Drivers recognize an array type by these two input functions, which SQL cannot call. */
   static final int ARRAY_IN = 750;
 
@@ -94,7 +96,7 @@ final class Procedures {
           "expected a parenthesized list of types in \"" + text + "\"");
     }
     List<String> typeNames =
-        Stream.of(text.substring(opening + 1, closing).split(","))
+        Texts.splitList(text.substring(opening + 1, closing), ",", MAX_ARGUMENT_COUNT).stream()
             .filter(name -> !name.isBlank())
             .toList();
     IntStream matches =

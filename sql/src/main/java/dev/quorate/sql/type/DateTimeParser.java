@@ -140,7 +140,7 @@ final class DateTimeParser {
       } else {
         setTime(number, minute, accept(':') ? readNumber() : 0);
       }
-    } else if ((hasDate || (isTimeOnly && start == 0 && peek() != '-'))
+    } else if ((hasDate || (isTimeOnly && start == 0 && !isAtMonthAndDay()))
         && (digitCount == 4 || digitCount == 6)) {
       long digits = digitCount == 4 ? number * 100 : number;
       setTime(digits / 10_000, digits / 100 % 100, digits % 100);
@@ -156,6 +156,11 @@ final class DateTimeParser {
       addDateNumber(number, digitCount);
       skipDateSeparator();
     }
+  }
+
+  /** A single hyphen after a number begins a UTC offset instead. */
+  private boolean isAtMonthAndDay() {
+    return peek() == '-' && text.indexOf('-', position + 1) >= 0;
   }
 
   private void addDateNumber(long number, int digitCount) {

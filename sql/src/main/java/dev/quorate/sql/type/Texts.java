@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Operations on text values. Lengths and positions count code points, as SQL does. */
 public final class Texts {
@@ -160,5 +162,15 @@ public final class Texts {
     return new SqlException(
         SqlState.INVALID_TEXT_REPRESENTATION,
         "invalid input syntax for type " + typeName + ": \"" + text + "\"");
+  }
+
+  /** Splits {@code text} at each {@code separator}, or throws 54000 past {@code maxCount} parts. */
+  public static List<String> splitList(String text, String separator, int maxCount) {
+    String[] parts = text.split(Pattern.quote(separator), maxCount + 1);
+    if (parts.length > maxCount) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the list cannot have more than " + maxCount + " items");
+    }
+    return List.of(parts);
   }
 }

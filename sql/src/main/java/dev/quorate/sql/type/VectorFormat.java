@@ -6,10 +6,12 @@ import java.util.stream.Collectors;
 
 /** int2vector and oidvector: zero-based arrays whose text format is separated by spaces. */
 record VectorFormat(DataType elementType) implements TypeFormat {
+  private static final int MAX_ELEMENT_COUNT = 10_000;
+
   @Override
   public Object parseText(String text, TypeContext context) {
     return ArrayValue.of(
-        Arrays.stream(text.split(" "))
+        Texts.splitList(text, " ", MAX_ELEMENT_COUNT).stream()
             .filter(item -> !item.isEmpty())
             .map(item -> elementType.parseText(item, context))
             .toArray(),

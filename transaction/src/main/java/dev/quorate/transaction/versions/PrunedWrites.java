@@ -5,7 +5,6 @@ import dev.quorate.transaction.apply.Change;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The tables and indexes that pruned commits wrote, in bounded memory. By it, a snapshot that has
@@ -13,16 +12,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * thread reads.
  */
 final class PrunedWrites {
-  private static final int SLOT_COUNT = 16_384;
-  private static final int MAX_ALTERATION_COUNT = 100_000;
+  private static final int MAX_ENTRY_COUNT = 100_000;
 
-  /** By table prefix modulo the length, the sequence of the last pruned commit that wrote there. */
-  private final AtomicLongArray writeSequences = new AtomicLongArray(SLOT_COUNT);
+  /** By table prefix, the sequence of the last pruned commit that wrote there. */
+  private final Map<Long, Long> writeSequences = new ConcurrentHashMap<>();
 
-  /**
-   * By ID, the sequence of the last pruned commit that altered the object. A migration marks so
-   * many IDs that slots would collide.
-   */
+  /** By ID, the sequence of the last pruned commit that altered the object. */
   private final Map<Long, Long> alterationSequences = new ConcurrentHashMap<>();
 
   /** The last pruned commit whose writes are not in {@link #writeSequences}. */
@@ -30,11 +25,17 @@ final class PrunedWrites {
 
   /** Must precede the removal of the versions of {@code commit}. */
   void recordCommit(Commit commit) {
+    Long sequence = commit.sequence;
+    long previousPrefix = -1;
     for (Change change : commit.changes) {
-      writeSequences.lazySet(getSlot(Keys.getTablePrefix(change.key())), commit.sequence);
+      long prefix = Keys.getTablePrefix(change.key());
+      if (prefix != previousPrefix) {
+        writeSequences.put(prefix, sequence);
+        previousPrefix = prefix;
+      }
     }
     commit.alteredTableIds.forEach(id -> alterationSequences.put(id, commit.sequence));
-    if (alterationSequences.size() > MAX_ALTERATION_COUNT) {
+    if (Math.max(writeSequences.size(), alterationSequences.size()) > MAX_ENTRY_COUNT) {
       skipCommits(commit);
     }
   }
@@ -44,6 +45,9 @@ final class PrunedWrites {
     skippedSequence = last.sequence;
     if (!alterationSequences.isEmpty()) {
       alterationSequences.clear();
+    }
+    if (writeSequences.size() > MAX_ENTRY_COUNT) {
+      writeSequences.clear();
     }
   }
 
@@ -62,10 +66,7 @@ final class PrunedWrites {
     boolean spansTables =
         Keys.getTablePrefix(to) != prefix && !Arrays.equals(to, Keys.encodeTablePrefix(prefix + 1));
     return spansTables
-        || Math.max(skippedSequence, writeSequences.get(getSlot(prefix))) > snapshot.sequence;
-  }
-
-  private static int getSlot(long tablePrefix) {
-    return Math.floorMod(tablePrefix, SLOT_COUNT);
+        || writeSequences.getOrDefault(prefix, 0L) > snapshot.sequence
+        || skippedSequence > snapshot.sequence;
   }
 }

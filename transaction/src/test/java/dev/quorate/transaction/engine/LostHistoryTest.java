@@ -2,6 +2,7 @@ package dev.quorate.transaction.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.MemoryBudget;
@@ -103,6 +104,21 @@ class LostHistoryTest extends TransactionFixture {
     writer.commit().join();
 
     assertThat(readCommittedRows()).containsEntry(10, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 14, 1L << 32})
+  void commitsIfAPrunedCommitWroteAPrefixWithTheSameLowBits(long offset) {
+    Transaction writer = beginWriter(false);
+    byte[] key = Keys.encodeTablePrefix(Keys.getTablePrefix(encodeKey(1)) + offset);
+    Transaction other = begin();
+    run(other, () -> other.put(key, new byte[1], ColumnMasks.ALL));
+    other.commit().join();
+    pruneHistory();
+
+    writer.commit().join();
+
+    assertThat(get(begin(), 10)).isEqualTo(10);
   }
 
   private void commitAlterations(LongStream objectIds) {

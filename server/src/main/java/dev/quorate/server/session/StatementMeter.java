@@ -59,7 +59,8 @@ final class StatementMeter {
     rowCount = 0;
     roleOid = session.state.getSettings().getEnvironment().currentUser().oid();
     hasWritten |= statement.getKind() == StatementKind.WRITE;
-    lastQuery = QueryTexts.truncate(getText(started));
+    String text = getText(started);
+    lastQuery = StatementNormalizer.markPrefix(QueryTexts.truncate(text), text);
     lastQueryId = statement.getQueryId();
   }
 

@@ -5,7 +5,6 @@ import dev.quorate.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,10 @@ public final class StatementNormalizer {
 
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
   private static final long FNV_PRIME = 0x100000001b3L;
-  private static final Pattern PASSWORD_KEYWORD =
-      Pattern.compile("password", Pattern.CASE_INSENSITIVE);
+  private static final String PASSWORD_KEYWORD = "password";
+
+  /** A longer statement counts as having the keyword, since a search would hold up an event loop. */
+  private static final int MAX_SEARCHED_LENGTH = 1 << 20;
 
   /** A token of the normalized text. {@code source} is null for a constant. */
   private record Part(Token token, @Nullable String source, boolean followsSpace) {
@@ -73,7 +74,31 @@ public final class StatementNormalizer {
 
   /** Returns {@code sql}, normalized if it contains the word "password" and so may contain one. */
   public static String redactPasswords(String sql) {
-    return PASSWORD_KEYWORD.matcher(sql).find() ? normalize(sql) : sql;
+    return mayContainPassword(sql) ? normalize(sql) : sql;
+  }
+
+  /**
+   * Returns {@code prefix} in a form that {@link #redactPasswords} normalizes if it would normalize
+   * all of {@code sql}. The mark is a comment, which normalization removes.
+   */
+  public static String markPrefix(String prefix, String sql) {
+    return prefix.length() < sql.length() && mayContainPassword(sql)
+        ? prefix + " -- " + PASSWORD_KEYWORD
+        : prefix;
+  }
+
+  private static boolean mayContainPassword(String sql) {
+    if (sql.length() > MAX_SEARCHED_LENGTH) {
+      return true;
+    }
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      if ((character == 'p' || character == 'P')
+          && sql.regionMatches(true, index, PASSWORD_KEYWORD, 0, PASSWORD_KEYWORD.length())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<Part> scanParts(String sql) {

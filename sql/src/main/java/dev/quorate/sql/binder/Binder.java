@@ -340,7 +340,10 @@ public final class Binder {
     for (BoundColumn column : columns) {
       descriptions.add(
           new ResultColumn(
-              column.name(), column.value().type(), column.relationOid(), column.position() + 1));
+              column.name(),
+              Collations.deriveType(column.value()),
+              column.relationOid(),
+              column.position() + 1));
     }
     return descriptions;
   }

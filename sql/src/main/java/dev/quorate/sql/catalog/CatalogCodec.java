@@ -58,6 +58,9 @@ final class CatalogCodec {
           UpgradeState.class,
           SettingDefaults.class);
 
+  private static final List<Collation> COLLATIONS =
+      List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);
+
   /** It must read all that it can write. {@link CatalogStore#MAX_SIZE_BYTES} is the limit. */
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -170,9 +173,13 @@ final class CatalogCodec {
     @Override
     public void serialize(DataType type, JsonGenerator output, SerializerProvider provider)
         throws IOException {
-      // A third element marks the C collation. Releases that do not know it ignore it.
+      // A third element is the number of a collation. Releases that do not know it ignore it.
+      boolean hasCollation =
+          type.hasDeclaredCollation() || type.getCollation() == Collation.UNICODE;
       output.writeArray(
-          new int[] {type.getOid(), type.getTypmod(), 1}, 0, type.hasDeclaredCollation() ? 3 : 2);
+          new int[] {type.getOid(), type.getTypmod(), COLLATIONS.indexOf(type.getCollation())},
+          0,
+          hasCollation ? 3 : 2);
     }
   }
 
@@ -187,7 +194,9 @@ final class CatalogCodec {
       }
       DataType modified =
           Objects.requireNonNull(type, "type " + oidAndTypmod[0]).withTypmod(oidAndTypmod[1]);
-      return oidAndTypmod.length > 2 ? modified.withCollation(Collation.C) : modified;
+      return oidAndTypmod.length > 2
+          ? modified.withCollation(COLLATIONS.get(oidAndTypmod[2]))
+          : modified;
     }
   }
 }

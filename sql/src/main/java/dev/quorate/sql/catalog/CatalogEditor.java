@@ -6,6 +6,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
@@ -213,6 +214,11 @@ public final class CatalogEditor {
     if (object instanceof Table table
         && table.columns().stream().anyMatch(column -> column.type().hasDeclaredCollation())) {
       permanent.requireClusterVersion(ClusterVersion.V2, "a column with the collation \"C\"");
+    }
+    if (object instanceof Relation relation
+        && relation.columns().stream()
+            .anyMatch(column -> column.type().getCollation() == Collation.UNICODE)) {
+      permanent.requireClusterVersion(ClusterVersion.V3, "a name column with a collation");
     }
     String versionedFeature = CatalogCodec.findVersionedFeature(object);
     if (versionedFeature != null) {

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
@@ -20,23 +21,21 @@ public final class BulkLoad {
   private final DdlContext ddl;
   private final BulkWriter output;
 
-  /** Starts with the rows that {@code table} has, those of the running statement included. */
-  public BulkLoad(ExecutionContext context, CatalogStore store, Table table) {
+  /** Starts with the rows that {@code planned} has, those of the running statement included. */
+  public BulkLoad(ExecutionContext context, CatalogStore store, Table planned) {
     Transaction transaction = context.getTransaction();
-    ddl = new DdlContext(context, transaction, store, table.isTemporary());
-    transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    ddl = new DdlContext(context, transaction, store, planned.isTemporary());
+    Table table = ddl.getTable(planned.oid());
+    ddl.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
     TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0));
     ddl.discardStorage(table);
   }
 
-  /**
-   * Returns whether {@code table} is empty and has no constraint that a load cannot check or defer.
-   */
+  /** Returns whether {@code table} is empty and has no foreign key, which a load cannot check. */
   public static boolean isSuitable(Transaction transaction, Table table) {
-    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()
-        || table.indexes().stream().anyMatch(index -> index.deferral() != null)) {
+    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()) {
       return false;
     }
     TableLayout layout = new TableLayout(table);
@@ -48,7 +47,8 @@ public final class BulkLoad {
 
   /**
    * Takes the locks of a load in the middle of a statement. Returns false if the statement must go
-   * on inserting rows: {@code table} has changed, as by a GRANT, or another load needs the locks.
+   * on inserting rows: {@code table} has changed, as by a new index, or another load needs the
+   * locks.
    */
   public static boolean tryLockLate(ExecutionContext context, CatalogStore store, Table table) {
     if (table.isTemporary()) {
@@ -65,7 +65,9 @@ public final class BulkLoad {
       }
       return false;
     }
-    return table.equals(store.getCatalog(transaction).find(Table.class, table.oid()));
+    Table current = store.getCatalog(transaction).get(Table.class, table.oid());
+    return current.equals(
+        table.withAcl(current.acl()).withEstimatedRowCount(current.estimatedRowCount()));
   }
 
   /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */
@@ -75,8 +77,20 @@ public final class BulkLoad {
 
   /** Writes the rows; {@code addLineNumber} completes the error for a duplicate. */
   public void finish(BiFunction<SqlException, Long, SqlException> addLineNumber) {
-    output.finish((context, index, row, lineNumber) ->
-        addLineNumber.apply(index.createViolation(context, row), lineNumber));
+    output.finish(
+        new BulkWriter.DuplicateReporter() {
+          @Override
+          public SqlException createError(
+              ExecutionContext context, IndexWriter index, Object[] row, long lineNumber) {
+            return addLineNumber.apply(index.createViolation(context, row), lineNumber);
+          }
+
+          @Override
+          public void handleDeferrableDuplicate(
+              ExecutionContext context, IndexWriter index, Object[] row) {
+            index.checkOrDeferDuplicate(context, row);
+          }
+        });
     ddl.editor.publish();
   }
 }

@@ -14,8 +14,10 @@ import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +44,12 @@ final class BulkWriter {
 
     SqlException createError(
         ExecutionContext context, IndexWriter index, Object[] row, long lineNumber);
+
+    /** Throws, or leaves a check for later, if {@code row} is a duplicate in a deferrable index. */
+    default void handleDeferrableDuplicate(
+        ExecutionContext context, IndexWriter index, Object[] row) {
+      throw index.createBuildError(context, row);
+    }
   }
 
   /** What the statement's transaction writes before a loader takes over. */
@@ -93,16 +101,34 @@ final class BulkWriter {
     return new BulkWriter(ddl, table.withIndex(index), List.of(index), List.of(index.storageId()));
   }
 
-  /** Frees the storage of failed builds. Under the schema lock, no build is running. */
+  /**
+   * Frees the storage of failed builds. Under the schema lock, no build is running. The keys go in
+   * a side transaction, since the statement may be a retry that fails too.
+   */
   static void discardAbandonedStorage(DdlContext context) {
+    List<Integer> abandonedIds = new ArrayList<>();
     try (KeyCursor cursor =
         context.transaction.scanWithoutValidation(
             KeySpace.PENDING_STORAGE.getPrefix(0), KeySpace.PENDING_STORAGE.getEnd(), false)) {
       while (cursor.next()) {
-        context.discardStorage(KeySpace.getId(cursor.getKey()));
-        context.transaction.delete(cursor.getKey());
+        abandonedIds.add(KeySpace.getId(cursor.getKey()));
+        // A transaction that has released the schema lock may be deleting the record.
+        if (context.transaction.tryLock(cursor.getKey(), LockMode.EXCLUSIVE)) {
+          context.transaction.delete(cursor.getKey());
+        }
       }
     }
+    if (!abandonedIds.isEmpty()) {
+      SideTransactions.run(
+          context.createExecutionContext(), side -> discardStorage(side, abandonedIds));
+    }
+  }
+
+  private static int discardStorage(Transaction side, List<Integer> abandonedIds) {
+    for (int id : abandonedIds) {
+      side.discardRange(KeySpace.DATA.getPrefix(id), KeySpace.DATA.getPrefix(id + 1));
+    }
+    return abandonedIds.size();
   }
 
   /** Returns the positions of the columns that the keys of the table's indexes depend on. */
@@ -147,7 +173,7 @@ final class BulkWriter {
     flush();
     for (IndexWriter index : secondaryIndexes) {
       if (index.getIndex().deferral() != null) {
-        checkDeferrableIndex(index);
+        checkDeferrableIndex(index, reporter);
       }
     }
     if (loader != null && !expressions.getTable().isTemporary()) {
@@ -198,7 +224,7 @@ final class BulkWriter {
   }
 
   /** The keys of a deferrable index end in their row's locator, so duplicates share the rest. */
-  private void checkDeferrableIndex(IndexWriter index) {
+  private void checkDeferrableIndex(IndexWriter index, DuplicateReporter reporter) {
     int storageId = index.getIndex().storageId();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(
@@ -210,7 +236,7 @@ final class BulkWriter {
         if (Arrays.equals(values, previousValues)) {
           Object[] row = readRow(locator);
           if (index.isConstrained(context, row)) {
-            throw index.createBuildError(context, row);
+            reporter.handleDeferrableDuplicate(context, index, row);
           }
         }
         previousValues = values;

@@ -78,9 +78,6 @@ final class ColumnDefinitions {
     return table.withColumns(columns);
   }
 
-  /**
-   * A column's collation yields to C in an expression, so it is never {@link Collation#UNICODE}.
-   */
   static DataType applyCollation(DataType type, @Nullable QualifiedName collation) {
     if (collation == null) {
       return type;
@@ -90,8 +87,17 @@ final class ColumnDefinitions {
           SqlState.DATATYPE_MISMATCH,
           "collations are not supported by type " + type.getDisplayName());
     }
-    return Collation.resolve(collation.name()) == Collation.C
-        ? type.withCollation(Collation.C)
+    return toColumnType(type.withCollation(Collation.resolve(collation.name())));
+  }
+
+  /**
+   * A column's collation yields to C in an expression, so it is {@link Collation#UNICODE} only for
+   * the type {@code name}, whose default is C.
+   */
+  private static DataType toColumnType(DataType type) {
+    DataType plain = type.withCollation(Collation.DEFAULT);
+    return type.getCollation() == Collation.UNICODE && plain.getCollation() == Collation.DEFAULT
+        ? plain
         : type;
   }
 
@@ -117,7 +123,7 @@ final class ColumnDefinitions {
       Column column =
           Column.of(
               columns.size() < names.size() ? names.get(columns.size()) : result.name(),
-              result.type());
+              toColumnType(result.type()));
       checkType(column);
       if (!usedNames.add(column.name())) {
         throw createDuplicateError(column.name());

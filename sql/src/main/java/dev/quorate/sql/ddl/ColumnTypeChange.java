@@ -136,7 +136,7 @@ final class ColumnTypeChange {
         || (changesExpressions
             && table.indexes().stream()
                 .anyMatch(index -> Dependencies.usesColumnInExpression(table, index, position)))) {
-      context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+      context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     }
     boolean hasNewValues =
         !(relaxesLimit || (keepsValues && widensInteger(oldColumn.type(), column.type())));
@@ -296,8 +296,8 @@ final class ColumnTypeChange {
     var _ = new ForeignKeyMapping(context.getCatalog(), child, foreignKey);
     if (hasNewValues) {
       DeferredChecks.requireNone(context.createExecutionContext(), child);
-      context.transaction.lockTable(child.oid(), TableLockMode.SHARE);
-      context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
+      context.lockTable(child.oid(), TableLockMode.SHARE);
+      context.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
       if (foreignKey.validated()) {
         ConstraintValidation.checkLockedRows(context, child, foreignKey);
       }

@@ -238,8 +238,8 @@ final class ConstraintDdl {
     resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.
-    context.transaction.lockTable(parent.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
-    context.transaction.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
+    context.lockTable(parent.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
+    context.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
     String role = "referenced in foreign key constraint";
     List<Integer> columns =
         definition.columns().stream().map(name -> resolveKeyColumn(table, name, role)).toList();

@@ -53,7 +53,7 @@ final class ConstraintValidation {
       if (foreignKey.validated()) {
         return;
       }
-      context.transaction.lockTable(foreignKey.referencedTableOid(), TableLockMode.ROW_SHARE);
+      context.lockTable(foreignKey.referencedTableOid(), TableLockMode.ROW_SHARE);
     }
     try (SnapshotReader reader = context.transaction.openSnapshotReader()) {
       RowCheck check = compileCheck(context, table, constraint, key -> reader.get(key) != null);

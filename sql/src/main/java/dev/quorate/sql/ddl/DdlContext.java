@@ -123,8 +123,18 @@ final class DdlContext {
   Table lockOwnedTable(QualifiedName name, TableLockMode mode) {
     Table table = createResolver().resolveTable(name);
     requireOwner(table);
-    transaction.lockTable(table.oid(), mode);
+    lockTable(table.oid(), mode);
     return table;
+  }
+
+  /**
+   * Locks the table or sequence {@code oid}. A temporary one has no other user, and without the
+   * schema lock, a table lock would make the statement stale after any unrelated schema change.
+   */
+  void lockTable(int oid, TableLockMode mode) {
+    if (!isTemporaryOnly) {
+      transaction.lockTable(oid, mode);
+    }
   }
 
   void requireMember(Role role) {

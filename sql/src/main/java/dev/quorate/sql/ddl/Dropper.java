@@ -50,7 +50,7 @@ final class Dropper {
     List<Item> targets = new ArrayList<>();
     for (QualifiedName name : statement.names()) {
       CatalogObject object =
-          ObjectLookup.findOwned(context, statement.kind(), name, statement.ifExists());
+          ObjectLookup.findDroppable(context, statement.kind(), name, statement.ifExists());
       if (object instanceof Role role) {
         RoleDdl.drop(context, role);
       } else if (object != null) {
@@ -156,7 +156,7 @@ final class Dropper {
       if (context.getCatalog().find(EnumType.class, item.oid()) == null) {
         continue;
       }
-      context.transaction.lockTable(item.oid(), TableLockMode.EXCLUSIVE);
+      context.lockTable(item.oid(), TableLockMode.EXCLUSIVE);
       for (TemporaryStorage.Claim claim :
           TemporaryStorage.listClaims(context.transaction, 0, Integer.MAX_VALUE)) {
         if (!cascade && claim.id() == item.oid() && claim.processId() != ownProcessId) {
@@ -196,7 +196,7 @@ final class Dropper {
       CatalogObject object = catalog.get(CatalogObject.class, oid);
       if (object instanceof Table table) {
         lockReferencedTables(table);
-        context.transaction.lockTable(oid, TableLockMode.EXCLUSIVE);
+        context.lockTable(oid, TableLockMode.EXCLUSIVE);
         if (isDroppedWhole(oid)) {
           dropTable(table);
         } else {
@@ -218,7 +218,7 @@ final class Dropper {
   private void lockReferencedTables(Table table) {
     for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
       if (isDroppedWhole(table.oid()) || items.contains(Item.ofConstraint(table, key))) {
-        context.transaction.lockTable(key.referencedTableOid(), TableLockMode.ROW_ACCESS_EXCLUSIVE);
+        context.lockTable(key.referencedTableOid(), TableLockMode.ROW_ACCESS_EXCLUSIVE);
       }
     }
   }

@@ -43,7 +43,7 @@ final class IndexDdl {
     List<Index> indexes = target instanceof Table table ? table.indexes() : List.of((Index) target);
     for (Index index : indexes) {
       if (!index.isPrimary()) {
-        context.transaction.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
+        context.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
         StorageBuilder.rebuildIndex(context, index.withValid(true));
       }
     }
@@ -62,7 +62,7 @@ final class IndexDdl {
             && index.getExpressions().stream()
                 .anyMatch(
                     text -> RowReferences.usesWholeRow(table, Parser.parseExpression(text)))) {
-          context.transaction.lockTable(oid, TableLockMode.EXCLUSIVE);
+          context.lockTable(oid, TableLockMode.EXCLUSIVE);
           StorageBuilder.rebuildIndex(context, index);
         }
       }

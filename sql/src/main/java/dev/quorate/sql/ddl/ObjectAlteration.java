@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -42,6 +43,7 @@ final class ObjectAlteration {
     if (target == null) {
       return;
     }
+    statement.actions().forEach(action -> checkPrivileges(context, target, action));
     List<AlterAction.SetColumnType> typeChanges =
         Trees.findAll(statement.actions(), AlterAction.SetColumnType.class);
     boolean hasChangedTypes = false;
@@ -91,10 +93,40 @@ final class ObjectAlteration {
     }
   }
 
+  /** Checks, before any lock, that the object could be created with its new name or owner. */
+  private static void checkPrivileges(
+      DdlContext context, CatalogObject object, AlterAction action) {
+    if (context.getCurrentRole().superuser()) {
+      return;
+    }
+    if (action instanceof AlterAction.RenameTo && object instanceof Relation) {
+      requireCreateOnSchema(context, object, context.getCurrentRole());
+    } else if (action instanceof AlterAction.SetOwner(String name) && !(object instanceof Index)) {
+      Role owner = context.resolveOwnerOrGrantee(name);
+      Acl acl = Acl.findFor(object);
+      if (acl != null && acl.ownerOid() != owner.oid()) {
+        context.requireMember(owner);
+        requireCreateOnSchema(context, object, owner);
+        if (object instanceof Schema) {
+          SchemaDdl.requireCreateOnDatabase(context);
+        }
+      }
+    }
+  }
+
+  private static void requireCreateOnSchema(DdlContext context, CatalogObject object, Role role) {
+    Schema schema = ObjectLookup.findSchemaOf(context, object);
+    if (schema != null
+        && !context.getCatalog().hasSchemaPrivilege(role, schema, Privilege.CREATE)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema.name());
+    }
+  }
+
   /** Locks a table in {@code mode}, or keeps out the transactions that draw from a sequence. */
   static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
     if (object instanceof Table table) {
-      context.transaction.lockTable(table.oid(), mode);
+      context.lockTable(table.oid(), mode);
     } else if (object instanceof Sequence sequence) {
       SequenceDdl.lock(context, sequence);
     }

@@ -39,7 +39,7 @@ final class SchemaDdl {
     context.editor.put(new Schema(schema.oid(), name, schema.acl()));
   }
 
-  private static boolean checkNewName(DdlContext context, String name, boolean skipsExisting) {
+  static void requireCreateOnDatabase(DdlContext context) {
     Catalog catalog = context.getCatalog();
     if (!catalog.hasPrivilege(
         context.getCurrentRole(), catalog.getDatabase().acl(), Privilege.CREATE)) {
@@ -47,11 +47,15 @@ final class SchemaDdl {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for database " + catalog.getDatabase().name());
     }
+  }
+
+  private static boolean checkNewName(DdlContext context, String name, boolean skipsExisting) {
+    requireCreateOnDatabase(context);
     if (name.startsWith("pg_")) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
           .with(SqlException.Field.DETAIL, "The prefix \"pg_\" is reserved for system schemas.");
     }
-    if (catalog.findSchema(name) == null) {
+    if (context.getCatalog().findSchema(name) == null) {
       return true;
     }
     context.skipOrThrow(

@@ -107,9 +107,9 @@ final class SequenceDdl {
 
   /** Keeps out the transactions that would draw from {@code sequence} under its old definition. */
   static void lock(DdlContext context, Sequence sequence) {
-    context.transaction.lockTable(sequence.oid(), TableLockMode.SHARE);
+    context.lockTable(sequence.oid(), TableLockMode.SHARE);
     if (sequence.owner() != null && sequence.owner().identity()) {
-      context.transaction.lockTable(sequence.owner().tableOid(), TableLockMode.SHARE);
+      context.lockTable(sequence.owner().tableOid(), TableLockMode.SHARE);
     }
   }
 

@@ -279,7 +279,7 @@ final class TableAlteration {
       DdlContext context, Table table, AlterAction.DropConstraint action) {
     Constraint constraint = table.findConstraint(action.name());
     if (constraint == null) {
-      context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+      context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
       context.skipOrThrow(
           action.ifExists(),
           createMissingError(SqlState.UNDEFINED_OBJECT, "constraint", action.name(), table));

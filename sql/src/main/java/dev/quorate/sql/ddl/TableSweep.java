@@ -74,7 +74,7 @@ final class TableSweep {
     frame[partSlot] = NO_BYTES;
     try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
-        refreshPeriodically(context, rowCount);
+        refreshPeriodically(context, table, rowCount);
         visitor.visit((byte[]) frame[partSlot], Arrays.copyOf(frame, keySlot));
       }
     }
@@ -91,7 +91,7 @@ final class TableSweep {
     int[] positions = columns.stream().toArray();
     try (KeyCursor rows = reader.scan(layout.getStartKey(), layout.getEndKey())) {
       for (long rowCount = 1; rows.next(); rowCount++) {
-        refreshPeriodically(context, rowCount);
+        refreshPeriodically(context, table, rowCount);
         Object[] row = new Object[table.columns().size()];
         layout.getRowCodec().decodeColumns(rows.getValue(), positions, row, 0);
         visitor.accept(row);
@@ -99,9 +99,14 @@ final class TableSweep {
     }
   }
 
-  private static void refreshPeriodically(DdlContext context, long rowCount) {
+  private static void refreshPeriodically(DdlContext context, Table table, long rowCount) {
     if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
-      context.transaction.refreshSnapshot();
+      // The sweep of a temporary table has no schema lock, so it must pass other schema changes.
+      if (table.isTemporary()) {
+        context.transaction.refreshSerializableSnapshot();
+      } else {
+        context.transaction.refreshSnapshot();
+      }
     }
   }
 

@@ -71,6 +71,9 @@ public final class TemporaryDdl {
       case DdlStatement.Comment comment when RELATION_KINDS.contains(comment.kind()) ->
           areTemporary(context, List.of(comment.name()));
       case DdlStatement.Drop drop when RELATION_KINDS.contains(drop.kind()) -> {
+        if (areTemporary(context, drop.names())) {
+          yield true;
+        }
         // DROP IF EXISTS of a missing table commonly precedes the creation of a temporary one.
         // As taking the lock would, this reruns the statement if the schema has changed.
         context.getTransaction().refreshSnapshot();

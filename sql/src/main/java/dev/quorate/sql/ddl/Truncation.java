@@ -49,7 +49,7 @@ final class Truncation {
       }
     }
     for (Table table : tables) {
-      context.transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+      context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
       context.discardStorage(table);
       context.editor.put(StorageBuilder.assignNewStorage(context, table).withEstimatedRowCount(-1));
       if (statement.restartIdentity()) {

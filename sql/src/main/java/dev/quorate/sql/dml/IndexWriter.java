@@ -165,6 +165,12 @@ public final class IndexWriter {
     return entryCount == 2;
   }
 
+  /** Is {@link #checkDuplicates} for one {@code row}, unless the constraint is deferred. */
+  public void checkOrDeferDuplicate(ExecutionContext context, Object[] row) {
+    context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
+    checkOrDeferDuplicates(context, List.<Object[]>of(row));
+  }
+
   private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
     Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
     List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
@@ -174,15 +180,16 @@ public final class IndexWriter {
   }
 
   /**
-   * Is {@link #computeEntry} for a row that is already stored. If an earlier release accepted a row
-   * whose entry cannot be computed, it has none, and {@code errorHandler} gets the reason.
+   * Is {@link #computeEntry} for a row that is already stored. A row whose entry cannot be computed
+   * can precede an invalid index, or come from an earlier release. It has no entry, and {@code
+   * errorHandler} gets the reason.
    */
   public @Nullable Entry computeStoredEntry(
       ExecutionContext context, Object[] row, byte[] locator, Consumer<SqlException> errorHandler) {
     try {
       return computeEntry(context, row, locator);
     } catch (SqlException e) {
-      if (untrusted == null || !e.getState().isCausedByValue()) {
+      if ((untrusted == null && index.valid()) || !e.getState().isCausedByValue()) {
         throw e;
       }
       errorHandler.accept(e);

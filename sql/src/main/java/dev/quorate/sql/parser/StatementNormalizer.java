@@ -20,7 +20,9 @@ public final class StatementNormalizer {
   private static final long FNV_PRIME = 0x100000001b3L;
   private static final String PASSWORD_KEYWORD = "password";
 
-  /** A longer statement counts as having the keyword, since a search would hold up an event loop. */
+  /**
+   * A longer statement counts as having the keyword, since a search would hold up an event loop.
+   */
   private static final int MAX_SEARCHED_LENGTH = 1 << 20;
 
   /** A token of the normalized text. {@code source} is null for a constant. */

@@ -78,6 +78,16 @@ class LateBulkLoadTest extends DatabaseTest {
   }
 
   @Test
+  void passesTheLimitAfterAnalyzeAndGrant() {
+    CompletableFuture<String> copy = startCopy(0, 40_000);
+    session.execute("ANALYZE; GRANT SELECT ON t TO reader");
+    other.execute("ROLLBACK");
+
+    assertThat(copy.join()).isEqualTo("COPY 40000");
+    assertThat(session.query("SET ROLE reader; SELECT count(*) FROM t")).containsExactly("40000");
+  }
+
+  @Test
   void twoIntoOneTableDoNotDeadlock() {
     CompletableFuture<String> first = startCopy(0, FITTING_ROW_COUNT);
     CompletableFuture<String> second = startCopy(100_000, FITTING_ROW_COUNT);

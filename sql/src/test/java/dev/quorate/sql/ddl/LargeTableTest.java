@@ -52,8 +52,8 @@ class LargeTableTest extends DatabaseTest {
     database.failOver();
     assertThat(session.getSqlState("COMMIT")).isEqualTo("40001");
 
-    assertThat(session.getSqlState("DROP INDEX unfinished")).isEqualTo("42704");
     assertThat(countDataKeys()).isGreaterThan(ROW_COUNT + 1);
+    assertThat(session.getSqlState("DROP INDEX unfinished")).isEqualTo("42704");
     session.execute("COMMENT ON TABLE big IS 'any schema change frees abandoned storage'");
     assertThat(countDataKeys()).isEqualTo(ROW_COUNT + 1);
     session.execute("DROP TABLE big");

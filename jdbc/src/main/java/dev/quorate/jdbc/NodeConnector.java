@@ -96,8 +96,17 @@ final class NodeConnector {
       boolean timedOut = false;
       for (String address : orderAddresses()) {
         long startNanos = System.nanoTime();
+        if (!failures.isEmpty() && startNanos - deadlineNanos >= 0 && failoverTimeoutNanos > 0) {
+          break;
+        }
+        long remainingSeconds =
+            Math.max(
+                silenceTimeoutSeconds, TimeUnit.NANOSECONDS.toSeconds(deadlineNanos - startNanos));
         try {
-          return new NodeConnection(connect(address, timeoutSeconds), address, startNanos);
+          return new NodeConnection(
+              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds)),
+              address,
+              startNanos);
         } catch (SQLException e) {
           if (!SqlErrors.isNodeFailure(e) && !TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
             throw e;

@@ -27,7 +27,7 @@ enum SqlKind {
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "\\b(?:set_config(?!\\s*+\\([^()]*,\\s*+true\\s*+\\))|"
-              + "pg_(?:try_)?advisory_lock\\w*+|pg_temp|"
+              + "pg_(?:try_)?advisory_lock\\w*+|pg_temp(?:_\\d++)?|"
               + "temp(?:orary)?\\s++(?:table|view|sequence))\\b",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern WITH_HOLD =

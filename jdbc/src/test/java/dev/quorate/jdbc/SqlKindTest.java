@@ -28,6 +28,7 @@ class SqlKindTest {
           SESSION | SET search_path = other
           SESSION | SELECT set_config('search_path', 'other', false)
           READ    | SELECT set_config('app.tenant', ?, true)
+          SESSION | CREATE TABLE pg_temp_1.a (b int)
           SESSION | SELECT pg_try_advisory_lock(1)
           SESSION | CREATE TEMP TABLE a (b int)
           CONTROL | /* nested /* comment */ select */ COMMIT

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.UtilityStatement;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public final class LockDeferral {
   /** Long enough that the next local trial costs a few percent of the forwarded runs. */
   private static final int EXECUTIONS_PER_COSTLY_TRIAL = 2_000;
 
-  private record Traits(boolean isAllowed, boolean hasNestedWrite) {}
+  private record Traits(boolean isAllowed, boolean hasNestedWrite, boolean mayLockStoredRows) {}
 
   private final Statement tree;
   private int remainingExecutionCount;
@@ -73,14 +74,19 @@ public final class LockDeferral {
     }
   }
 
-  /** Returns whether {@code tree} may exclude other writers from a row that exists. */
-  public static boolean mayLockStoredRows(Statement tree) {
+  /** Returns whether the statement may exclude other writers from a row that exists. */
+  public boolean mayLockStoredRows() {
+    return getTraits().mayLockStoredRows();
+  }
+
+  private static boolean hasLockingNode(Statement tree) {
     return Stream.of(
             DataStatement.Update.class,
             DataStatement.Delete.class,
             DataStatement.Merge.class,
             DataStatement.OnConflict.class,
-            Query.Locking.class)
+            Query.Locking.class,
+            UtilityStatement.LockTables.class)
         .anyMatch(type -> !Trees.findAll(tree, type).isEmpty());
   }
 
@@ -91,7 +97,8 @@ public final class LockDeferral {
           new Traits(
               !dependsOnLocks(tree),
               Trees.findAll(tree, DataStatement.class).stream()
-                  .anyMatch(node -> !(node instanceof Query) && !node.equals(tree)));
+                  .anyMatch(node -> !(node instanceof Query) && !node.equals(tree)),
+              hasLockingNode(tree));
       traits = known;
     }
     return known;

@@ -28,6 +28,7 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -224,7 +225,9 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    if (compiled.needsCoordinator() && !session.isReadOnly()) {
+    if (compiled.needsCoordinator()
+        && !session.isReadOnly()
+        && !(transaction instanceof LocalTransaction)) {
       // The session moves the statement to the coordinator, which it can only before any output.
       context.requireWritable("SELECT");
     }

@@ -1,5 +1,8 @@
 package dev.quorate.transaction;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A read-write transaction on the coordinator, which can take over from a {@link LocalTransaction}.
  */
@@ -9,7 +12,15 @@ public interface CoordinatedTransaction extends Transaction {
    * value are the recorded ones, executing the statement would have the recorded writes, so it
    * makes them and returns true. Otherwise it writes nothing.
    */
-  boolean repeatAccesses(byte[] accessLog);
+  default boolean repeatAccesses(byte[] accessLog) {
+    return repeatAccesses(accessLog, null);
+  }
+
+  /**
+   * Is {@link #repeatAccesses(byte[])}, which also fails at a contended lock that {@code
+   * acceptsContention} rejects. Null accepts every lock without looking for contention.
+   */
+  boolean repeatAccesses(byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention);
 
   /**
    * Declares that no successful reply leaves the server before the commit, which is about to

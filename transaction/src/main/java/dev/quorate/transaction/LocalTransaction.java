@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * <p>What it cannot do fails with {@link TransactionException.Reason#NEEDS_COORDINATOR}.
  */
 public interface LocalTransaction extends Transaction {
-  /** A request for {@code count} consecutive draws from a sequence. */
+  /**
+   * A request for {@code count} consecutive draws from a sequence, or with 0 for its state, in the
+   * form of {@link SequenceState#encode}.
+   */
   record SequenceDemand(long sequenceId, SequenceRange range, int count) {}
 
   /**
@@ -41,9 +45,10 @@ public interface LocalTransaction extends Transaction {
 
   /**
    * Starts to record the running attempt. What precedes this call, such as loading the catalog, may
-   * be long; what follows it must fit on an event loop.
+   * be long; what follows it must fit on an event loop, unless {@code mayBeLong} is set and it only
+   * reads.
    */
-  void startRecording();
+  void startRecording(boolean mayBeLong);
 
   /** Returns the effects of the last statement, whether it succeeded or not. */
   StatementEffects getStatementEffects();
@@ -53,6 +58,12 @@ public interface LocalTransaction extends Transaction {
 
   /** Makes this, which has no writes, a read-only transaction. It then needs no coordinator. */
   void forbidWrites();
+
+  /**
+   * After {@link #forbidWrites}, supplies the states that statements read, by sequence ID. For any
+   * other sequence, they get the snapshot's state and leave a demand.
+   */
+  void supplySequenceStates(Map<Long, long[]> encodedStates);
 
   /** Discards every write, and moves the snapshot to what this replica has applied by now. */
   void restart();

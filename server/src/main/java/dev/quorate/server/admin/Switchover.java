@@ -48,7 +48,8 @@ final class Switchover {
     if (!drainTransactions(coordinator)) {
       throw new AdminException(
           coordinator.getOpenTransactionCount()
-              + " transactions stay open, and a switchover would fail them; end them, or stop node "
+              + " transactions or session-level advisory locks stay open, and a switchover would"
+              + " fail them; end them, or stop node "
               + nodeId
               + " with SIGTERM");
     }

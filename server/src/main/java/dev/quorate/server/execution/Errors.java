@@ -51,6 +51,13 @@ public final class Errors {
     };
   }
 
+  /** Returns the error that ends a session whose session-level advisory locks are gone. */
+  public static SqlException createLostLocksError() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN,
+        "terminating connection because its advisory locks were lost with the coordinator");
+  }
+
   public static void writeError(ByteBuf output, String severity, SqlException error) {
     Map<Character, String> fields = new LinkedHashMap<>();
     error.getFields().forEach((field, value) -> fields.put(field.getCode(), value));

@@ -6,7 +6,12 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -80,12 +85,27 @@ final class ExecuteAttempt extends ResultEncoder {
     try {
       Reply reply = execute(engine, session);
       long[] recording = volatileValues.getRecording();
-      return recording == null || transaction.isReadOnly() || !statement.isDataStatement()
+      return recording == null
+              || transaction.isReadOnly()
+              || !isReplayable(statement.getSyntaxTree())
           ? reply
           : reply.withDetail(new Reply.Recording(recording));
     } finally {
       volatileValues.endAttempt();
     }
+  }
+
+  /** Returns whether a replay that gives the same reply has the effects that the client expects. */
+  private static boolean isReplayable(Statement tree) {
+    return switch (tree) {
+      case DataStatement _,
+          SessionStatement _,
+          UtilityStatement.SetConstraints _,
+          UtilityStatement.LockTables _ ->
+          true;
+      case UtilityStatement.Explain explain -> isReplayable(explain.statement());
+      default -> false;
+    };
   }
 
   private Reply execute(SqlEngine engine, SessionState session) {
@@ -109,6 +129,10 @@ final class ExecuteAttempt extends ResultEncoder {
       checkResultTypes(description.columns());
       writeDescription(
           output, toWireColumns(description.columns()), request.resultFormats(), request.flags());
+      if (request.hasFlag(Execute.EXCLUDE_WRITERS) && transaction.isBlocking()) {
+        WriterExclusion.lockTargetTables(
+            engine.createContext(session, transaction), statement.getSyntaxTree());
+      }
       String tag = engine.execute(statement, session, transaction, parameters, this).getTag();
       if (isCopyOutput) {
         BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);

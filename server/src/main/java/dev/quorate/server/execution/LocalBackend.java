@@ -152,7 +152,7 @@ public final class LocalBackend implements Backend {
 
   /** Runs a statement of {@code local}, which this backend began, and records its accesses. */
   public CompletableFuture<Reply> executeLocally(
-      LocalTransaction local, Request.Execute request, long[] suppliedValues) {
+      LocalTransaction local, Request.Execute request, long[] suppliedValues, boolean mayBeLong) {
     interruptReason = null;
     lastReply =
         startStatement(
@@ -162,7 +162,7 @@ public final class LocalBackend implements Backend {
             statement -> {
               // A catalog that is not cached is loaded first, or no statement would ever be short.
               engine.getCatalog(local);
-              local.startRecording();
+              local.startRecording(mayBeLong);
               return new ExecuteAttempt(request, request.source().resolve(engine), local, statement)
                   .run(engine, session, suppliedValues);
             });

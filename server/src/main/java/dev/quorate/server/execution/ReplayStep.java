@@ -1,8 +1,11 @@
 package dev.quorate.server.execution;
 
+import static dev.quorate.sql.runtime.VolatileValues.listSequenceIds;
+
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +71,7 @@ public record ReplayStep(
 
   /** Returns this step after the loss of a row lock that it followed. */
   public ReplayStep withLostLock() {
-    return VolatileValues.hasOrderedValue(volatileValues)
+    return hasOrderedValues()
         ? new ReplayStep(
             request,
             settings,
@@ -79,6 +82,31 @@ public record ReplayStep(
             writesRows,
             true)
         : this;
+  }
+
+  /** See {@link VolatileValues#hasOrderedValue}. */
+  boolean hasOrderedValues() {
+    return VolatileValues.hasOrderedValue(volatileValues);
+  }
+
+  /**
+   * Returns whether the client could not tell the execution that gave {@code reply} from the
+   * earlier one. Through currval, it can also tell how many sequence values an execution drew.
+   */
+  public boolean isRepeatedBy(Reply reply) {
+    return expectedReply != null
+        && expectedReply.matches(reply)
+        && reply.detail() instanceof Reply.Recording(long[] values)
+        && listSequenceIds(values).length == listSequenceIds(volatileValues).length;
+  }
+
+  /**
+   * Returns whether the execution that gave {@code reply} drew from other sequences, as after a
+   * restart of one.
+   */
+  boolean hasOtherSequencesThan(Reply reply) {
+    return reply.detail() instanceof Reply.Recording(long[] values)
+        && !Arrays.equals(listSequenceIds(values), listSequenceIds(volatileValues));
   }
 
   /** Returns whether submitting {@link #request} by itself is the same as replaying this step. */

@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Reply.Status;
@@ -11,7 +10,9 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
+import dev.quorate.transaction.LockContention;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Runs one {@link Request.Replay} on the coordinator. A step whose recorded reads still hold is
@@ -39,6 +40,17 @@ final class Replayer {
 
   private boolean hasNewValues;
 
+  /** Whether any step has sequence or clock values, which must follow the order of its locks. */
+  private final boolean hasOrderedValues;
+
+  /** Whether another transaction may have held one of the locks so far, since the snapshot. */
+  private boolean isContended;
+
+  /**
+   * Whether the values of the later steps precede those of an earlier holder of an inserted key.
+   */
+  private boolean hasLostInsertionRace;
+
   Replayer(
       LocalBackend backend,
       SqlEngine engine,
@@ -54,6 +66,9 @@ final class Replayer {
     statementTimestamp = session.getStatementTimestamp();
     isReadOnly = session.isReadOnly();
     initialSequenceValues = session.getSequenceValues();
+    hasOrderedValues =
+        (replay.last() != null && replay.last().hasOrderedValues())
+            || replay.answered().stream().anyMatch(ReplayStep::hasOrderedValues);
   }
 
   CompletableFuture<Reply> run() {
@@ -71,7 +86,9 @@ final class Replayer {
       }
     }
     ReplayStep last = replay.last();
-    return last == null ? completedFuture(createConfirmation()) : runLastStep(last);
+    return last == null
+        ? completedFuture(createConfirmation())
+        : runLastStep(hasLostInsertionRace ? last.withLostLock() : last);
   }
 
   private CompletableFuture<Reply> continueAfter(Reply reply) {
@@ -91,12 +108,15 @@ final class Replayer {
       backend.createReplayedSavepoint(transaction);
       return completedFuture(Reply.COMPLETE);
     }
+    if (hasLostInsertionRace && step.hasOrderedValues() && !step.hasProvisionalValues()) {
+      return completedFuture(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
+    }
     SequenceValues sequenceValues = session.getSequenceValues();
     setStatementState(step.settings(), step.statementTimestamp(), false);
     return runStatement(step, execute, true)
         .thenApply(reply -> {
           setStatementState(settings, statementTimestamp, isReadOnly);
-          if (!hasTakenNewValues(step, reply)) {
+          if (!hasNewValues) {
             // The session has these already, and perhaps those of later steps.
             session.setSequenceValues(sequenceValues);
           }
@@ -113,13 +133,11 @@ final class Replayer {
     boolean isReplayable = !hasNewValues;
     return runStatement(step, execute, false)
         .thenApply(reply -> {
-          ReplyDigest expected = step.expectedReply();
           boolean isConfirmed =
               reply.detail() instanceof Reply.Confirmation
-                  || (expected != null
-                      && !step.writesRows()
+                  || (!step.writesRows()
                       && !hasTakenNewValues(step, reply)
-                      && expected.matches(reply));
+                      && step.isRepeatedBy(reply));
           if (isConfirmed) {
             return createConfirmation();
           }
@@ -129,15 +147,18 @@ final class Replayer {
 
   private CompletableFuture<Reply> runStatement(
       ReplayStep step, Request.Execute execute, boolean isAnswered) {
-    byte[] accessLog = hasOtherWrites && step.hasProvisionalValues() ? null : step.accessLog();
+    byte[] accessLog =
+        (hasOtherWrites || isContended) && step.hasProvisionalValues() ? null : step.accessLog();
     long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
+    Predicate<LockContention> acceptsContention =
+        hasOrderedValues ? contention -> acceptContention(step, contention) : null;
     return backend
         .startStatement(
             transaction,
             execute.source(),
             isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS),
             statement -> {
-              if (accessLog != null && transaction.repeatAccesses(accessLog)) {
+              if (accessLog != null && transaction.repeatAccesses(accessLog, acceptsContention)) {
                 // The reply is that of a durable snapshot, whichever pending commits survive.
                 statement.waiveReplyBarrier();
                 return REPEATED;
@@ -149,7 +170,7 @@ final class Replayer {
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)
                       .run(engine, session, values);
-              if (isAnswered && !requireNonNull(step.expectedReply()).matches(reply)) {
+              if (isAnswered && !step.isRepeatedBy(reply)) {
                 throw Reply.MISMATCH_ERROR;
               }
               return reply;
@@ -164,8 +185,17 @@ final class Replayer {
         });
   }
 
+  /** Returns whether {@code step} may keep its values although one of its locks was contended. */
+  private boolean acceptContention(ReplayStep step, LockContention contention) {
+    isContended = true;
+    hasLostInsertionRace |= contention == LockContention.INSERTION_RACE;
+    return !step.hasProvisionalValues();
+  }
+
   private static boolean hasTakenNewValues(ReplayStep step, Reply reply) {
-    return step.hasProvisionalValues() && !(reply.detail() instanceof Reply.Confirmation);
+    return step.hasProvisionalValues()
+        ? !(reply.detail() instanceof Reply.Confirmation)
+        : step.hasOtherSequencesThan(reply);
   }
 
   private void setStatementState(SessionSettings newSettings, long timestamp, boolean readOnly) {

@@ -84,6 +84,12 @@ public sealed interface Request {
      */
     public static final int COMMIT_IF_PREDICTED = 16;
 
+    /**
+     * The statement keeps losing to concurrent writers, so a long one keeps them out of the tables
+     * that it changes. Earlier releases ignore it.
+     */
+    public static final int EXCLUDE_WRITERS = 32;
+
     public Execute withFlag(int flag) {
       return new Execute(
           source, parameters, resultFormats, expectedTypeOids, rowLimit, flags | flag);

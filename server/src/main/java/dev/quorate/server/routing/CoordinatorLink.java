@@ -240,7 +240,7 @@ final class CoordinatorLink {
     }
     if (hasLostSessionLocks()) {
       state = State.ABORTED;
-      return completedFuture(Reply.createLost());
+      return completedFuture(Reply.createFailure(Status.LOST, Errors.createLostLocksError()));
     }
     if (!current.equals(route)) {
       disconnect();

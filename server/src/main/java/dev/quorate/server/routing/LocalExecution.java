@@ -21,8 +21,12 @@ import dev.quorate.sql.settings.LocalExecutionMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one transaction on this node, and says what each needs next. */
@@ -36,9 +40,10 @@ final class LocalExecution {
   /**
    * The client may have {@code reply} once the coordinator has confirmed {@code step}.
    *
-   * @param sequenceValues those of the session if it does
+   * @param sequenceUpdate adds the step's values to those of the session, which the replay of
+   *     earlier steps may change
    */
-  record Unconfirmed(ReplayStep step, Reply reply, SequenceValues sequenceValues)
+  record Unconfirmed(ReplayStep step, Reply reply, UnaryOperator<SequenceValues> sequenceUpdate)
       implements Result {}
 
   /**
@@ -112,6 +117,60 @@ final class LocalExecution {
     transaction.forbidWrites();
   }
 
+  /** Runs a request after {@link #continueReadOnly}. */
+  CompletableFuture<Reply> runReadOnly(Request request) {
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
+    if (request instanceof Request.Execute) {
+      transaction.supplySequenceStates(Map.of());
+    }
+    return backend
+        .submit(request)
+        .thenCompose(reply -> {
+          if (!(request instanceof Request.Execute)
+              || reply.status() != Reply.Status.COMPLETE
+              || session.hasIrreversibleEffect()) {
+            return completedFuture(reply);
+          }
+          List<SequenceDemand> demands = transaction.getStatementEffects().sequenceDemands();
+          if (demands.isEmpty()) {
+            return completedFuture(reply);
+          }
+          session.restore(checkpoint);
+          return fetchSequenceStates(request, demands.iterator(), new HashMap<>());
+        });
+  }
+
+  /**
+   * A replica has only the end of a sequence's block, so the position comes from the coordinator.
+   */
+  private CompletableFuture<Reply> fetchSequenceStates(
+      Request request, Iterator<SequenceDemand> demands, Map<Long, long[]> encodedStates) {
+    if (link.getInterruptReason() != null) {
+      return completedFuture(Reply.createFailure(Reply.Status.FAILED, link.getInterruptReason()));
+    }
+    if (!demands.hasNext()) {
+      transaction.supplySequenceStates(encodedStates);
+      return backend.submit(request);
+    }
+    SequenceDemand demand = demands.next();
+    return link.drawSequenceValues(
+            new Request.DrawSequenceValues(
+                demand, transaction.getSnapshotTerm(), transaction.getSchemaVersion()))
+        // The coordinator's own node answers at once, which would deepen the stack.
+        .thenCombine(routes.awaitDelay(0), (reply, _) -> reply)
+        .thenCompose(reply -> {
+          if (reply.detail() instanceof Reply.DrawnValues(long[] encoded) && encoded.length > 0) {
+            encodedStates.put(demand.sequenceId(), encoded);
+            return fetchSequenceStates(request, demands, encodedStates);
+          }
+          // A coordinator of an earlier release draws no values, and reports nothing.
+          return completedFuture(
+              reply.error() != null
+                  ? reply
+                  : Reply.createFailure(Reply.Status.FAILED, Reply.MISMATCH_ERROR));
+        });
+  }
+
   /** Reports the cost of the transaction, unless the coordinator has no part in it. */
   void finish() {
     if (firstStatement != null && (link.getRecord().hasWrites() || !link.isUnopened())) {
@@ -180,7 +239,7 @@ final class LocalExecution {
         session.setStatementTimestamp(step.statementTimestamp());
         CompletableFuture<Boolean> isRepeated =
             backend
-                .executeLocally(transaction, execute, step.volatileValues())
+                .executeLocally(transaction, execute, step.volatileValues(), false)
                 .thenApply(reply -> isRepetitionOf(step, reply));
         if (!isRepeated.getNow(false)) {
           return isRepeated.thenCompose(is -> is ? repeatSteps(steps) : completedFuture(false));
@@ -200,8 +259,13 @@ final class LocalExecution {
   private CompletableFuture<Result> execute(
       Request.Execute request, ReplayStep step, int fetchCount) {
     SessionState.Checkpoint checkpoint = session.createCheckpoint();
+    // After a hand-over, a transaction that only reads would lose its snapshot in a failover.
+    boolean mayBeLong =
+        requireNonNull(request.findStatement()).getKind() == StatementKind.READ
+            && !link.getRecord().hasWrites()
+            && link.isUnopened();
     return backend
-        .executeLocally(transaction, request, step.volatileValues())
+        .executeLocally(transaction, request, step.volatileValues(), mayBeLong)
         .thenCompose(reply -> {
           StatementEffects effects = transaction.getStatementEffects();
           boolean needsValues = effects.hasPlaceholders();
@@ -300,11 +364,16 @@ final class LocalExecution {
       session.restore(checkpoint);
       netCost += effects.accessLog() == null ? 0 : 1;
       deferredLockCount = 0;
-      return new Unconfirmed(step, reply, sequenceValues);
+      return new Unconfirmed(
+          step, reply, current -> current.withChanges(checkpoint.sequenceValues(), sequenceValues));
     }
     netCost--;
     deferredLockCount += effects.locksStoredRow() ? 1 : 0;
-    record.addUnsent(step, effects.locksStoredRow());
+    // An upsert that inserted here may find a stored row on the coordinator.
+    record.addUnsent(
+        step,
+        effects.locksStoredRow()
+            || (effects.locksKeys() && statement.getLockDeferral().mayLockStoredRows()));
     return new Answered(reply);
   }
 

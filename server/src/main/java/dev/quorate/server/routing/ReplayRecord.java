@@ -1,7 +1,6 @@
 package dev.quorate.server.routing;
 
 import dev.quorate.server.execution.ReplayStep;
-import dev.quorate.sql.LockDeferral;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
@@ -72,6 +71,10 @@ final class ReplayRecord {
     }
   }
 
+  boolean hasOnlySavepoints() {
+    return isReplayable && steps.size() == savepointCount;
+  }
+
   boolean hasUnsentSteps() {
     return sentCount < steps.size();
   }
@@ -107,7 +110,7 @@ final class ReplayRecord {
           followsLostLock
               || (index < sentCount
                   && statement != null
-                  && LockDeferral.mayLockStoredRows(statement.getSyntaxTree()));
+                  && statement.getLockDeferral().mayLockStoredRows());
       if (followsLostLock) {
         steps.set(index, steps.get(index).withLostLock());
         hasProvisionalValues |= steps.get(index).hasProvisionalValues();

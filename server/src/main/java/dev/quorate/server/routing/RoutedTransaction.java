@@ -127,7 +127,7 @@ public final class RoutedTransaction {
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
               : handOver(ReplayStep.of(request, session));
       case STALE -> submitToStaleSnapshot(request);
-      case FORWARDED -> forward(ReplayStep.of(request, session));
+      case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session));
     };
   }
 
@@ -271,7 +271,10 @@ public final class RoutedTransaction {
       return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
     }
     link.setQueuedNanos(waitedNanos);
-    return expectsNoWrites ? startReadOnly(request) : startReadWrite(request);
+    // Only the coordinator can release the session's advisory locks, or tell that they still hold.
+    return expectsNoWrites && !link.holdsSessionLocks()
+        ? startReadOnly(request)
+        : startReadWrite(request);
   }
 
   private CompletableFuture<Reply> startReadOnly(Request request) {
@@ -338,8 +341,8 @@ public final class RoutedTransaction {
     if (request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint) {
       return COMPLETED;
     }
-    return replicaBackend
-        .submit(request)
+    return requireNonNull(local)
+        .runReadOnly(request)
         .thenApply(reply -> {
           if (!isRefusedWrite(reply)) {
             return reply;
@@ -372,9 +375,7 @@ public final class RoutedTransaction {
       requireNonNull(local).markDiverged();
       return recordForwarded(unconfirmed.step(), reply);
     }
-    if (unconfirmed.step().volatileValues().length > 0) {
-      session.setSequenceValues(unconfirmed.sequenceValues());
-    }
+    session.setSequenceValues(unconfirmed.sequenceUpdate().apply(session.getSequenceValues()));
     link.getRecord().addSent(unconfirmed.step());
     return unconfirmed.reply();
   }
@@ -393,6 +394,23 @@ public final class RoutedTransaction {
     return true;
   }
 
+  /**
+   * Savepoints before the first statement travel with it. By themselves they would bind the
+   * transaction to a coordinator whose switchover does not wait for it.
+   */
+  private CompletableFuture<Reply> forwardOrDefer(ReplayStep step) {
+    ReplayRecord record = link.getRecord();
+    if (link.isUnopened() && record.hasOnlySavepoints() && routes.supportsReplay()) {
+      if (step.request() instanceof Request.RollbackToSavepoint) {
+        return COMPLETED;
+      }
+      if (step.request() == Step.CREATE_SAVEPOINT && record.hasRoomFor(step)) {
+        return completedFuture(Reply.createComplete(record.addUnsentSavepoint(step)));
+      }
+    }
+    return forward(step);
+  }
+
   private CompletableFuture<Reply> forward(ReplayStep step) {
     return link.send(step).thenApply(reply -> recordForwarded(step, reply));
   }
@@ -409,7 +427,7 @@ public final class RoutedTransaction {
     // An autocommit statement is run again instead, since its client has seen nothing.
     if (reply.detail() instanceof Reply.Recording(long[] values)
         && request instanceof Request.Execute
-        && session.isInTransactionBlock()
+        && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))
         && routes.supportsReplay()) {
       link.getRecord()
           .addSent(

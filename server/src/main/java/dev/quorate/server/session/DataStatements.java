@@ -24,6 +24,9 @@ final class DataStatements {
   /** Each attempt that fails validation does so because another transaction committed. */
   private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
 
+  /** Later attempts may lock whole tables, which delays other writers. */
+  private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
+
   private static final int COPY_BATCH_BYTES = 256 << 10;
 
   private final Session session;
@@ -152,7 +155,9 @@ final class DataStatements {
     SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
     return start(
             portal,
-            options.describeFlags() | Request.Execute.COMMIT_FOLLOWS,
+            options.describeFlags()
+                | Request.Execute.COMMIT_FOLLOWS
+                | (attempt > MAX_OPTIMISTIC_ATTEMPTS ? Request.Execute.EXCLUDE_WRITERS : 0),
             rowLimit,
             !session.transaction.isStarted())
         .thenCompose(first -> {

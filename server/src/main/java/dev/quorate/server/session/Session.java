@@ -295,10 +295,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       return;
     }
     if (transaction.hasLostSessionLocks()) {
-      terminate(
-          new SqlException(
-              SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because its advisory locks were lost with the coordinator"));
+      terminate(Errors.createLostLocksError());
       return;
     }
     timer.endClientWait();

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that ends at its row limit has the effects of the rows that it returned. */
 @Timeout(60)
@@ -74,6 +75,15 @@ class RowLimitEffectsTest {
     try (WireClient other = new WireClient(cluster.getPort(COORDINATOR))) {
       assertThat(other.query(claimJobs)).isEqualTo("T D(2) D(3) C(SELECT 2) Z(I)");
     }
+  }
+
+  @Test
+  @ExpectedToFail("In a transaction block, a portal computes a whole chunk of rows ahead")
+  void laterRowsOfAPortalInABlockDrawNoSequenceValues() throws IOException {
+    client.query("BEGIN");
+    fetchFirstRow("SELECT nextval('s') FROM job");
+
+    assertThat(client.query("SELECT currval('s')")).contains("D(1)");
   }
 
   @Test

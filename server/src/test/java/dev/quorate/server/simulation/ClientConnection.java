@@ -108,6 +108,12 @@ final class ClientConnection {
     return flush();
   }
 
+  /** The replies count toward the batch that the next {@link #sendSync} ends. */
+  void sendFlush() {
+    addMessage('H');
+    var _ = flush();
+  }
+
   private void addMessage(char type, Object... fields) {
     output.write(type);
     WireMessages.writeBody(output, fields);

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each reply goes to its own request, whatever fails on the session's node. */
 class PrefetchedReplyTest extends ScriptedClusterTest {
+  private final SessionState state =
+      new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void failureToBufferRowsLeavesNoReplyBehind(boolean isQueryFirst) throws IOException {
@@ -51,6 +54,19 @@ class PrefetchedReplyTest extends ScriptedClusterTest {
     assertThat(session.query("INSERT INTO item VALUES (3)")).isEqualTo("C(INSERT 0 1)");
     assertThat(session.query("TABLE item")).isEqualTo("D(3) C(SELECT 1)");
     cluster.assertIdle();
+  }
+
+  @Test
+  void settingChangesWhenItsReplyIsTaken() {
+    Backend backend = beginRemoteTransaction();
+    Request.Execute second = createRequest("SELECT set_config('app.tenant', 'b', true)");
+    var _ = backend.submit(createRequest("SELECT 1"));
+    backend.prefetch(() -> new Pipeline(List.of(second), false), 0, CompletableFuture::new);
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(state.findSetting("app.tenant")).isNull();
+
+    assertThat(backend.submit(second)).isDone();
+    assertThat(state.findSetting("app.tenant")).isEqualTo("b");
   }
 
   @Test
@@ -83,14 +99,7 @@ class PrefetchedReplyTest extends ScriptedClusterTest {
   }
 
   private Backend beginRemoteTransaction() {
-    Backend backend =
-        cluster
-            .getNode(FOLLOWER)
-            .server
-            .getRouter()
-            .getRoute()
-            .openBackend(
-                new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of())));
+    Backend backend = cluster.getNode(FOLLOWER).server.getRouter().getRoute().openBackend(state);
     backend.beginTransaction(0);
     return backend;
   }

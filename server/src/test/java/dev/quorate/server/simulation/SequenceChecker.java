@@ -67,18 +67,14 @@ final class SequenceChecker {
     }
   }
 
-  /**
-   * Values that transactions draw after they have updated one stored row ascend in commit order.
-   */
+  /** Values that transactions draw after they have updated one row ascend in commit order. */
   void checkLockOrder(Collection<TransactionRecord> commitOrder) {
     Map<Integer, Long> lastIdsByAccount = new HashMap<>();
     for (TransactionRecord transaction : commitOrder) {
       Set<Integer> lockedAccounts = new HashSet<>();
       for (Step step : transaction.getSurvivingWrites(transaction.steps.size())) {
         int subject = step.operation().subject();
-        if (step.operation().kind() == Kind.UPDATE_ACCOUNT
-            && step.reply() != null
-            && subject <= Workload.PERMANENT_ACCOUNT_COUNT) {
+        if (step.operation().kind() == Kind.UPDATE_ACCOUNT && step.reply() != null) {
           lockedAccounts.add(subject);
         } else if (step.operation().kind() == Kind.INSERT_ENTRY) {
           long id = idsByTag.get(subject);

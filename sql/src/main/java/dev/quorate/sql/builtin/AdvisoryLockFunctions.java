@@ -56,7 +56,8 @@ public final class AdvisoryLockFunctions implements Extension {
         .define(UNLOCK_ALL + "() void")
         .markVolatile()
         .asNary((context, _) -> {
-          getLocks(ExecutionContext.from(context)).close();
+          ExecutionContext execution = ExecutionContext.from(context);
+          getLocks(execution).unlockAll(execution);
           return "";
         });
   }

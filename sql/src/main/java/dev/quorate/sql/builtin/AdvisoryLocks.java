@@ -142,9 +142,26 @@ public final class AdvisoryLocks implements SessionState.Resource {
               "you don't own a lock of type " + modeName));
       return false;
     }
+    if (holdCounts.getOrDefault(request, 0) == 1 && wasHeldBeforeTransaction(request)) {
+      context.startIrreversibleEffect();
+    }
     changeHoldCount(request, -1);
     releaseUnusedModes(request.key());
     return true;
+  }
+
+  void unlockAll(ExecutionContext context) {
+    if (holdCounts.keySet().stream().anyMatch(this::wasHeldBeforeTransaction)) {
+      context.startIrreversibleEffect();
+    } else if (!holdCounts.isEmpty()) {
+      context.getTransaction().forbidRerun();
+    }
+    close();
+  }
+
+  /** If so, a retry of a transaction that has released it would run without it. */
+  private boolean wasHeldBeforeTransaction(Request request) {
+    return holdCounts.getOrDefault(request, 0) > holdCountChanges.getOrDefault(request, 0);
   }
 
   @Override

@@ -31,6 +31,19 @@ public final class SequenceValues {
     return new SequenceValues(changed);
   }
 
+  /** Adds the values that a statement drew between {@code before} and {@code after}. */
+  public SequenceValues withChanges(SequenceValues before, SequenceValues after) {
+    SequenceValues result = this;
+    for (int index = 1; index < after.entries.length; index += 2) {
+      int sequenceOid = (int) after.entries[index];
+      long value = after.entries[index + 1];
+      if (!before.findCurrentValue(sequenceOid).equals(OptionalLong.of(value))) {
+        result = result.withValue(sequenceOid, value, sequenceOid == after.entries[0]);
+      }
+    }
+    return result;
+  }
+
   public OptionalLong findCurrentValue(int sequenceOid) {
     int index = findEntry(sequenceOid);
     return index == entries.length ? OptionalLong.empty() : OptionalLong.of(entries[index + 1]);

@@ -5,6 +5,7 @@ import dev.quorate.transaction.TransactionException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class VolatileValues {
   public static final long[] NONE = {};
 
-  private static final int MAX_LENGTH = 1_024;
+  /** These fill the 256 KB of a replay record. */
+  private static final int MAX_LENGTH = 32_768;
 
   private long[] supplied = NONE;
 
@@ -47,6 +49,7 @@ public final class VolatileValues {
   /** Makes whatever runs before the next attempt, such as a deferred check, generate its values. */
   public void endAttempt() {
     supplied = NONE;
+    recorded = NONE;
     isReplayable = false;
     requiresReplay = false;
   }
@@ -67,6 +70,16 @@ public final class VolatileValues {
       }
     }
     return false;
+  }
+
+  /** Returns the source of each sequence value in {@code values}. */
+  public static long[] listSequenceIds(long[] values) {
+    return values.length == 0
+        ? values
+        : IntStream.range(0, values.length / 2)
+            .mapToLong(pair -> values[2 * pair])
+            .filter(source -> source >= 0)
+            .toArray();
   }
 
   static long getSource(VolatileSource generator) {

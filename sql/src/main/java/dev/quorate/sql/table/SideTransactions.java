@@ -69,9 +69,19 @@ public final class SideTransactions {
         if (readiness == null) {
           side.setBlocking(true);
         } else {
-          await(context, readiness.exceptionally(_ -> null));
+          awaitOrInterrupt(context, readiness, side);
         }
       }
+    }
+  }
+
+  /** An interrupt fails the next attempt of {@code side}, which withdraws its lock request. */
+  private static void awaitOrInterrupt(
+      ExecutionContext context, CompletableFuture<?> readiness, Transaction side) {
+    try {
+      await(context, readiness.exceptionally(_ -> null));
+    } catch (RuntimeException interrupt) {
+      side.interrupt(interrupt);
     }
   }
 

@@ -3,11 +3,14 @@ package dev.quorate.transaction.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.apply.AppliedSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +91,10 @@ final class AccessLog {
   }
 
   /** See {@link CoordinatedTransaction#repeatAccesses}. */
-  static boolean repeat(byte[] log, ReadWriteTransaction transaction) {
+  static boolean repeat(
+      byte[] log,
+      ReadWriteTransaction transaction,
+      @Nullable Predicate<LockContention> acceptsContention) {
     ByteBuffer input = ByteBuffer.wrap(log);
     long snapshotTerm = input.getLong();
     long snapshotLsn = input.getLong();
@@ -130,8 +136,31 @@ final class AccessLog {
           }
         }
       }
+      if (acceptsContention != null
+          && operation == Operation.LOCK
+          && LOCK_MODES[mode] != LockMode.KEY_SHARE) {
+        LockContention contention =
+            findContention(
+                transaction.coordinator.lockStamps, new Key(key), value == null, knownLsn);
+        if (contention != null && !acceptsContention.test(contention)) {
+          return false;
+        }
+      }
     }
     return true;
+  }
+
+  private static @Nullable LockContention findContention(
+      LockStamps stamps, Key key, boolean wasAbsent, long knownLsn) {
+    if (knownLsn < 0) {
+      return LockContention.POSSIBLE;
+    }
+    if (!stamps.mayBeLockedAfter(key, knownLsn)) {
+      return null;
+    }
+    return wasAbsent && stamps.hasOwnStamp(key)
+        ? LockContention.INSERTION_RACE
+        : LockContention.POSSIBLE;
   }
 
   private void addKeyEntry(

@@ -15,6 +15,7 @@ import dev.quorate.transaction.versions.RangeRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,19 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   private static final int MAX_LOG_BYTES = 128 << 10;
 
+  /** The range of a demand that draws nothing. */
+  private static final SequenceRange UNUSED_RANGE = new SequenceRange(1, 1, 1, 1, false);
+
+  /** Stands for the work of a long statement, which is not counted. */
+  private static final int LONG_WORK_COUNT = 4_000;
+
   private record Write(byte[] key, long changedMask, byte @Nullable [] value) {}
 
   private final List<Write> writes = new ArrayList<>();
   private final AccessLog log = new AccessLog();
   private long id;
   private boolean isReadOnly;
+  private Map<Long, long[]> suppliedStates = Map.of();
 
   /** The index of the first write of the running or last statement. */
   private int statementStart;
@@ -41,6 +49,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   // The effects of the running or last attempt.
   private boolean isRecording;
+  private boolean mayBeLong;
   private boolean isLogComplete;
   private boolean readsRows;
   private boolean locksKeys;
@@ -67,7 +76,10 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
       return super.runAttempts(attempt);
     } catch (RuntimeException | StackOverflowError e) {
       undoStatement();
-      if (isRecording && e instanceof WouldBlockException wait && !wait.isDiskRead()) {
+      if (isRecording
+          && !mayBeLong
+          && e instanceof WouldBlockException wait
+          && !wait.isDiskRead()) {
         control.endStatement();
         throw refuseWrite();
       }
@@ -78,12 +90,15 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   @Override
-  public void startRecording() {
-    if (isBlocking()) {
+  public void startRecording(boolean mayBeLong) {
+    if (isBlocking() && !mayBeLong) {
       throw refuseWrite();
     }
+    this.mayBeLong = mayBeLong;
     isRecording = true;
-    isLogComplete = true;
+    // A long statement's reads are not logged, so the coordinator executes it again.
+    isLogComplete = !isBlocking();
+    readsRows = isBlocking();
     log.start(getSnapshot());
   }
 
@@ -99,7 +114,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     isLogComplete = false;
     return new StatementEffects(
         accessLog,
-        control.getWorkCount(),
+        isBlocking() ? LONG_WORK_COUNT : control.getWorkCount(),
         readsRows,
         locksKeys,
         locksStoredRow,
@@ -129,7 +144,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   public byte @Nullable [] get(byte[] key, long columnMask) {
     int index = findWrite(key, exposedCount);
     byte[] value = read(key, index);
-    if (isRecording && index < statementStart) {
+    if (isRecording && !isBlocking() && index < statementStart) {
       readsRows = true;
       log.addRead(key, columnMask, value, index >= 0);
     }
@@ -240,12 +255,28 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
     refuseIfRecording();
+    long[] supplied = suppliedStates.get(sequenceId);
+    if (supplied != null) {
+      return SequenceState.decode(supplied);
+    }
+    if (demands.stream().noneMatch(demand -> demand.sequenceId() == sequenceId)) {
+      demands = new ArrayList<>(demands);
+      demands.add(new SequenceDemand(sequenceId, UNUSED_RANGE, 0));
+    }
     return super.getSequenceState(sequenceId);
+  }
+
+  @Override
+  public void supplySequenceStates(Map<Long, long[]> encodedStates) {
+    suppliedStates = encodedStates;
   }
 
   /** Counts the draw, and returns a placeholder that a stored row is unlikely to have. */
   @Override
   public long nextSequenceValue(long sequenceId, SequenceRange range) {
+    if (isBlocking()) {
+      throw refuseWrite();
+    }
     List<SequenceDemand> counted = new ArrayList<>(demands);
     int index = 0;
     while (index < counted.size() && counted.get(index).sequenceId() != sequenceId) {
@@ -302,6 +333,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   private byte @Nullable [] recordLock(
       byte[] key, LockMode mode, long revealedMask, int writeIndex, byte @Nullable [] value) {
+    if (isReadOnly || isBlocking()) {
+      throw refuseWrite();
+    }
     checkLogSize(value == null ? 0 : value.length);
     countWork(1);
     readsRows = true;
@@ -319,7 +353,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     countWork(1);
     writtenBytes += write.key().length + valueBytes;
     checkLogSize(0);
-    if (isReadOnly || writes.size() == MAX_WRITE_COUNT) {
+    if (isReadOnly || isBlocking() || writes.size() == MAX_WRITE_COUNT) {
       throw refuseWrite();
     }
     writes.add(write);
@@ -332,7 +366,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   private void checkLogSize(int addedBytes) {
-    if (isRecording && addedBytes > MAX_LOG_BYTES - log.getSizeBytes() - writtenBytes) {
+    if (isRecording
+        && !isBlocking()
+        && addedBytes > MAX_LOG_BYTES - log.getSizeBytes() - writtenBytes) {
       throw refuseWrite();
     }
   }

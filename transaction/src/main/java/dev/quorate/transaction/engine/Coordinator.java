@@ -11,6 +11,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -57,6 +58,7 @@ public final class Coordinator implements AutoCloseable {
   final History history;
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
+  final LockStamps lockStamps = new LockStamps();
 
   /** Only workers take it, since encoding one event can take tens of milliseconds. */
   final Object bulkLogMutex = new Object();
@@ -171,6 +173,9 @@ public final class Coordinator implements AutoCloseable {
   public CompletableFuture<long[]> drawSequenceValues(
       LocalTransaction.SequenceDemand demand, long schemaVersion) {
     checkOpen();
+    if (demand.count() == 0) {
+      return readSequenceState(demand.sequenceId());
+    }
     checkSchemaStable(schemaVersion);
     long[] values = new long[demand.count()];
     CompletableFuture<?> reservation = BaseTransaction.COMPLETED;
@@ -183,6 +188,12 @@ public final class Coordinator implements AutoCloseable {
     checkSchemaStable(schemaVersion);
     CompletableFuture<?> barrier = joinBarriers(reservation, BaseTransaction.COMPLETED);
     return barrier == null ? completedFuture(values) : barrier.thenApply(_ -> values);
+  }
+
+  private CompletableFuture<long[]> readSequenceState(long sequenceId) {
+    long[] encoded = SequenceState.encode(sequences.getState(sequenceId, _ -> {}));
+    CompletableFuture<?> barrier = joinBarriers(log.confirmTerm(), history.getLast().durability);
+    return barrier == null ? completedFuture(encoded) : barrier.thenApply(_ -> encoded);
   }
 
   private void checkSchemaStable(long schemaVersion) {

@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
@@ -138,6 +139,9 @@ public final class Database implements AutoCloseable {
    */
   public synchronized void apply(List<LogEvent> events) {
     for (LogEvent event : events) {
+      if (coordinator != null && event.getStatus() == EventStatus.COMMITTED) {
+        coordinator.lockStamps.addAppliedCommit(event.getLsn());
+      }
       if (applier.startsBatch(event)) {
         writeBatch();
       }

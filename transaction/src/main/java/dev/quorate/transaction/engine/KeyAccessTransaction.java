@@ -176,6 +176,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
       return newest.value();
     }
     byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
+    // Neither the check of a foreign key nor the lock of a new key orders sequence values.
+    if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
+      getStatements().draws.markLockTaken();
+    }
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
       current.recordKey(entry.key, revealedMask);

@@ -4,6 +4,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.ReservedKeys;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -137,8 +139,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
-  public boolean repeatAccesses(byte[] accessLog) {
-    return AccessLog.repeat(accessLog, this);
+  public boolean repeatAccesses(
+      byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention) {
+    return AccessLog.repeat(accessLog, this, acceptsContention);
   }
 
   @Override
@@ -216,7 +219,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
-    Sequences.Draw draw = statements.draws.draw(sequenceId, generator);
+    Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, generator);
     dependOnReservation(draw.reservation());
     return draw.value();
   }
@@ -236,7 +239,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
-    return coordinator.sequences.getState(sequenceId, statements.getSnapshot());
+    return coordinator.sequences.getState(sequenceId, statements.getSnapshot()::dependOn);
   }
 
   @Override
@@ -383,9 +386,22 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     }
   }
 
+  /**
+   * A transaction without a commit record matters only if it drew values, and counts as the next.
+   */
+  private void stampLocks() {
+    if (hasEffects() || lastReservation != null) {
+      long sequence =
+          hasEffects() ? writes.commit.sequence : coordinator.history.getLast().sequence + 1;
+      locks.held.forEachKey(key -> coordinator.lockStamps.addStamp(key, sequence));
+    }
+  }
+
   private void release(boolean undoesWrites) {
     if (undoesWrites) {
       writes.undo(0);
+    } else {
+      stampLocks();
     }
     locks.releaseAll();
     memory.release();

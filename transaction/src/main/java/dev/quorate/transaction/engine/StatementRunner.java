@@ -126,6 +126,7 @@ final class StatementRunner {
           if (wait.isLongStatement()) {
             // A long statement may have to queue, and short ones must not wait with it.
             locks.endStatement();
+            draws.markLocksReleased();
           }
           throw e;
         } else if (rerun && !(e instanceof TransactionException)) {

@@ -70,6 +70,10 @@ public final class HeldLocks {
     return entries.size();
   }
 
+  public void forEachKey(Consumer<Key> action) {
+    entries.forEach(entry -> action.accept(entry.key));
+  }
+
   public Position getPosition() {
     return new Position(entries.size(), upgrades.size());
   }

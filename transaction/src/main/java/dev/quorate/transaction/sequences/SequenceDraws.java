@@ -16,9 +16,24 @@ public final class SequenceDraws {
   private final List<Sequences.Draw> attemptDraws = new ArrayList<>(1);
   private @Nullable Map<Long, ArrayDeque<Sequences.Draw>> reusableDraws;
 
-  public Sequences.Draw draw(long sequenceId, Supplier<Sequences.Draw> generator) {
+  /** Whether the statement has released the locks under which it drew {@link #reusableDraws}. */
+  private boolean hasReleasedLocks;
+
+  /** Whether the running attempt holds a lock whose order its values must follow. */
+  private boolean followsLock;
+
+  public Sequences.Draw draw(
+      Sequences sequences, long sequenceId, Supplier<Sequences.Draw> generator) {
     ArrayDeque<Sequences.Draw> reusable =
         reusableDraws == null ? null : reusableDraws.get(sequenceId);
+    if (hasReleasedLocks
+        && followsLock
+        && reusable != null
+        && !reusable.isEmpty()
+        && !sequences.isLatest(reusable.getLast())) {
+      // Whoever drew the later value may have held that lock meanwhile.
+      reusable.clear();
+    }
     Sequences.Draw draw =
         reusable == null || reusable.isEmpty() ? generator.get() : reusable.removeFirst();
     if (attemptDraws.size() < MAX_REMEMBERED_DRAWS) {
@@ -27,7 +42,16 @@ public final class SequenceDraws {
     return draw;
   }
 
+  public void markLockTaken() {
+    followsLock = true;
+  }
+
+  public void markLocksReleased() {
+    hasReleasedLocks = true;
+  }
+
   public void discardAttempt() {
+    followsLock = false;
     if (reusableDraws == null) {
       reusableDraws = new HashMap<>();
     }
@@ -40,5 +64,7 @@ public final class SequenceDraws {
   public void clear() {
     attemptDraws.clear();
     reusableDraws = null;
+    hasReleasedLocks = false;
+    followsLock = false;
   }
 }

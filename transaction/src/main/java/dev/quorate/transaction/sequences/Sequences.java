@@ -11,12 +11,12 @@ import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.History;
-import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +33,8 @@ public final class Sequences {
   private static final int MIN_BLOCK_SIZE = 32;
   private static final int MAX_BLOCK_SIZE = 4_096;
 
-  /** A value, and the commit that reserved it. */
-  public record Draw(long sequenceId, long value, Commit reservation) {}
+  /** A value, the commit that reserved it, and the number of its sequence's draws up to it. */
+  public record Draw(long sequenceId, long value, Commit reservation, long drawCount) {}
 
   /** The value that a session took last, and how many after it are reserved for that session. */
   private record Cache(long value, long remainingCount) {}
@@ -55,6 +55,9 @@ public final class Sequences {
 
     @GuardedBy("this")
     long remainingCount;
+
+    @GuardedBy("this")
+    long drawCount;
 
     @GuardedBy("this")
     int blockSize = MIN_BLOCK_SIZE;
@@ -87,7 +90,7 @@ public final class Sequences {
     synchronized (sequence) {
       long value = getNextValue(sequence.state, range);
       advance(sequenceId, sequence, range, value, 0);
-      return new Draw(sequenceId, value, sequence.reservation);
+      return new Draw(sequenceId, value, sequence.reservation, ++sequence.drawCount);
     }
   }
 
@@ -109,7 +112,15 @@ public final class Sequences {
         cache = new Cache(cache.value() + range.increment(), cache.remainingCount() - 1);
       }
       sequence.caches.put(session, cache);
-      return new Draw(sequenceId, cache.value(), sequence.reservation);
+      return new Draw(sequenceId, cache.value(), sequence.reservation, ++sequence.drawCount);
+    }
+  }
+
+  /** Returns whether nothing has been drawn from the sequence of {@code draw} after it. */
+  boolean isLatest(Draw draw) {
+    Sequence sequence = load(draw.sequenceId());
+    synchronized (sequence) {
+      return sequence.drawCount == draw.drawCount();
     }
   }
 
@@ -142,10 +153,11 @@ public final class Sequences {
     }
   }
 
-  public @Nullable SequenceState getState(long sequenceId, Snapshot reader) {
+  /** Returns the state, and passes the commit that makes it durable to {@code onReservation}. */
+  public @Nullable SequenceState getState(long sequenceId, Consumer<Commit> onReservation) {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
-      reader.dependOn(sequence.reservation);
+      onReservation.accept(sequence.reservation);
       return sequence.state;
     }
   }

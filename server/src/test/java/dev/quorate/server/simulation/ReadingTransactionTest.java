@@ -1,0 +1,71 @@
+package dev.quorate.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A transaction that is not declared READ ONLY, and has only read so far. */
+class ReadingTransactionTest extends ScriptedClusterTest {
+  private static final String SUM = "SELECT sum(balance) FROM account";
+  private static final String UPDATE = "UPDATE account SET balance = 2 WHERE id = 1";
+
+  private ClientConnection session;
+
+  @BeforeEach
+  void createTable() {
+    session = connect(FOLLOWER);
+    session.query(
+        """
+        CREATE TABLE account (id serial PRIMARY KEY, balance int);
+        INSERT INTO account (balance) SELECT 1 FROM generate_series(1, 1000)
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SUM, "TABLE account"})
+  void longReadKeepsItsSnapshotThroughAFailover(String query) {
+    String result = session.query("BEGIN; " + query);
+    queryInOtherSession(UPDATE);
+    failOver(true);
+
+    assertThat(session.query(query)).isEqualTo(result);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
+  @ExpectedToFail("A result of over 256 KB moves the transaction to the coordinator")
+  void streamedReadKeepsItsSnapshotThroughAFailover() {
+    session.query("BEGIN; SELECT repeat('x', 1000) FROM account");
+    failOver(true);
+
+    assertThat(session.query(SUM)).startsWith("D(1000)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, C(COMMIT)", UPDATE + ", E(40001)"})
+  void writeAfterALongReadValidatesIt(String concurrentSql, String expectedReply) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(concurrentSql);
+
+    assertThat(session.query("UPDATE account SET balance = 0 WHERE id = 2; COMMIT"))
+        .isEqualTo(expectedReply);
+  }
+
+  @Test
+  void staleSnapshotReadsTheExactPositionOfASequence() {
+    String query = "SELECT last_value, is_called FROM counter";
+    session.query("CREATE SEQUENCE counter");
+    session.query("BEGIN; SELECT balance FROM account WHERE id = 1");
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query(query)).startsWith("D(1,f)");
+    queryInOtherSession("SELECT nextval('counter'), nextval('counter')");
+    assertThat(session.query(query)).startsWith("D(2,t)");
+    assertThat(session.query("SELECT nextval('counter')")).isEqualTo("E(40001)");
+  }
+}

@@ -1,0 +1,126 @@
+package dev.quorate.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With deferred locks, sequence values follow lock order, and currval is that of a stored row. */
+class SequenceOrderTest extends ScriptedClusterTest {
+  private static final String UPDATE = "UPDATE stream SET version = version + 1 WHERE id = 1";
+  private static final String TOUCH = "UPDATE stream SET version = version WHERE id = 1";
+  private static final String LOCK = "SELECT FROM stream WHERE id = 1 FOR UPDATE";
+  private static final String APPEND_FIRST = "INSERT INTO event (writer) VALUES ('first')";
+  private static final String APPEND_SECOND = "INSERT INTO event (writer) VALUES ('second')";
+  private static final String LIST_WRITERS = "SELECT writer FROM event ORDER BY id";
+
+  private ClientConnection session;
+  private ClientConnection other;
+
+  @BeforeEach
+  void createTables() {
+    session = connect(FOLLOWER);
+    session.query(
+        """
+        CREATE TABLE stream (id int PRIMARY KEY, version int);
+        INSERT INTO stream VALUES (1, 0);
+        CREATE TABLE event (id serial PRIMARY KEY, writer text UNIQUE);
+        SET quorate.local_execution = always
+        """);
+    other = connect(2);
+    other.query("SET quorate.local_execution = off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOUCH, LOCK})
+  void valueFollowsAnEarlierHolderThatLeftTheRowUnchanged(String lockingSql) {
+    session.query("BEGIN; " + TOUCH + "; " + APPEND_SECOND);
+    other.query(lockingSql + "; " + APPEND_FIRST);
+
+    assertThat(session.query("COMMIT; " + LIST_WRITERS)).startsWith("D(first) D(second)");
+  }
+
+  @Test
+  void valueFollowsTheHolderThatItsStatementWaitedFor() {
+    other.query("BEGIN; " + LOCK);
+    var pending =
+        session.sendQuery(
+            "BEGIN; INSERT INTO event (writer) SELECT 'second' FROM stream WHERE id = 1 FOR UPDATE");
+    cluster.loop.runFor(REQUEST_MICROS);
+    other.query(APPEND_FIRST + "; COMMIT");
+    session.awaitLastReply(pending);
+
+    assertThat(session.query("COMMIT; " + LIST_WRITERS)).startsWith("D(first) D(second)");
+  }
+
+  @Test
+  void valueFollowsAnUpsertThatInsertedTheRowFirst() {
+    String upsert = "INSERT INTO stream VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET version = 1; ";
+    session.query("BEGIN; " + upsert + APPEND_SECOND);
+    other.query(upsert + APPEND_FIRST);
+
+    assertThat(session.query("COMMIT; " + LIST_WRITERS)).startsWith("D(first) D(second)");
+  }
+
+  @Test
+  void insertLosesToATransactionThatInsertedAndDeletedItsKey() {
+    String insert = "INSERT INTO stream VALUES (2, 0); ";
+    session.query("BEGIN; " + insert + APPEND_SECOND);
+    other.query(insert + APPEND_FIRST);
+    other.query("DELETE FROM stream WHERE id = 2");
+
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void uncontendedLocksLeaveNoGaps() {
+    for (int index = 1; index <= 20; index++) {
+      session.query("BEGIN; INSERT INTO stream VALUES (2, 0); " + UPDATE);
+      session.query("INSERT INTO event DEFAULT VALUES; DELETE FROM stream WHERE id = 2");
+      other.query("INSERT INTO stream VALUES (" + (100 + index) + ", 0)");
+      session.query("COMMIT");
+    }
+
+    assertThat(session.query("SELECT count(*), max(id) FROM event")).startsWith("D(20,20)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"random()", "nextval('tokens')"})
+  void confirmedStatementKeepsTheRedrawnCurrval(String volatileCall) {
+    session.query("CREATE SEQUENCE tokens");
+    session.query("BEGIN; " + UPDATE + "; " + APPEND_FIRST);
+    other.query(UPDATE);
+    session.query("INSERT INTO stream VALUES (2, " + volatileCall + ") ON CONFLICT DO NOTHING");
+
+    assertThat(session.query("SELECT id, currval('event_id_seq') FROM event")).startsWith("D(2,2)");
+  }
+
+  @Test
+  void currvalFollowsARedrawFromARestartedSequence() {
+    other.query(APPEND_FIRST);
+    session.query("BEGIN; " + APPEND_SECOND);
+    other.query("TRUNCATE event RESTART IDENTITY");
+
+    assertThat(session.query("SELECT id, currval('event_id_seq') FROM event")).startsWith("D(1,1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replayThatDrawsOtherValuesThanItsStatementFails(boolean isMatchedLocally) {
+    if (isMatchedLocally) {
+      session.query(APPEND_FIRST);
+    }
+    session.query(
+        """
+        BEGIN;
+        MERGE INTO event USING (SELECT 'first' AS name) AS source ON writer = name
+        WHEN MATCHED THEN UPDATE SET writer = name
+        WHEN NOT MATCHED THEN INSERT (writer) VALUES (name)
+        """);
+    other.query(isMatchedLocally ? "DELETE FROM event" : APPEND_FIRST);
+
+    assertThat(session.query("SELECT currval('event_id_seq')")).isEqualTo("E(40001)");
+  }
+}

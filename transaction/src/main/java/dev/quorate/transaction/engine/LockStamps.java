@@ -1,0 +1,64 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.Key;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.zip.CRC32C;
+
+/**
+ * Remembers, in constant memory, the last commit that held each key's lock. A replay learns from it
+ * whether a deferred lock was contended, which a row does not show if its bytes are unchanged. It
+ * is thread-safe.
+ */
+final class LockStamps {
+  private static final int SLOT_COUNT = 1 << 19;
+  private static final int FINGERPRINT_BITS = 23;
+  private static final long FINGERPRINT_MASK = (1L << FINGERPRINT_BITS) - 1;
+
+  /** Several seconds of commits. The LSN of an older commit is known only by an upper bound. */
+  private static final int LSN_COUNT = 1 << 16;
+
+  /** By the hash of a key, a commit's sequence number above a second hash of the key. */
+  private final AtomicLongArray stamps = new AtomicLongArray(SLOT_COUNT);
+
+  /** By sequence number modulo the length, the LSNs of the applied commits. */
+  private final AtomicLongArray commitLsns = new AtomicLongArray(LSN_COUNT);
+
+  private volatile long appliedSequence;
+
+  /** Follows each commit record of the term, in order, on the apply thread. */
+  void addAppliedCommit(long lsn) {
+    long sequence = appliedSequence + 1;
+    commitLsns.lazySet((int) (sequence % LSN_COUNT), lsn);
+    appliedSequence = sequence;
+  }
+
+  /** Records that the commit {@code sequence} holds the lock of {@code key}. */
+  void addStamp(Key key, long sequence) {
+    stamps.accumulateAndGet(
+        getSlot(key), (sequence << FINGERPRINT_BITS) | computeFingerprint(key), Math::max);
+  }
+
+  /** Returns false only if no commit after {@code lsn} has held the lock of {@code key}. */
+  boolean mayBeLockedAfter(Key key, long lsn) {
+    long sequence = stamps.get(getSlot(key)) >> FINGERPRINT_BITS;
+    return sequence > appliedSequence
+        || (sequence > 0 && commitLsns.get((int) (sequence % LSN_COUNT)) > lsn);
+  }
+
+  /**
+   * Returns whether the stamp that {@link #mayBeLockedAfter} reads is that of {@code key} itself.
+   */
+  boolean hasOwnStamp(Key key) {
+    return (stamps.get(getSlot(key)) & FINGERPRINT_MASK) == computeFingerprint(key);
+  }
+
+  private static int getSlot(Key key) {
+    return key.hashCode() & (SLOT_COUNT - 1);
+  }
+
+  private static long computeFingerprint(Key key) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key.bytes);
+    return checksum.getValue() & FINGERPRINT_MASK;
+  }
+}

@@ -53,6 +53,12 @@ final class TransactionBlock {
   private String isolationName = "";
   private long scriptTimestamp;
 
+  /**
+   * The error of the last ROLLBACK TO SAVEPOINT, which COMMIT repeats. Drivers ignore it, since
+   * that command cannot fail in PostgreSQL, and they take COMMIT's tag ROLLBACK for success.
+   */
+  private @Nullable SqlException savepointRollbackError;
+
   TransactionBlock(
       SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
     this.session = session;
@@ -186,7 +192,13 @@ final class TransactionBlock {
         }
         yield output.complete("SET");
       }
-      case TransactionStatement.Commit commit -> end(state != State.FAILED, commit.chain());
+      case TransactionStatement.Commit commit -> {
+        if (savepointRollbackError != null) {
+          state = State.IMPLICIT;
+          throw savepointRollbackError;
+        }
+        yield end(state != State.FAILED, commit.chain());
+      }
       case TransactionStatement.Rollback rollback -> end(false, rollback.chain());
       case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
       case TransactionStatement.ReleaseSavepoint release -> {
@@ -277,6 +289,7 @@ final class TransactionBlock {
         .stopRunning()
         .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
+          savepointRollbackError = reply.error();
           reply.requireSuccess();
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
@@ -338,6 +351,7 @@ final class TransactionBlock {
           isCommitted ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
     }
     state = State.NONE;
+    savepointRollbackError = null;
     savepoints.clear();
     portals.endTransaction(isCommitted);
   }

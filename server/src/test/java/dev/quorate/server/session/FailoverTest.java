@@ -97,7 +97,7 @@ class FailoverTest {
 
     assertSqlState("40001", () -> execute(connection, INCREMENT));
     assertSqlState("40001", () -> execute(connection, "ROLLBACK TO a"));
-    execute(connection, "COMMIT");
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
     assertCounter(0);
   }
 

@@ -42,6 +42,9 @@ public interface Replica {
    */
   boolean isIsolated();
 
+  /** Returns whether this node has no coordinator, and a peer's later configuration lacks it. */
+  boolean isRemoved();
+
   /**
    * Returns the number of a read round that starts after this call; calls between two flushes share
    * one. It is retried through failovers until {@link Effects#onReadConfirmed} covers it.

@@ -67,7 +67,8 @@ final class Follower implements ReplicaRole {
 
   /** Returns true if a read would wait for long, or this node may yet need a snapshot. */
   boolean isCatchingUp() {
-    return (matchedLsn == 0 && coordinatorCommitLsn > node.log.getLastLsn())
+    return (coordinatorId != Member.NO_NODE && node.applyLag.isBehind())
+        || (matchedLsn == 0 && coordinatorCommitLsn > node.log.getLastLsn())
         || coordinatorCommitLsn - node.applyFeed.getAppliedLsn()
             > CATCH_UP_LAG_FACTOR * node.settings.maxApplyLagEvents();
   }
@@ -215,6 +216,7 @@ final class Follower implements ReplicaRole {
       heartbeatUnanswered = true;
     }
     long appliedLsn = node.applyFeed.getAppliedLsn();
+    node.applyLag.update(node.nowMillis, coordinatorCommitLsn, appliedLsn);
     if (heartbeatUnanswered
         || durableLsn > reportedDurableLsn
         || appliedLsn - reportedAppliedLsn > node.settings.maxApplyLagEvents() / 8) {

@@ -10,14 +10,9 @@ final class Probation {
 
   private final ReplicaContext node;
   private final boolean isFirstSuccessor;
+  private final CommitLatency commitLatency = new CommitLatency();
   private boolean hasStarted;
   private long endMillis;
-
-  /** The event whose commit is being timed, or 0. */
-  private long timedLsn;
-
-  private long timedSinceMillis;
-  private long commitLatencyMillis;
 
   Probation(ReplicaContext node) {
     this.node = node;
@@ -33,15 +28,7 @@ final class Probation {
       endMillis =
           node.nowMillis + DURATION_IN_ELECTION_TIMEOUTS * node.settings.electionTimeoutMillis();
     }
-    ReplicatedLog log = node.log;
-    if (timedLsn != 0 && log.getCommitLsn() >= timedLsn) {
-      commitLatencyMillis = node.nowMillis - timedSinceMillis;
-      timedLsn = 0;
-    }
-    if (timedLsn == 0 && log.getWrittenLsn() > log.getCommitLsn()) {
-      timedLsn = log.getWrittenLsn();
-      timedSinceMillis = node.nowMillis;
-    }
+    commitLatency.update(node.log, node.nowMillis);
   }
 
   /**
@@ -50,7 +37,7 @@ final class Probation {
    */
   long chooseTimeoutMillis(long shortMillis, long normalMillis) {
     return node.nowMillis < endMillis
-        ? Math.min(shortMillis + commitLatencyMillis, normalMillis)
+        ? Math.min(shortMillis + commitLatency.getLastMillis(), normalMillis)
         : normalMillis;
   }
 }

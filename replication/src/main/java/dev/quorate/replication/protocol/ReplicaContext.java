@@ -33,6 +33,9 @@ final class ReplicaContext {
   final ReadRounds readRounds;
   final FailoverHistory failover = new FailoverHistory(this);
   final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this);
+  final ApplyLagMonitor applyLag = new ApplyLagMonitor();
+  final RemovalDetector removal = new RemovalDetector(this);
+  final CommitLatency commitLatency = new CommitLatency();
 
   private final Startup startup;
 
@@ -80,6 +83,7 @@ final class ReplicaContext {
     ReplicaRole previous = role;
     role = next;
     previous.exit();
+    commitLatency.cancelSample();
     isolated &= next.getCoordinatorId() == Member.NO_NODE;
     if (next.getCoordinatorId() != previous.getCoordinatorId()
         || next.getCoordinatorId() != Member.NO_NODE) {

@@ -65,6 +65,8 @@ public final class ReplicaStateMachine implements Replica {
     long pauseMillis = Math.max(0, elapsedMillis - node.settings.getHeartbeatIntervalMillis());
     node.heartbeats.onPause(pauseMillis);
     node.getRole().tick(pauseMillis);
+    node.removal.tick();
+    node.commitLatency.update(node.log, node.nowMillis);
     if (node.recovery != null) {
       node.recovery.tick(pauseMillis);
     }
@@ -124,6 +126,8 @@ public final class ReplicaStateMachine implements Replica {
       case RecoveryReply reply -> {
         if (node.recovery != null) {
           node.recovery.onReply(message, reply);
+        } else {
+          node.removal.onReply(reply);
         }
       }
       default -> {
@@ -218,6 +222,11 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public boolean isIsolated() {
     return node.isolated;
+  }
+
+  @Override
+  public boolean isRemoved() {
+    return node.removal.isRemoved();
   }
 
   @Override

@@ -60,6 +60,9 @@ final class StatusReporter {
               ? candidate.describeMissingWitnesses()
               : "");
     }
+    if (node.removal.isRemoved()) {
+      return "this node has been removed from the cluster";
+    }
     if (node.getRole() instanceof Candidate candidate) {
       return candidate.describeWait();
     }

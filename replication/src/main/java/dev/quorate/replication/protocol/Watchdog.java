@@ -21,6 +21,10 @@ final class Watchdog {
   private final StallTimer commitTimer = new StallTimer();
   private final StallTimer applyTimer = new StallTimer();
   private final StallTimer peersApplyTimer = new StallTimer();
+
+  /** Extends the takeover's timeouts if commits were slow before it, as no node would do better. */
+  private final long slowDiskAllowanceMillis;
+
   private long receivedLsn;
 
   /** The sum of the stalls in an urgent takeover, which would otherwise each get a timeout. */
@@ -43,6 +47,11 @@ final class Watchdog {
     this.openingLsn = openingLsn;
     startMillis = node.nowMillis;
     probation = new Probation(node);
+    // A follower may learn of a commit only from the next heartbeat.
+    long latencyMillis =
+        node.commitLatency.getSustainedMillis() - 2 * node.settings.getHeartbeatIntervalMillis();
+    slowDiskAllowanceMillis =
+        Math.clamp(2 * latencyMillis, 0, node.settings.electionTimeoutMillis());
   }
 
   /** This node's own pause counts: the followers have had the time to replace it. */
@@ -97,7 +106,7 @@ final class Watchdog {
     if (!established && node.failover.isUrgent()) {
       long stallMillis = Math.max(Math.max(shippingMillis, syncMillis), ready ? 0 : applyMillis);
       takeoverStallMillis += Math.clamp(stallMillis, 0, nowMillis - lastCheckMillis);
-      if (checkTimeout(takeoverStallMillis, electionTimeoutMillis)) {
+      if (checkTimeout(takeoverStallMillis, electionTimeoutMillis + 2 * slowDiskAllowanceMillis)) {
         return "its takeover stalled for " + takeoverStallMillis + " ms in total";
       }
     }
@@ -112,7 +121,7 @@ final class Watchdog {
     long takeoverMillis = node.settings.electionTimeoutMillis();
     return isPastTakeover
         ? probation.chooseTimeoutMillis(takeoverMillis, normalMillis)
-        : takeoverMillis;
+        : Math.min(takeoverMillis + slowDiskAllowanceMillis, normalMillis);
   }
 
   /** Returns true if the stall has reached its timeout, and otherwise records when it will. */

@@ -134,6 +134,28 @@ class LogRetentionTest {
     scenario.waitUntil(() -> scenario.getStatus(5).waitReason() == null);
   }
 
+  @Test
+  void restartedFollowerIsNotReadyBeforeItHasAppliedWhatItMissed() {
+    scenario.getNode(5).kill();
+    scenario.commitTransactions(1, 10);
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.getNode(5).start();
+    scenario.runFor(300);
+    assertThat(scenario.getStatus(5).waitReason()).startsWith("catching up");
+    scenario.getNode(5).setApplierStalled(false);
+    scenario.waitUntil(() -> scenario.getStatus(5).waitReason() == null);
+  }
+
+  @Test
+  void followerIsNotReadyOnceItIsFiveSecondsBehind() {
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.commitTransaction(1);
+    scenario.runFor(4_000);
+    assertThat(scenario.getStatus(5).waitReason()).isNull();
+    scenario.runFor(1_200);
+    assertThat(scenario.getStatus(5).waitReason()).startsWith("catching up");
+  }
+
   private void commitAndTrim(int coordinatorId, int... nodeIds) {
     scenario.commitTransactions(coordinatorId, 300);
     scenario.runFor(1_000);

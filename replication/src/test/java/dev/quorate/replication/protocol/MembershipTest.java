@@ -16,6 +16,8 @@ import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
 import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Workload;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private static final MembershipChange ADD_NODE_6 =
@@ -128,6 +130,15 @@ class MembershipTest {
     scenario.runFor(5_000);
     assertThat(scenario.getStatus(5).term()).isEqualTo(1);
     scenario.commitTransaction(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void removedVoterOrLearnerFindsOut(int nodeId) throws RequestRefusedException {
+    addCurrentLearner();
+    commitChange(new Remove(nodeId));
+    scenario.runFor(1_200);
+    assertThat(scenario.getStatus(nodeId).waitReason()).contains("removed");
   }
 
   private void addCurrentLearner() throws RequestRefusedException {

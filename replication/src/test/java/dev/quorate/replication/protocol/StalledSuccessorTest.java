@@ -112,6 +112,20 @@ class StalledSuccessorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, 200", "200, 300", "200, 500", "400, 500"})
+  void firstSuccessorCommitsIfAllDisksAreSlow(int minSyncMillis, int maxSyncMillis) {
+    for (int seed = 0; seed < 20; seed++) {
+      Scenario slow = Scenario.start(seed, ReplicaSettings.DEFAULTS);
+      slow.cluster.getNodes().forEach(node -> node.setDiskLatency(minSyncMillis, maxSyncMillis));
+      Workload.start(slow.cluster, 30);
+      slow.runFor(3_000);
+      slow.getNode(1).kill();
+      slow.runFor(8_000);
+      assertThat(slow.getElectionCount()).as(slow.cluster::describe).isEqualTo(2);
+    }
+  }
+
   /** Returns the ID of the successor, {@code delayMillis} after it became ready. */
   private int replaceCoordinator(Failure failure, int delayMillis) {
     Workload.start(scenario.cluster, 3);

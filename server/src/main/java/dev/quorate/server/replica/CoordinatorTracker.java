@@ -43,14 +43,15 @@ public final class CoordinatorTracker {
     return result;
   }
 
-  void updateView(long term, int coordinatorId, @Nullable Coordinator local, long nowNanos) {
+  void updateView(
+      long term, int coordinatorId, @Nullable Coordinator local, boolean isRemoved, long nowNanos) {
     CoordinatorView previous = view;
     if (previous.coordinatorId() != CoordinatorView.NO_COORDINATOR) {
       coordinatorLostNanos = nowNanos;
     }
     boolean quorumLost =
         coordinatorId == CoordinatorView.NO_COORDINATOR
-            && nowNanos - coordinatorLostNanos > QUORUM_TIMEOUT.toNanos();
+            && (isRemoved || nowNanos - coordinatorLostNanos > QUORUM_TIMEOUT.toNanos());
     CoordinatorView current = new CoordinatorView(term, coordinatorId, local, quorumLost);
     if (!current.equals(previous)) {
       view = current;

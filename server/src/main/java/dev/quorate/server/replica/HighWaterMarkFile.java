@@ -15,9 +15,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +29,14 @@ import org.slf4j.LoggerFactory;
  * erased by a reboot, and is not rolled back with the disk. A write costs no system call.
  *
  * <p>There is one file for each cluster and node, and it names its data directory. A process with
- * another directory replaces it, so a copy that was left behind cannot find a matching mark.
+ * another directory replaces it, so a copy that was left behind cannot find a matching mark. The
+ * file also holds its own change time, which no copy can keep, so a restored mark proves nothing.
  *
  * <pre>
  * offset    0  int   format version
  *           4  int   offset of the current slot, or 0
  *           8  int   size of the directory's path, then the path
+ *        4088  long  the file's change time in nanoseconds, or 0 from an earlier release
  *        4096  two slots: int size, then the mark
  * </pre>
  */
@@ -42,6 +46,7 @@ final class HighWaterMarkFile {
   private static final int CURRENT_SLOT_OFFSET = 4;
   private static final int PATH_OFFSET = 8;
   private static final int SLOT_BYTES = 4096;
+  private static final int CHANGE_TIME_OFFSET = SLOT_BYTES - Long.BYTES;
   private static final int FILE_BYTES = 3 * SLOT_BYTES;
 
   private final Path file;
@@ -63,16 +68,33 @@ final class HighWaterMarkFile {
     ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
     if (contents.capacity() != FILE_BYTES
         || contents.getInt(0) != FORMAT_VERSION
-        || !Arrays.equals(readBytes(contents, PATH_OFFSET), identity)) {
+        || !Arrays.equals(readBytes(contents, PATH_OFFSET), identity)
+        || isCopy(contents)) {
       deleteFile();
       return null;
     }
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+      mapping = mapFile(channel);
     }
     int slotOffset = contents.getInt(CURRENT_SLOT_OFFSET);
     byte[] mark = slotOffset == 0 ? new byte[0] : readBytes(contents, slotOffset);
     return mark.length == 0 ? null : mark;
+  }
+
+  private boolean isCopy(ByteBuffer contents) throws IOException {
+    long recordedNanos = contents.getLong(CHANGE_TIME_OFFSET);
+    return recordedNanos != 0 && recordedNanos != readChangeTimeNanos();
+  }
+
+  private long readChangeTimeNanos() throws IOException {
+    return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+  }
+
+  private ByteBuffer mapFile(FileChannel channel) throws IOException {
+    ByteBuffer mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    // Only the first store into a page can alter the change time.
+    mapped.put(0, Files.readAllBytes(file));
+    return mapped.putLong(CHANGE_TIME_OFFSET, readChangeTimeNanos());
   }
 
   void deleteFile() throws IOException {
@@ -127,7 +149,7 @@ final class HighWaterMarkFile {
         FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), permissions)) {
       // Written first, since a store into an unallocated page of a full file system raises SIGBUS.
       DurableFiles.writeFully(channel, contents, 0);
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+      return mapFile(channel);
     } catch (IOException e) {
       // The mark only speeds up a restart, and a file without one proves nothing.
       LOGGER.warn(

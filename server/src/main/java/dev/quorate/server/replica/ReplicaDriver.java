@@ -45,6 +45,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
               + CoordinatorTracker.QUORUM_TIMEOUT.toSeconds()
               + " s");
 
+  private final TransactionException noMembership =
+      new TransactionException(
+          TransactionException.Reason.NO_QUORUM, "this node has been removed from the cluster");
+
   private final int nodeId;
   private final ReplicaStorage storage;
   private final ProtocolThread protocolThread;
@@ -167,7 +171,11 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
           status.term(),
           recovering ? Member.NO_NODE : status.coordinatorId(),
           coordinator,
+          replica.isRemoved(),
           nowNanos);
+      if (replica.isRemoved()) {
+        readRounds.failRoundsStartedBefore(nowNanos, noMembership);
+      }
       readRounds.failRoundsStartedBefore(
           nowNanos - CoordinatorTracker.QUORUM_TIMEOUT.toNanos(), noQuorum);
     }

@@ -4,12 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HighWaterMarkFileTest {
-  @TempDir Path memoryDirectory;
+  /** On a disk, the first store after each writeback would alter a file's change time. */
+  static final class MemoryDirectoryFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "marks");
+    }
+  }
+
+  @TempDir(factory = MemoryDirectoryFactory.class)
+  Path memoryDirectory;
+
   @TempDir Path parentDirectory;
 
   @Test
@@ -32,6 +50,26 @@ class HighWaterMarkFileTest {
     original.storeMark(new byte[] {2});
 
     assertThat(openFile("original").loadMark()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAMarkThatIsRestoredFromACopy(boolean keepsInode) throws Exception {
+    HighWaterMarkFile original = openFile("data");
+    original.storeMark(new byte[] {1});
+    Path file = DurableFiles.listDirectory(memoryDirectory).getFirst();
+    byte[] copy = Files.readAllBytes(file);
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Thread.sleep(50); // The times of files advance in ticks of up to 10 ms.
+    original.storeMark(new byte[] {2});
+    assertThat(openFile("data").loadMark()).containsExactly(2);
+
+    if (!keepsInode) {
+      Files.delete(file);
+    }
+    Files.setLastModifiedTime(Files.write(file, copy), modificationTime);
+
+    assertThat(openFile("data").loadMark()).isNull();
   }
 
   @Test

@@ -1,12 +1,16 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.Arrays;
 
 /** The bytes of one row or field. */
 final class RowBuffer {
-  static final int MAX_LENGTH = 64 << 20;
+  /** The largest stored row doubles in size as text, if it is bytea or all escapes. */
+  static final int MAX_LENGTH = 129 << 20;
+
+  private static final int SLACK_BYTES = 1 << 10;
 
   byte[] bytes = new byte[256];
   int length;
@@ -48,6 +52,10 @@ final class RowBuffer {
 
   private void grow(int count) {
     checkLength((long) length + count);
-    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, length + count, MAX_LENGTH));
+    // A reservation covers several copies of a value, and this text is up to two of them.
+    StatementMemory.reserveValue((length + count) / 2);
+    // The slack takes the delimiters after a large field, which would otherwise double the buffer.
+    long capacity = Math.max(2L * bytes.length, (long) length + count + SLACK_BYTES);
+    bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, MAX_LENGTH));
   }
 }

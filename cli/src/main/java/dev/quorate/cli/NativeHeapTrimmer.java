@@ -26,35 +26,47 @@ final class NativeHeapTrimmer implements Runnable {
   private static final int PAUSE_FACTOR = 20;
 
   private final long thresholdBytes;
+  private final Path statusFile;
 
-  private NativeHeapTrimmer(long limitBytes) {
+  NativeHeapTrimmer(long limitBytes, Path statusFile) {
+    this.statusFile = statusFile;
     thresholdBytes = limitBytes / 100 * TRIM_PERCENT;
   }
 
   static void start(long limitBytes) {
-    Thread.ofPlatform().name("native-trimmer").daemon().start(new NativeHeapTrimmer(limitBytes));
+    Thread.ofPlatform().name("native-trimmer").daemon().start(new NativeHeapTrimmer(limitBytes, Path.of("/proc/self/status")));
   }
 
   @Override
   public void run() {
     try {
       while (true) {
-        Thread.sleep(CHECK_INTERVAL);
-        if (readAnonymousBytes() > thresholdBytes) {
-          long startNanos = System.nanoTime();
-          trimNativeHeap();
-          Thread.sleep(Duration.ofNanos(PAUSE_FACTOR * (System.nanoTime() - startNanos)));
-        }
+        Thread.sleep(CHECK_INTERVAL.plus(trimIfNeeded()));
       }
-    } catch (IOException | JMException | InterruptedException e) {
+    } catch (JMException | InterruptedException e) {
       LOGGER.warn("free native memory is no longer returned, so --memory can be exceeded", e);
     }
   }
 
+  /** Returns the additional pause before the next check. */
+  Duration trimIfNeeded() throws JMException {
+    try {
+      if (readAnonymousBytes() <= thresholdBytes) {
+        return Duration.ZERO;
+      }
+    } catch (IOException e) {
+      // An overload can briefly take every file descriptor, just when memory matters most.
+      LOGGER.debug("cannot read {}; trimming regardless", statusFile, e);
+    }
+    long startNanos = System.nanoTime();
+    trimNativeHeap();
+    return Duration.ofNanos(PAUSE_FACTOR * (System.nanoTime() - startNanos));
+  }
+
   /** Mapped files do not count, since the kernel can reclaim them. ZGC's heap is shared memory. */
-  private static long readAnonymousBytes() throws IOException {
+  private long readAnonymousBytes() throws IOException {
     long bytes = 0;
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+    for (String line : Files.readAllLines(statusFile)) {
       if (line.startsWith("RssAnon:") || line.startsWith("RssShmem:")) {
         bytes +=
             Long.parseLong(line.substring(line.indexOf(':') + 1).replace("kB", "").strip()) << 10;

@@ -1,5 +1,6 @@
 package dev.quorate.server.peer;
 
+import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.NodeConfig;
@@ -69,6 +70,7 @@ public final class PeerEndpoint {
   private final LongSupplier clusterIdSupplier;
   private final @Nullable ReloadingValue<PeerTls> tls;
   private final long processId = Hello.createProcessId();
+  private final PeerResolver resolver = new PeerResolver(InetAddress::getAllByName);
   private final PeerVersions versions = new PeerVersions();
   private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
   private final Map<Integer, Throwable> connectionFailures = new ConcurrentHashMap<>();
@@ -183,10 +185,10 @@ public final class PeerEndpoint {
             directory.recordFailure(peerId, listedAddress);
           }
         });
-    // Name resolution blocks, and is repeated because a peer's address can change.
+    // Name resolution can block.
     Thread.startVirtualThread(() -> {
       try {
-        InetSocketAddress address = resolveAddress(peerId, listedAddress);
+        InetSocketAddress address = resolveAddress(peerId, listedAddress, kind);
         eventLoop.execute(() ->
             connectSocket(address, eventLoop)
                 .addListener((ChannelFuture connected) -> {
@@ -204,17 +206,17 @@ public final class PeerEndpoint {
     return result;
   }
 
-  private InetSocketAddress resolveAddress(int peerId, @Nullable InetSocketAddress address)
+  private InetSocketAddress resolveAddress(int peerId, @Nullable InetSocketAddress address, ChannelKind kind)
       throws UnknownHostException {
     if (address == null) {
       throw new UnknownHostException("no address is known for node " + peerId);
     }
-    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    if (resolved.isUnresolved()) {
+    try {
+      return new InetSocketAddress(resolver.resolveHost(address.getHostString(), kind), address.getPort());
+    } catch (UnknownHostException _) {
       logWarning("cannot resolve " + address.getHostString() + ", the host of node " + peerId);
       throw new UnknownHostException(address.getHostString());
     }
-    return resolved;
   }
 
   private static ChannelFuture connectSocket(InetSocketAddress address, EventLoop eventLoop) {

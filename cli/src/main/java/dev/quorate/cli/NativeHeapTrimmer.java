@@ -34,7 +34,10 @@ final class NativeHeapTrimmer implements Runnable {
   }
 
   static void start(long limitBytes) {
-    Thread.ofPlatform().name("native-trimmer").daemon().start(new NativeHeapTrimmer(limitBytes, Path.of("/proc/self/status")));
+    Thread.ofPlatform()
+        .name("native-trimmer")
+        .daemon()
+        .start(new NativeHeapTrimmer(limitBytes, Path.of("/proc/self/status")));
   }
 
   @Override

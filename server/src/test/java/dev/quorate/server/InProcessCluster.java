@@ -24,7 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Replicas with real threads, files and sockets, but no SQL, in this process. */
-final class InProcessCluster implements AutoCloseable {
+public final class InProcessCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private record RunningNode(LocalReplica replica, CloseStack resources) {}
@@ -35,7 +35,7 @@ final class InProcessCluster implements AutoCloseable {
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
-  InProcessCluster(Path directory, int nodeCount) throws IOException {
+  public InProcessCluster(Path directory, int nodeCount) throws IOException {
     this(directory, nodeCount, CatchUpSettings.ofFixedRetention(0, 1 << 30));
   }
 
@@ -92,7 +92,7 @@ final class InProcessCluster implements AutoCloseable {
     return directory.resolve("node" + nodeId);
   }
 
-  LocalReplica getReplica(int nodeId) {
+  public LocalReplica getReplica(int nodeId) {
     return nodes.get(nodeId).replica();
   }
 
@@ -101,7 +101,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** Returns the running nodes, the coordinator first. */
-  List<Integer> listNodeIds() {
+  public List<Integer> listNodeIds() {
     Coordinator coordinator = waitForCoordinator();
     List<Integer> nodeIds = new ArrayList<>();
     nodes.forEach((nodeId, node) ->
@@ -109,7 +109,7 @@ final class InProcessCluster implements AutoCloseable {
     return nodeIds;
   }
 
-  Coordinator waitForCoordinator() {
+  public Coordinator waitForCoordinator() {
     List<Coordinator> found = new ArrayList<>();
     waitUntil(
         "a coordinator",
@@ -131,7 +131,7 @@ final class InProcessCluster implements AutoCloseable {
     waitUntil("node " + nodeId + " to be ready", () -> getStatus(nodeId).ready());
   }
 
-  void waitUntil(String description, BooleanSupplier condition) {
+  public void waitUntil(String description, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (failures.isEmpty() && !condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos).as("waiting for " + description).isNegative();

@@ -23,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A superuser's session, which calls the cluster's administration functions. */
-final class AdminConnection implements AutoCloseable {
+class AdminConnection implements AutoCloseable {
   private final Connection connection;
 
   AdminConnection(Connection connection) {

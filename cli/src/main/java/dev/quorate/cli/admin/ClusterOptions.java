@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /** How a command reaches a running cluster. */
-final class ClusterOptions extends ConnectionOptions {
+class ClusterOptions extends ConnectionOptions {
   private static final Duration DEFAULT_NETWORK_TIMEOUT = Duration.ofMinutes(2);
 
   ClusterOptions() {
@@ -55,7 +55,10 @@ final class ClusterOptions extends ConnectionOptions {
             "socketTimeout",
             Long.toString(networkTimeout.toSeconds()),
             "prepareThreshold",
-            "-1");
+            "-1",
+            // The defaults of a role or the database are meant for applications' statements.
+            "options",
+            "-c statement_timeout=0 -c lock_timeout=0");
     return new AdminConnection(connect("postgresql", host, driverProperties));
   }
 }

@@ -108,11 +108,19 @@ public final class MemberCommand {
     try (AdminConnection connection = cluster.connect()) {
       status = connection.fetchStatus();
     }
-    boolean voter = findMember(status, oldNodeId).voter();
     // A repeated command continues where an interrupted one stopped.
-    if (status.members().stream()
-        .noneMatch(
-            member -> member.nodeId() == newNodeId && member.peerAddress().equals(address))) {
+    boolean isAdded =
+        status.members().stream()
+            .anyMatch(
+                member -> member.nodeId() == newNodeId && member.peerAddress().equals(address));
+    if (isAdded && status.members().stream().noneMatch(member -> member.nodeId() == oldNodeId)) {
+      System.out.printf(
+          "Node %d is not a member, and node %d is already a %s.%n",
+          oldNodeId, newNodeId, findMember(status, newNodeId).voter() ? "voter" : "learner");
+      return;
+    }
+    boolean voter = findMember(status, oldNodeId).voter();
+    if (!isAdded) {
       addLearner(newNodeId, address, cluster);
     }
     if (voter) {

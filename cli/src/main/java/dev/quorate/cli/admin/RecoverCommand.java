@@ -4,7 +4,9 @@ import dev.quorate.replication.Configuration;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.OfflineDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,6 +38,13 @@ public final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (!OfflineDisk.isDataDirectory(dataDirectory)) {
       throw new IOException(dataDirectory + " is not a node's data directory");
+    }
+    // Opening the storage replaces files, which the node could not read if they were root's.
+    UserPrincipal owner = OfflineDisk.getOwner(dataDirectory);
+    if (!owner.equals(Files.getOwner(Path.of("/proc/self")))) {
+      throw new IOException(
+          "%s belongs to user %s; run the command as that user, for example with sudo -u %s"
+              .formatted(dataDirectory, owner.getName(), owner.getName()));
     }
     try (DataDirectory directory = DataDirectory.open(dataDirectory)) {
       OfflineDisk.Summary summary = OfflineDisk.readSummary(directory);

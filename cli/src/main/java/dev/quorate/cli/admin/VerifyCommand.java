@@ -1,6 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
+import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.Verification;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.archive.LogArchive;
@@ -77,10 +78,10 @@ public final class VerifyCommand implements Callable<Integer> {
   /** One node suffices, since the replicas have been compared. */
   private boolean verifyTables() throws SQLException, IOException, InterruptedException {
     ProgressPrinter progress = new ProgressPrinter();
-    try (AdminConnection connection = cluster.connect()) {
-      if (connection.fetchStatus().clusterVersion() == null) {
+    try (AdminConnection connection = cluster.connect(VerifyCommand::isUpgraded)) {
+      if (!isUpgraded(connection.fetchStatus())) {
         System.out.println("Indexes were not compared: that needs an upgraded node in --hosts.");
-        return true;
+        return false;
       }
       while (connection.callFunction("quorate_pending_migrations") instanceof Long count
           && count > 0) {
@@ -105,6 +106,10 @@ public final class VerifyCommand implements Callable<Integer> {
               : failedCount + " of " + tableOids.size() + " tables have PROBLEMS.");
       return failedCount == 0;
     }
+  }
+
+  private static boolean isUpgraded(NodeStatus status) {
+    return status.clusterVersion() != null;
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

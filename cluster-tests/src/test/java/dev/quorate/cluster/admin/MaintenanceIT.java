@@ -59,6 +59,9 @@ class MaintenanceIT {
         String address = "127.0.0.1:" + cluster.getPeerPort(4);
         runCommand(cluster, "member", "replace", "" + oldId, "4", address).assertSuccess();
         cluster.kill(oldId);
+        assertThat(
+                runCommand(cluster, "member", "replace", "" + oldId, "4", address).assertSuccess())
+            .contains("already a voter");
         writers.waitForCommits();
         assertThat(writers.getFailures()).isEmpty();
         assertThat(cluster.getStatus(4).orElseThrow().members())
@@ -107,12 +110,23 @@ class MaintenanceIT {
               runCommand(cluster, "member", "replace", "2", "4", silentAddress, "--timeout=3")
                   .output())
           .contains("node 4 does not answer at " + silentAddress);
+      String backupId = runSql(cluster, followerId, "SELECT quorate_start_backup()");
+      assertThat(runSql(cluster, followerId, "SELECT quorate_read_backup('" + backupId + "')"))
+          .as("a format version that older backup commands refuse")
+          .startsWith("\\x00000003");
       String readerUrl = cluster.getJdbcUrl(1).replace("user=quorate", "user=reader");
       try (Connection connection = DriverManager.getConnection(readerUrl);
           Statement statement = connection.createStatement()) {
         assertThatThrownBy(() -> statement.execute("SELECT quorate_start_backup()"))
             .hasMessageContaining("must be superuser");
       }
+      runSql(
+          cluster, 1, "CREATE TABLE label AS SELECT md5(n::text) FROM generate_series(1, 10000) n");
+      runSql(
+          cluster,
+          1,
+          "CREATE INDEX ON label (md5); ALTER DATABASE quorate SET statement_timeout = 1");
+      assertThat(runCommand(cluster, "verify").output()).contains("All indexes");
       cluster.checkNoNodeExited();
     }
   }

@@ -20,6 +20,9 @@ import java.time.Duration;
 public final class Administration implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** A replica that makes no progress for this long is left out of a comparison. */
+  private static final Duration CHECKSUM_STALL_TIMEOUT = Duration.ofSeconds(30);
+
   private final int nodeId;
   private final LocalReplica replica;
   private final AdminRouter router;
@@ -38,7 +41,7 @@ public final class Administration implements AutoCloseable {
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
     switchover = new Switchover(nodeId, replica);
-    checksums = new RowChecksums(nodeId, directory, replica);
+    checksums = new RowChecksums(nodeId, directory, replica, CHECKSUM_STALL_TIMEOUT);
     verifier = new Verifier(replica, checksums, router, registry);
     backups = new BackupStreams(directory, replica);
     replica.getDatabase().setChecksumListener(checksums::startScan);

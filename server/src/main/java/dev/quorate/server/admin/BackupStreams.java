@@ -6,6 +6,7 @@ import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.FreeSpaceGuard;
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
@@ -102,7 +103,12 @@ final class BackupStreams {
               new DataOutputStream(output));
         }
         FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
-        SnapshotArchive.moveToArchive(checkpoint, output, (bytes, _) -> guard.checkSpace(bytes));
+        // The command writes the manifest, and an older one would label the rows as its own.
+        SnapshotArchive.moveToArchive(
+            checkpoint,
+            output,
+            (bytes, _) -> guard.checkSpace(bytes),
+            replica.getClusterVersion().isAtLeast(ClusterVersion.V3));
       } catch (CorruptDataException e) {
         replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));
         throw e;

@@ -9,6 +9,7 @@ import dev.quorate.server.replica.RateLimiter;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,19 @@ final class RowChecksums implements AutoCloseable {
     }
   }
 
+  /** {@code position} is the scanned bytes, or the applied LSN while {@code scanLsn} is 0. */
+  private record Progress(long scanLsn, long position) {}
+
   private final int nodeId;
   private final DataDirectory directory;
   private final LocalReplica replica;
+  private final Duration stallTimeout;
   private volatile Scan latestScan = new Scan(0);
+  private @Nullable Progress lastProgress;
+  private long lastProgressNanos;
 
-  RowChecksums(int nodeId, DataDirectory directory, LocalReplica replica) {
+  RowChecksums(int nodeId, DataDirectory directory, LocalReplica replica, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.directory = directory;
     this.nodeId = nodeId;
     this.replica = replica;
@@ -88,18 +96,29 @@ final class RowChecksums implements AutoCloseable {
 
   ReplicaChecksum getChecksum(long lsn, boolean urgent) {
     // The scan starts just after its LSN is applied, so only a later LSN shows that it never will.
-    boolean passed = replica.getDatabase().getAppliedState().appliedLsn() > lsn;
+    long appliedLsn = replica.getDatabase().getAppliedState().appliedLsn();
     Scan scan = latestScan;
     if (scan.lsn != lsn) {
-      return new ReplicaChecksum(nodeId, passed ? State.UNAVAILABLE : State.RUNNING, 0, null);
+      boolean hasFailed = appliedLsn > lsn || isStalled(new Progress(0, appliedLsn));
+      return new ReplicaChecksum(nodeId, hasFailed ? State.UNAVAILABLE : State.RUNNING, 0, null);
     }
     if (urgent) {
       scan.urgent = true;
     }
     String checksum = scan.checksum;
-    State unfinished = scan.cancelled ? State.UNAVAILABLE : State.RUNNING;
+    boolean hasFailed = scan.cancelled || isStalled(new Progress(lsn, scan.scannedBytes.get()));
+    State unfinished = hasFailed ? State.UNAVAILABLE : State.RUNNING;
     return new ReplicaChecksum(
         nodeId, checksum != null ? State.DONE : unfinished, scan.scannedBytes.get(), checksum);
+  }
+
+  /** A node that is cut off from the coordinator, or whose disk hangs, still answers polls. */
+  private synchronized boolean isStalled(Progress progress) {
+    if (!progress.equals(lastProgress)) {
+      lastProgress = progress;
+      lastProgressNanos = System.nanoTime();
+    }
+    return System.nanoTime() - lastProgressNanos > stallTimeout.toNanos();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;
+import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.transaction.engine.Coordinator;
@@ -16,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the replicas' rows. The coordinator starts a comparison on demand and periodically,
- * follows it to its end, and makes a replica that a majority contradicts rebuild its rows.
+ * Compares the replicas' rows. The coordinator starts a comparison on demand and periodically.
+ * Every replica follows it to its end, since a scan can outlast the coordinator's process. One of
+ * them reports it, and makes a replica that a majority contradicts rebuild its rows.
  */
 final class Verifier implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Verifier.class);
@@ -33,7 +35,6 @@ final class Verifier implements AutoCloseable {
   private final Counter incompleteCounter;
   private final Counter mismatchCounter;
   private final Thread thread;
-  private volatile long requestedLsn;
   private volatile boolean closed;
 
   Verifier(
@@ -65,9 +66,8 @@ final class Verifier implements AutoCloseable {
       }
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
     }
-    requestedLsn = checksums.getLatestLsn();
     LockSupport.unpark(thread);
-    return requestedLsn;
+    return checksums.getLatestLsn();
   }
 
   Verification collectChecksums(long lsn, boolean urgent) {
@@ -92,17 +92,16 @@ final class Verifier implements AutoCloseable {
     long seenLsn = 0;
     while (!closed) {
       try {
-        Coordinator coordinator = replica.getTracker().getView().localCoordinator();
-        if (requestedLsn != reportedLsn) {
-          Verification verification = collectChecksums(requestedLsn, false);
-          if (verification.hasFinished()) {
-            reportedLsn = verification.lsn();
-            reportResult(verification);
-          }
-        } else if (checksums.getLatestLsn() != seenLsn) {
+        CoordinatorView view = replica.getTracker().getView();
+        Coordinator coordinator = view.localCoordinator();
+        long lsn = checksums.getLatestLsn();
+        if (lsn != seenLsn) {
           // Followers keep the schedule too, so that a failover neither repeats nor skips a run.
-          seenLsn = checksums.getLatestLsn();
+          seenLsn = lsn;
           dueNanos = System.nanoTime() + INTERVAL.toNanos();
+        }
+        if (lsn != reportedLsn) {
+          reportedLsn = tryFinishVerification(lsn, view.coordinatorId()) ? lsn : reportedLsn;
         } else if (coordinator != null && System.nanoTime() - dueNanos > 0) {
           startVerification(coordinator);
         }
@@ -111,6 +110,30 @@ final class Verifier implements AutoCloseable {
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+  }
+
+  /** The coordinator reports if it has a checksum, and otherwise the first replica that has one. */
+  private boolean tryFinishVerification(long lsn, int coordinatorId) {
+    ReplicaChecksum own = checksums.getChecksum(lsn, false);
+    if (own.state() == Verification.State.RUNNING
+        || coordinatorId == CoordinatorView.NO_COORDINATOR) {
+      return false;
+    }
+    Verification verification = collectChecksums(lsn, false);
+    if (!verification.hasFinished()) {
+      return false;
+    }
+    List<Integer> doneIds =
+        verification.replicas().stream()
+            .filter(result -> result.state() == Verification.State.DONE)
+            .map(ReplicaChecksum::nodeId)
+            .toList();
+    int reporterId =
+        doneIds.isEmpty() || doneIds.contains(coordinatorId) ? coordinatorId : doneIds.getFirst();
+    if (reporterId == own.nodeId()) {
+      reportResult(verification);
+    }
+    return true;
   }
 
   private void reportResult(Verification verification) {
@@ -124,7 +147,12 @@ final class Verifier implements AutoCloseable {
       mismatchCounter.increment();
       LOGGER.error("the replicas' rows differ: {}", verification);
       for (int nodeId : verification.findOutvotedNodeIds()) {
-        router.sendToNode(nodeId, new AdminRequest.RebuildRows(verification.lsn()), Boolean.class);
+        try {
+          router.sendToNode(
+              nodeId, new AdminRequest.RebuildRows(verification.lsn()), Boolean.class);
+        } catch (AdminException e) {
+          LOGGER.warn("node {} did not confirm its rebuild: {}", nodeId, e.getMessage());
+        }
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.quorate.server.peer;
 
-import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.NodeConfig;
@@ -21,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.UnknownHostException;
@@ -206,13 +206,15 @@ public final class PeerEndpoint {
     return result;
   }
 
-  private InetSocketAddress resolveAddress(int peerId, @Nullable InetSocketAddress address, ChannelKind kind)
+  private InetSocketAddress resolveAddress(
+      int peerId, @Nullable InetSocketAddress address, ChannelKind kind)
       throws UnknownHostException {
     if (address == null) {
       throw new UnknownHostException("no address is known for node " + peerId);
     }
     try {
-      return new InetSocketAddress(resolver.resolveHost(address.getHostString(), kind), address.getPort());
+      return new InetSocketAddress(
+          resolver.resolveHost(address.getHostString(), kind), address.getPort());
     } catch (UnknownHostException _) {
       logWarning("cannot resolve " + address.getHostString() + ", the host of node " + peerId);
       throw new UnknownHostException(address.getHostString());

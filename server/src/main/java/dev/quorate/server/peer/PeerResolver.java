@@ -20,8 +20,8 @@ final class PeerResolver {
   }
 
   /**
-   * Returns the address for a channel of {@code kind}, and may block. Only a control channel repeats
-   * the lookup: it is reopened whenever a peer restarts, perhaps at another address.
+   * Returns the address for a channel of {@code kind}, and may block. Only a control channel
+   * repeats the lookup: it is reopened whenever a peer restarts, perhaps at another address.
    */
   InetAddress resolveHost(String host, ChannelKind kind) throws UnknownHostException {
     InetAddress address = lastAddresses.get(host);

@@ -14,6 +14,7 @@ import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -92,6 +93,11 @@ public final class OfflineDisk {
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
       file.raiseFormatVersion(clusterVersion);
     }
+  }
+
+  /** Returns the user of the node. The root of a mounted volume may have another owner. */
+  public static UserPrincipal getOwner(Path root) throws IOException {
+    return Files.getOwner(root.resolve(DataDirectory.NODE_FILE));
   }
 
   public static boolean isDataDirectory(Path root) {

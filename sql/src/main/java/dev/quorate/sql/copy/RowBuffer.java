@@ -1,8 +1,8 @@
 package dev.quorate.sql.copy;
 
-import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.StatementMemory;
 import java.util.Arrays;
 
 /** The bytes of one row or field. */

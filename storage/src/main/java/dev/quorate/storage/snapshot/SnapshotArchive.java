@@ -34,6 +34,10 @@ import org.rocksdb.SstFileReader;
  */
 public final class SnapshotArchive {
   private static final int FORMAT_VERSION = 1;
+
+  /** Has the same layout. It makes the releases before cluster version 3 refuse the stream. */
+  private static final int MARKED_FORMAT_VERSION = 3;
+
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** Bounds the dirty pages that a sync of the log can be made to wait for. */
@@ -59,13 +63,20 @@ public final class SnapshotArchive {
    */
   public static void moveToArchive(Path directory, OutputStream target, ProgressListener listener)
       throws IOException {
+    moveToArchive(directory, target, listener, false);
+  }
+
+  /** Is {@link #moveToArchive}, with a mark if {@code excludesOlderReaders}. */
+  public static void moveToArchive(
+      Path directory, OutputStream target, ProgressListener listener, boolean excludesOlderReaders)
+      throws IOException {
     List<Path> files = DurableFiles.listDirectory(directory);
     long totalBytes = 0;
     for (Path file : files) {
       totalBytes += Files.size(file);
     }
     DataOutputStream output = new DataOutputStream(target);
-    output.writeInt(FORMAT_VERSION);
+    output.writeInt(excludesOlderReaders ? MARKED_FORMAT_VERSION : FORMAT_VERSION);
     output.writeInt(files.size());
     output.writeLong(totalBytes);
     byte[] chunk = new byte[CHUNK_BYTES];
@@ -106,9 +117,12 @@ public final class SnapshotArchive {
       InputStream source, Path directory, ProgressListener listener) throws IOException {
     DataInputStream input = new DataInputStream(source);
     int version = input.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != MARKED_FORMAT_VERSION) {
       throw new IOException(
-          "the snapshot has format version " + version + "; this release reads " + FORMAT_VERSION);
+          "the snapshot has format version "
+              + version
+              + "; this release reads "
+              + MARKED_FORMAT_VERSION);
     }
     int fileCount = input.readInt();
     long totalBytes = input.readLong();

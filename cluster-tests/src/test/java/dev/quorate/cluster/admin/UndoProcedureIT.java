@@ -1,0 +1,54 @@
+package dev.quorate.cluster.admin;
+
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the command with which docs/operations.md copies lost rows back. */
+class UndoProcedureIT {
+  @TempDir Path directory;
+
+  @Test
+  void copiesTheRowsAndLeavesTheLiveSequenceAlone() throws Exception {
+    try (LocalCluster live = startNode("live");
+        LocalCluster restored = startNode("restored")) {
+      for (LocalCluster cluster : List.of(live, restored)) {
+        runSql(
+            cluster,
+            1,
+            "CREATE TABLE ledger_entry (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount int)");
+        runSql(cluster, 1, createInsert(10));
+      }
+      runSql(live, 1, "DELETE FROM ledger_entry; " + createInsert(5_000));
+
+      String manual = Files.readString(Path.of("../docs/operations.md"));
+      int start = manual.indexOf("pg_dump -h", manual.indexOf("## Undo a mistake"));
+      String command =
+          manual
+              .substring(start, manual.indexOf("```", start))
+              .replace("-p 6441", "-p " + restored.getSqlPort(1))
+              .replace("-h db1 -p 5441", "-h 127.0.0.1 -p " + live.getSqlPort(1));
+      assertThat(command).doesNotContain("db1");
+      CommandResult.run(new ProcessBuilder("bash", "-o", "pipefail", "-c", command))
+          .assertSuccess();
+
+      assertThat(runSql(live, 1, "SELECT count(*) FROM ledger_entry")).isEqualTo("5010");
+      assertThat(runSql(live, 1, createInsert(1) + " RETURNING id > 5010")).isEqualTo("t");
+    }
+  }
+
+  private static String createInsert(int rowCount) {
+    return "INSERT INTO ledger_entry (amount) SELECT generate_series(1, " + rowCount + ")";
+  }
+
+  private LocalCluster startNode(String name) throws Exception {
+    return AdminCommands.createBuilder(directory.resolve(name)).nodeCount(1).start();
+  }
+}

@@ -59,6 +59,15 @@ public interface Effects {
    */
   void sendSnapshot(int followerId);
 
+  /** Asks for an early flush, because the flushed row store holds the log past its limit. */
+  void requestStoreFlush();
+
+  /**
+   * Asks a ready coordinator to append the abort of a transaction that holds the log of node {@code
+   * nodeId} past its limit. It is repeated until the transaction has ended.
+   */
+  void requestAbort(long transactionId, int nodeId);
+
   /** The commit LSN advanced. On a ready coordinator, this acknowledges its appended events. */
   void onCommitted(long commitLsn);
 

@@ -76,6 +76,12 @@ public sealed interface MessageBody {
   record StaleNotice() implements MessageBody {}
 
   /**
+   * Asks the coordinator to abort a transaction that holds the sender's log past its limit. Nodes
+   * read it from cluster version 3 on.
+   */
+  record AbortRequest(long transactionId) implements MessageBody {}
+
+  /**
    * What a node's vote is worth.
    *
    * @param proven whether the node is known to remember all its promises

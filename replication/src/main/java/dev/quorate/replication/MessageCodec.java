@@ -1,5 +1,6 @@
 package dev.quorate.replication;
 
+import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
@@ -43,7 +44,8 @@ public final class MessageCodec {
     READ_REPLY,
     RECOVERY_REQUEST,
     RECOVERY_REPLY,
-    STALE_NOTICE
+    STALE_NOTICE,
+    ABORT_REQUEST
   }
 
   private static final Type[] TYPES = Type.values();
@@ -132,6 +134,7 @@ public final class MessageCodec {
               .putBallot(body.ballot())
               .putConfiguration(body.configuration());
       case StaleNotice _ -> putType(out, Type.STALE_NOTICE);
+      case AbortRequest body -> putType(out, Type.ABORT_REQUEST).putLong(body.transactionId());
     }
   }
 
@@ -169,6 +172,7 @@ public final class MessageCodec {
       case RECOVERY_REQUEST -> new RecoveryRequest();
       case RECOVERY_REPLY -> new RecoveryReply(in.getBallot(), in.getConfiguration());
       case STALE_NOTICE -> new StaleNotice();
+      case ABORT_REQUEST -> new AbortRequest(in.getLong());
     };
   }
 

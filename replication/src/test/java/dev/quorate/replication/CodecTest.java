@@ -47,7 +47,8 @@ class CodecTest {
           new MessageBody.ReadReply(-5, 6, 7),
           new MessageBody.RecoveryRequest(),
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
-          new MessageBody.StaleNotice());
+          new MessageBody.StaleNotice(),
+          new MessageBody.AbortRequest(7));
 
   record Sample(Object value, byte[] bytes, Function<ByteBuffer, Object> decoder) {
     Object decode(byte[] input) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.server.replica.LogHold;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.transaction.Transaction;
@@ -119,6 +120,24 @@ class LocalReplicaTest {
     hold.release();
     cluster.waitUntil("a trim", () -> cluster.getStatus(followerId).logBytes() <= 16 << 20);
     assertThatThrownBy(() -> hold.readEvents(3, 1)).hasMessageContaining("trimmed");
+  }
+
+  @Test
+  void countsTheSegmentOfEachRestartTowardTheRetention() throws IOException {
+    long retainedBytes = 16 << 20;
+    cluster.close();
+    cluster =
+        new InProcessCluster(
+            directory.resolve("single"),
+            1,
+            CatchUpSettings.ofFixedRetention(retainedBytes, 1 << 30));
+    for (int count = 0; count < 5; count++) {
+      cluster.stopNode(1);
+      cluster.startNode(1);
+      cluster.waitUntilReady(1);
+    }
+
+    cluster.waitUntil("a trim", () -> cluster.getStatus(1).logBytes() <= 4 * retainedBytes);
   }
 
   @Test

@@ -113,7 +113,7 @@ class NodeTest {
 
   /** The log is complete, so it takes the place of a peer. */
   @ParameterizedTest
-  @CsvSource({"CURRENT, 13", "MANIFEST, 20", "MANIFEST,", ".sst,"})
+  @CsvSource({"CURRENT, 13", "MANIFEST, 20", "MANIFEST,", ".sst, 20", ".sst,"})
   void quarantinesAndRebuildsRowsThatAreDamagedAtItsStart(String namePart, Integer flippedOffset)
       throws Exception {
     try (Node node = Node.start(createConfig(1, true))) {

@@ -22,6 +22,8 @@ public final class TransactionException extends RuntimeException {
     TOO_LARGE("54000"),
     /** The locks and writes of all transactions together exceed their memory limit. */
     OUT_OF_MEMORY("53200"),
+    /** The transaction has held a node's log past its limit. */
+    LOG_FULL("53100"),
     SEQUENCE_EXHAUSTED("2200H");
 
     private final String sqlState;

@@ -6,6 +6,7 @@ import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.Heartbeat;
@@ -151,7 +152,14 @@ final class CoordinatorRole implements ReplicaRole {
       case Acknowledgment acknowledgment -> stream.onAcknowledgment(acknowledgment);
       case AppendRejection rejection -> stream.onRejection(rejection);
       case ReadRequest request -> readConfirmer.add(message.senderId(), request);
+      case AbortRequest request -> requestAbort(request.transactionId(), message.senderId());
       default -> {} // Late votes and pre-votes.
+    }
+  }
+
+  void requestAbort(long transactionId, int requesterId) {
+    if (ready) {
+      node.effects.requestAbort(transactionId, requesterId);
     }
   }
 

@@ -149,6 +149,7 @@ final class Follower implements ReplicaRole {
 
   private void onAppend(Append append) {
     if (node.applyFeed.isInstalling()
+        || isApplyBacklogAtDiskLimit()
         || (node.recovery != null && !node.recovery.isEvidenceDurable())) {
       return;
     }
@@ -172,6 +173,13 @@ final class Follower implements ReplicaRole {
     }
     matchedLsn = Math.max(matchedLsn, append.previous().lsn() + append.events().size());
     coordinatorCommitLsn = Math.max(coordinatorCommitLsn, append.commitLsn());
+  }
+
+  /** Returns true if a hung applier would let further events fill the disk. */
+  private boolean isApplyBacklogAtDiskLimit() {
+    long consumedLsn = node.applyFeed.getConsumedLsn();
+    return consumedLsn < node.log.getCommitLsn()
+        && node.retention.exceedsDiskLimit(consumedLsn + 1);
   }
 
   /** Returns false if the sender is a deposed coordinator that this node has forgotten to fence. */

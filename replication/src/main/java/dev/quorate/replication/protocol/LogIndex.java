@@ -86,6 +86,11 @@ final class LogIndex {
     addBytes(range.firstLsn(), range.sizeBytes());
   }
 
+  /** Counts disk space that follows the last event and holds none. */
+  void addPadding(long bytes) {
+    endOffset += bytes;
+  }
+
   private void addBytes(long lsn, long bytes) {
     if (endOffset >= nextSampleOffset) {
       lsnsByOffset.put(endOffset, lsn);

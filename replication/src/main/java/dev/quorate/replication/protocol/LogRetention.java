@@ -3,6 +3,8 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.TransactionEntry;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -19,6 +21,9 @@ final class LogRetention {
   private final CatchUpSettings settings;
   private final Effects effects;
 
+  /** Short transactions may span the events in flight, however small the limit is. */
+  private final long minTransactionLimitBytes;
+
   /** A transfer outlives the term that started it, because a snapshot is committed state. */
   private final Map<Integer, Long> pinnedLsnsByFollower = new TreeMap<>();
 
@@ -27,12 +32,15 @@ final class LogRetention {
   private long neededLsn;
   private long locallyHeldLsn = Long.MAX_VALUE;
   private long diskLimitBytes = Long.MAX_VALUE;
+  private long retainedBytes;
   private long rowBytes;
 
   LogRetention(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
     this.log = log;
     this.settings = settings.catchUp();
     this.effects = effects;
+    minTransactionLimitBytes = 2 * settings.maxInFlightBytes();
+    retainedBytes = this.settings.retainedLogBytes();
     flushedReplayLsn = log.getIndex().snapshot.replayLsn();
   }
 
@@ -42,12 +50,14 @@ final class LogRetention {
 
   /**
    * Limits the log to half of the space that it could take. So it never exceeds the space that
-   * stays free, however many nodes share the disk.
+   * stays free, however many nodes share the disk. The minimum may use the reserve for compaction.
    */
   void onDiskUsage(long rowBytes, long freeBytes) {
     this.rowBytes = rowBytes;
     long spareBytes = freeBytes - rowBytes / ROW_BYTES_PER_RESERVED_BYTE;
     diskLimitBytes = spareBytes / 2 + log.getIndex().getSizeBytes() / 2;
+    retainedBytes =
+        Math.min(settings.retainedLogBytes(), freeBytes / 2 + log.getIndex().getSizeBytes() / 2);
   }
 
   void holdLocally(long lsn) {
@@ -99,7 +109,39 @@ final class LogRetention {
   }
 
   private long getLimitBytes() {
-    return Math.max(settings.retainedLogBytes(), Math.min(settings.maxLogBytes(), diskLimitBytes));
+    return Math.max(retainedBytes, Math.min(settings.maxLogBytes(), diskLimitBytes));
+  }
+
+  /** Returns true if the log from {@code lsn} takes more than its share of the disk. */
+  boolean exceedsDiskLimit(long lsn) {
+    return exceeds(lsn, Math.max(retainedBytes, diskLimitBytes));
+  }
+
+  private boolean exceeds(long lsn, long limitBytes) {
+    return lsn < log.getIndex().findLsnRetaining(Math.max(limitBytes, minTransactionLimitBytes));
+  }
+
+  /** Returns true if a restart would replay more log than the limit allows. */
+  boolean isHeldPastLimit() {
+    return exceeds(flushedReplayLsn, getLimitBytes());
+  }
+
+  /**
+   * Returns the IDs of the active transactions that hold the log past its limit. A transaction's
+   * own events count only toward the limit of the disk.
+   */
+  List<Long> listOverdueTransactionIds() {
+    TransactionTable transactions = log.getIndex().transactions;
+    long limitBytes = Math.max(getLimitBytes(), minTransactionLimitBytes);
+    return transactions.listActive().stream()
+        .takeWhile(entry -> exceeds(entry.firstLsn(), limitBytes))
+        .filter(entry ->
+            exceedsDiskLimit(entry.firstLsn())
+                || exceeds(
+                    entry.firstLsn(),
+                    limitBytes + transactions.getLoggedBytes(entry.transactionId())))
+        .map(TransactionEntry::transactionId)
+        .toList();
   }
 
   /** Trims the log, sparing what is held up to the size limit. */
@@ -109,7 +151,7 @@ final class LogRetention {
     long heldLsn = Math.min(getNeededLsn() - 1, locallyHeldLsn);
     long lsn =
         Math.min(
-            Math.min(flushedReplayLsn, index.findLsnRetaining(settings.retainedLogBytes())),
+            Math.min(flushedReplayLsn, index.findLsnRetaining(retainedBytes)),
             Math.max(heldLsn, index.findLsnRetaining(getLimitBytes())));
     if (lsn > firstKeptLsn) {
       firstKeptLsn = lsn;

@@ -47,6 +47,13 @@ public final class RecoveredLog {
     index.append(range);
   }
 
+  /** Adds the unused end of a segment, which counts toward the log's limits as events do. */
+  public void addPadding(long bytes) {
+    if (index != null) {
+      index.addPadding(bytes);
+    }
+  }
+
   /** Where the term before the first event is unknown, that event itself becomes the base. */
   private LogPosition chooseBase(LogEvent first) {
     if (first.getLsn() == store.replayLsn()) {

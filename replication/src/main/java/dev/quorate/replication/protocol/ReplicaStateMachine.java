@@ -9,6 +9,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
@@ -91,6 +92,21 @@ public final class ReplicaStateMachine implements Replica {
     if (node.nowMillis >= nextTrimMillis && !node.applyFeed.isInstalling()) {
       nextTrimMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
       node.retention.trim();
+      if (node.retention.isHeldPastLimit()) {
+        releaseLog();
+      }
+    }
+  }
+
+  /** Ends what keeps the flushed row store from needing less of the log. */
+  private void releaseLog() {
+    node.effects.requestStoreFlush();
+    for (long transactionId : node.retention.listOverdueTransactionIds()) {
+      if (node.getRole() instanceof CoordinatorRole coordinator) {
+        coordinator.requestAbort(transactionId, node.nodeId);
+      } else if (node.getRole().getCoordinatorId() != Member.NO_NODE) {
+        node.send(node.getRole().getCoordinatorId(), new AbortRequest(transactionId));
+      }
     }
   }
 

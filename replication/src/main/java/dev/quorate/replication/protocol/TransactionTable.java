@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,11 @@ final class TransactionTable {
 
   int getActiveCount() {
     return active.size();
+  }
+
+  /** Returns the size of the events of an active transaction. */
+  long getLoggedBytes(long transactionId) {
+    return Objects.requireNonNull(active.get(transactionId)).bytes();
   }
 
   void record(LogEvent event) {

@@ -16,7 +16,9 @@ import dev.quorate.replication.protocol.ReplicaStateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One run of a node: drives a real replica as the server does, and performs its effects. */
@@ -48,6 +50,7 @@ public final class SimulatedProcess implements Effects {
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Long> confirmedReadLsns = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
+  private final Map<Long, Integer> abortRequesterIds = new TreeMap<>();
 
   /** The log as the replica has issued it, ahead of the disk. */
   private final EventList issuedLog;
@@ -190,6 +193,11 @@ public final class SimulatedProcess implements Effects {
 
   public List<Long> getConfirmedReadLsns() {
     return confirmedReadLsns;
+  }
+
+  /** Returns, by transaction ID, the last node that asked for its abort. */
+  public Map<Long, Integer> getAbortRequesterIds() {
+    return abortRequesterIds;
   }
 
   public List<String> getNotices() {
@@ -397,6 +405,16 @@ public final class SimulatedProcess implements Effects {
     applier = image.openApplier();
     submit(Replica::onSnapshotInstalled);
     onFinished.run();
+  }
+
+  @Override
+  public void requestStoreFlush() {
+    cluster.count("flush requests");
+  }
+
+  @Override
+  public void requestAbort(long transactionId, int nodeId) {
+    abortRequesterIds.put(transactionId, nodeId);
   }
 
   @Override

@@ -8,14 +8,22 @@ final class DiskMonitor {
   /** A large store has tens of thousands of files. */
   private static final Duration ROW_SIZE_INTERVAL = Duration.ofSeconds(10);
 
+  /** With less, the next flush of the rows is likely to fail. */
+  private static final long MIN_FREE_BYTES = 16 << 20;
+
   private final DataDirectory directory;
   private final ProtocolThread protocolThread;
   private long rowBytes;
   private long nextRowSizeNanos = System.nanoTime();
+  private volatile boolean isFull;
 
   DiskMonitor(DataDirectory directory, ProtocolThread protocolThread) {
     this.directory = directory;
     this.protocolThread = protocolThread;
+  }
+
+  boolean isFull() {
+    return isFull;
   }
 
   void reportUsage() {
@@ -25,6 +33,7 @@ final class DiskMonitor {
     }
     long reportedRowBytes = rowBytes;
     long freeBytes = directory.getUsableBytes();
+    isFull = freeBytes < MIN_FREE_BYTES;
     protocolThread.submitInput(replica -> replica.onDiskUsage(reportedRowBytes, freeBytes));
   }
 }

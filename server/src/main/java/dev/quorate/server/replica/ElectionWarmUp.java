@@ -149,6 +149,12 @@ public final class ElectionWarmUp {
     public void sendSnapshot(int followerId) {}
 
     @Override
+    public void requestStoreFlush() {}
+
+    @Override
+    public void requestAbort(long transactionId, int nodeId) {}
+
+    @Override
     public void onCommitted(long commitLsn) {}
 
     @Override

@@ -11,15 +11,22 @@ import java.time.Duration;
  */
 final class FlushMonitor {
   private static final Duration MAX_FLUSH_INTERVAL = Duration.ofSeconds(20);
+  private static final Duration REQUESTED_FLUSH_INTERVAL = Duration.ofMillis(500);
 
   private final Database database;
   private final ProtocolThread protocolThread;
   private long flushedLsn;
   private long lastFlushNanos = System.nanoTime();
+  private volatile boolean isFlushRequested;
 
   FlushMonitor(Database database, ProtocolThread protocolThread) {
     this.database = database;
     this.protocolThread = protocolThread;
+  }
+
+  /** Brings forward the next flush that lets the log be trimmed. Any thread may call it. */
+  void requestFlush() {
+    isFlushRequested = true;
   }
 
   void checkFlushedState() {
@@ -27,12 +34,19 @@ final class FlushMonitor {
     AppliedState flushed = database.getFlushedState();
     if (flushed.appliedLsn() != flushedLsn) {
       flushedLsn = flushed.appliedLsn();
+      isFlushRequested = false;
       lastFlushNanos = System.nanoTime();
       protocolThread.submitInput(replica -> replica.onStoreFlushed(flushed.replayLsn()));
     } else if (database.getAppliedState().appliedLsn() == flushedLsn) {
       lastFlushNanos = System.nanoTime();
-    } else if (System.nanoTime() - lastFlushNanos > MAX_FLUSH_INTERVAL.toNanos()) {
+    } else if (System.nanoTime() - lastFlushNanos > chooseInterval(flushed).toNanos()) {
       database.flush();
     }
+  }
+
+  private Duration chooseInterval(AppliedState flushed) {
+    return isFlushRequested && database.getAppliedState().replayLsn() > flushed.replayLsn()
+        ? REQUESTED_FLUSH_INTERVAL
+        : MAX_FLUSH_INTERVAL;
   }
 }

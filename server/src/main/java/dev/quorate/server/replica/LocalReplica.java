@@ -46,6 +46,7 @@ public final class LocalReplica {
   private final PeerEndpoint endpoint;
   private final PeerStreams streams;
   private final SnapshotTransfers snapshots;
+  private final DiskMonitor diskMonitor;
   private final ReplicaDriver driver;
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
@@ -94,7 +95,7 @@ public final class LocalReplica {
                 protocolThread,
                 applyThread,
                 config.replicaSettings().catchUp().snapshotBytesPerSecond()));
-    DiskMonitor diskMonitor = new DiskMonitor(directory, protocolThread);
+    diskMonitor = new DiskMonitor(directory, protocolThread);
     resources.add(
         new BatchWorker<Void>(
             "disk-monitor",
@@ -110,6 +111,7 @@ public final class LocalReplica {
             protocolThread,
             readRounds,
             applyThread,
+            flushMonitor,
             snapshots,
             endpoint,
             registry,
@@ -268,6 +270,9 @@ public final class LocalReplica {
   private @Nullable String findWaitingReason(ReplicaStatus status) {
     if (storage.log().isWaitingForSpace()) {
       return "waiting for disk space for the log";
+    }
+    if (diskMonitor.isFull()) {
+      return "no disk space is left";
     }
     String snapshotProgress = snapshots.getReceiveProgress();
     if (snapshotProgress != null) {

@@ -6,6 +6,7 @@ import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
@@ -15,6 +16,8 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerLinks;
+import dev.quorate.server.peer.PeerVersions;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.Counter;
@@ -54,7 +57,9 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private final ProtocolThread protocolThread;
   private final ReadBatcher readRounds;
   private final PeerDirectory peerDirectory;
+  private final PeerVersions versions;
   private final PeerLinks links;
+  private final FlushMonitor flushMonitor;
   private final LogWriter logWriter;
   private final ApplyThread applyThread;
   private final BatchWorker<BatchWorker.Task> metadataWriter;
@@ -80,6 +85,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       ProtocolThread protocolThread,
       ReadBatcher readRounds,
       ApplyThread applyThread,
+      FlushMonitor flushMonitor,
       SnapshotTransfers snapshots,
       PeerEndpoint endpoint,
       MeterRegistry registry,
@@ -91,7 +97,9 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     this.applyThread = applyThread;
     this.snapshots = snapshots;
     logHold = new LogHold(storage);
+    this.flushMonitor = flushMonitor;
     peerDirectory = endpoint.getDirectory();
+    versions = endpoint.getVersions();
     Timer syncTimer =
         Timer.builder("quorate.log.sync")
             .description("Time to write and sync one group of log events")
@@ -206,7 +214,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void send(int recipientId, PeerMessage message) {
-    links.sendMessage(recipientId, message);
+    if (!(message.body() instanceof MessageBody.AbortRequest)
+        || versions.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+      links.sendMessage(recipientId, message);
+    }
   }
 
   @Override
@@ -278,6 +289,24 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   @Override
   public void sendSnapshot(int followerId) {
     snapshots.startSending(followerId);
+  }
+
+  @Override
+  public void requestStoreFlush() {
+    flushMonitor.requestFlush();
+  }
+
+  @Override
+  public void requestAbort(long transactionId, int requesterId) {
+    if (coordinator != null) {
+      coordinator.shedTransaction(
+          transactionId,
+          new TransactionException(
+              TransactionException.Reason.LOG_FULL,
+              ("the transaction was rolled back, because the log since its first write has reached"
+                      + " the limit of node %d; commit sooner, or add disk space")
+                  .formatted(requesterId)));
+    }
   }
 
   @Override

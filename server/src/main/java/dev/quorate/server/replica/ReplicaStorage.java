@@ -69,6 +69,7 @@ record ReplicaStorage(
       } else {
         List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
         events.forEach(recovered::add);
+        recovered.addPadding(log.getPaddingBytesAfter(events.getLast().getLsn()));
         lsn = events.getLast().getLsn() + 1;
       }
     }

@@ -26,6 +26,10 @@ final class SegmentAllocator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentAllocator.class);
   private static final int MIN_SPARE_COUNT = 2;
   private static final int MAX_SPARE_COUNT = 16;
+
+  /** Stays free for the flush of the rows, without which no segment becomes obsolete. */
+  private static final int RESERVED_SEGMENT_COUNT = 2;
+
   private static final int ZERO_FILL_BYTES = 64 << 10;
   private static final long RETRY_MILLIS = 250;
 
@@ -82,7 +86,7 @@ final class SegmentAllocator implements AutoCloseable {
         ObsoleteFile obsoleteFile;
         int spareCount;
         synchronized (this) {
-          if (failing && !closed) {
+          if (failing && !closed && obsoleteFiles.isEmpty()) {
             awaitChange(RETRY_MILLIS);
           }
           while (!closed && obsoleteFiles.isEmpty() && spares.size() >= MIN_SPARE_COUNT) {
@@ -94,9 +98,14 @@ final class SegmentAllocator implements AutoCloseable {
           obsoleteFile = obsoleteFiles.pollFirst();
           spareCount = spares.size();
         }
+        long freeSegmentCount = directory.toFile().getUsableSpace() / segmentBytes;
+        int maxSpareCount = freeSegmentCount > MAX_SPARE_COUNT ? MAX_SPARE_COUNT : MIN_SPARE_COUNT;
         if (obsoleteFile == null) {
+          if (freeSegmentCount <= RESERVED_SEGMENT_COUNT) {
+            throw new IOException("the remaining disk space is reserved for the rows");
+          }
           prepareSpare(directory.resolve("spare.tmp"));
-        } else if (obsoleteFile.reusable() && spareCount < MAX_SPARE_COUNT) {
+        } else if (obsoleteFile.reusable() && spareCount < maxSpareCount) {
           prepareSpare(obsoleteFile.path());
         } else {
           Files.delete(obsoleteFile.path());

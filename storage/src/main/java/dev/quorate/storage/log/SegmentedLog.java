@@ -106,6 +106,14 @@ public final class SegmentedLog implements Closeable {
         : new LogRange(segment.getTerm(lsn), lsn, segment.getLastLsn(), segmentBytes);
   }
 
+  /** Returns the unused bytes of the segment that a later one follows after {@code lsn}, or 0. */
+  public synchronized int getPaddingBytesAfter(long lsn) {
+    Segment segment = findSegment(lsn);
+    return segment != null && segments.containsKey(lsn + 1)
+        ? Math.max(0, segmentBytes - segment.getEndOffset())
+        : 0;
+  }
+
   /** Appends and syncs {@code events}, which continue the log. */
   public void appendEvents(List<LogEvent> events) throws IOException {
     long lastLsn = getLastLsn();

@@ -76,9 +76,11 @@ public final class Applier {
     lastTerm = state.termBeforeReplay();
     configurationLsn = state.configurationLsn();
     configuration = state.configuration();
-    RowSnapshot rows = store.createSnapshot();
-    schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
-    snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
+    try (RowSnapshot rows = store.createSnapshot()) {
+      schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
+      rows.retain();
+      snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
+    }
   }
 
   /** Returns the result of the last {@link #write}. The caller owns the reference to its rows. */

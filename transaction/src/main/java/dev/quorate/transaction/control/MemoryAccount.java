@@ -28,6 +28,14 @@ public final class MemoryAccount {
     this.consumer = consumer;
   }
 
+  /** Returns false if there is no consumer to shed. Any thread may call it. */
+  public boolean shedConsumer(TransactionException reason) {
+    if (consumer != null) {
+      consumer.shed(reason);
+    }
+    return consumer != null;
+  }
+
   /** Sets the size of the recorded reads, which {@link #getUsedBytes} does not include. */
   public void setReadBytes(long readBytes) {
     this.readBytes = readBytes;

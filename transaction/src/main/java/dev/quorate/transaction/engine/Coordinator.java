@@ -218,6 +218,14 @@ public final class Coordinator implements AutoCloseable {
     return rows.listLocks(MAX_LISTED_LOCKS);
   }
 
+  /** Starts to fail and roll back a transaction, if it is open. It does not block. */
+  public void shedTransaction(long transactionId, TransactionException reason) {
+    ReadWriteTransaction transaction = transactions.get(transactionId);
+    if (transaction != null && !transaction.memory.shedConsumer(reason)) {
+      transaction.interrupt(reason);
+    }
+  }
+
   public int getOpenTransactionCount() {
     return transactions.size();
   }

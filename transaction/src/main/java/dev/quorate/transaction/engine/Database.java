@@ -107,7 +107,14 @@ public final class Database implements AutoCloseable {
       Path path, long memoryBytes, ReadIndex readIndex, long maxUnstagedCost, Timer timer)
       throws IOException {
     RowStoreDirectory directory = new RowStoreDirectory(path, memoryBytes);
-    return new Database(directory, directory.open(), readIndex, maxUnstagedCost, timer);
+    RowStore store = directory.open();
+    try {
+      return new Database(directory, store, readIndex, maxUnstagedCost, timer);
+    } catch (RuntimeException e) {
+      // An open store keeps its path locked in this process, even after it has been moved away.
+      store.close();
+      throw e;
+    }
   }
 
   /** Begins a transaction that reads this replica, at a read index taken by its first statement. */
@@ -238,9 +245,10 @@ public final class Database implements AutoCloseable {
     closeCoordinator();
     RowStore previous = store;
     store = directory.install(checkpoint);
-    applier = new Applier(store, maxUnstagedCost);
-    publishSnapshot();
-    previous.close();
+    try (previous) {
+      applier = new Applier(store, maxUnstagedCost);
+      publishSnapshot();
+    }
   }
 
   public void setChecksumListener(ChecksumListener listener) {

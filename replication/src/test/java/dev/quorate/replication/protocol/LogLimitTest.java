@@ -1,0 +1,86 @@
+package dev.quorate.replication.protocol;
+
+import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.CatchUpSettings;
+import dev.quorate.replication.protocol.Scenario.Transaction;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a transaction nor the row store holds the log past its limit. */
+class LogLimitTest {
+  /** Their events take over 30,000 bytes. */
+  private static final int TRANSACTION_COUNT = 500;
+
+  private final Scenario scenario =
+      Scenario.start(
+          Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.ofFixedRetention(30_000, 30_000)));
+
+  @Test
+  void onlyTransactionThatSpansTheLimitIsAborted() {
+    Transaction old = scenario.begin(1).write();
+    scenario.commitTransactions(1, TRANSACTION_COUNT);
+    scenario.begin(1).write();
+    scenario.commitTransactions(1, 50);
+
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(old.id);
+    assertThat(scenario.cluster.getCounters()).containsKey("flush requests");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void smallestDiskSetsTheLimit(int nodeId) {
+    Transaction old = scenario.begin(1).write();
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+    assertThat(getAbortRequesterIds()).isEmpty();
+
+    reportFullDisk(nodeId);
+    assertThat(getAbortRequesterIds()).isEqualTo(Map.of(old.id, nodeId));
+  }
+
+  @Test
+  void ownEventsCountOnlyTowardTheLimitOfTheDisk() {
+    Transaction large = scenario.begin(1);
+    for (int count = 0; count < 2 * TRANSACTION_COUNT; count++) {
+      large.write();
+      scenario.runFor(1);
+    }
+    assertThat(getAbortRequesterIds()).isEmpty();
+
+    reportFullDisk(1);
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(large.id);
+  }
+
+  @Test
+  void minimumRetentionYieldsToTheDisk() {
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+    scenario.getProcess(1).flushStore();
+    reportFullDisk(1);
+    scenario.runFor(100);
+
+    assertThat(scenario.getStatus(1).firstLsn()).isGreaterThan(scenario.getStatus(1).lastLsn() / 3);
+  }
+
+  @Test
+  void followerWithHungRowStoreStopsLoggingAtTheLimitOfItsDisk() {
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.getNode(5).submit(replica -> replica.onDiskUsage(0, 20_000));
+    scenario.commitTransactions(1, TRANSACTION_COUNT);
+    assertThat(scenario.getStatus(5).lastLsn()).isLessThan(scenario.getStatus(1).lastLsn() / 2);
+
+    scenario.getNode(5).setApplierStalled(false);
+    scenario.waitForConvergence(ALL_NODES);
+  }
+
+  private void reportFullDisk(int nodeId) {
+    scenario.getNode(nodeId).submit(replica -> replica.onDiskUsage(0, 0));
+  }
+
+  private Map<Long, Integer> getAbortRequesterIds() {
+    scenario.runFor(100);
+    return scenario.getProcess(1).getAbortRequesterIds();
+  }
+}

@@ -34,6 +34,8 @@ A key is not a row. PostgreSQL follows a row whose primary key changed, and skip
 again. Here both are a deletion and an insertion, so a version records whether it is a move. A move reruns the
 statement; without that, `UPDATE t SET n = n + 1` would silently miss the row.
 
+Both reruns were later replaced by rechecks; see [bugs/kb4-read-committed-reruns.md](bugs/kb4-read-committed-reruns.md).
+
 ## What the differential schedules found
 
 The first schedules locked one row in each write, which hid all of this. With writes of several rows, foreign keys to

@@ -53,12 +53,17 @@ public abstract class DatabaseTest {
    */
   protected CompletableFuture<String> startBlocked(String sql) {
     CompletableFuture<String> sqlState = runInBackground(() -> other.getSqlState(sql));
+    waitUntilBlocked(sqlState);
+    return sqlState;
+  }
+
+  /** Waits until a lock is awaited, and asserts that {@code statement} has not ended. */
+  protected void waitUntilBlocked(CompletableFuture<?> statement) {
     waitUntil(() ->
-        sqlState.isDone()
+        statement.isDone()
             || database.getStorage().getCoordinator().listLocks().stream()
                 .anyMatch(lock -> !lock.granted()));
-    assertThat(sqlState).isNotDone();
-    return sqlState;
+    assertThat(statement).isNotDone();
   }
 
   protected static void waitUntil(BooleanSupplier condition) {

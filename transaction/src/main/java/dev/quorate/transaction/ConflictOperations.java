@@ -1,4 +1,5 @@
 package dev.quorate.transaction;
+import java.util.function.Predicate;
 
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,26 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   /**
    * Is {@link #lockAndReread} for the target of a statement, rather than for a constraint. At READ
    * COMMITTED, it follows the row and not the key: it returns null and keeps no lock if the row was
-   * deleted, and it reruns the statement if the row has moved to another key.
+   * deleted or has moved to another key.
    */
   default byte @Nullable [] lockTarget(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
     return lockAndReread(key, snapshotValue, mode, revealedMask);
+  }
+
+  /**
+   * Is {@link #lockTarget} that at READ COMMITTED also follows the row to another key.
+   *
+   * @param mayLock is asked before each lock; the row is skipped if it refuses the key
+   */
+  default @Nullable LockedRow lockRow(byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask, Predicate<byte[]> mayLock) {
+    byte[] value = mayLock.test(key) ? lockTarget(key, snapshotValue, mode, revealedMask) : null;
+    return value == null ? null : new LockedRow(key, value);
+  }
+
+  /** Returns whether a statement keeps its snapshot whatever has changed in a row that it locks. */
+  default boolean rechecksChangedRows() {
+    return false;
   }
 
   /**
@@ -51,7 +67,7 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return get(key, ColumnMasks.NONE);
   }
 
-  /** Is {@link #delete} for a row that is about to be written under another key. */
+  /** Is {@link #delete} for a row that the next write stores under another key. */
   default void deleteForMove(byte[] key) {
     delete(key);
   }

@@ -1,4 +1,5 @@
 package dev.quorate.sql.dml;
+import dev.quorate.transaction.LockedRow;
 
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -81,7 +82,9 @@ record Merge(
     Action action = chooseAction(value != null, frame, context);
     if (action instanceof ModifyRow modify) {
       byte[] joinedValue = Objects.requireNonNull(value);
-      value = lockRow(context.getTransaction(), key, joinedValue, modify.mode());
+      LockedRow row = lockRow(context.getTransaction(), key, joinedValue, modify.mode());
+      key = row == null ? key : row.key();
+      value = row == null ? null : row.value();
       if (!Arrays.equals(value, joinedValue)) {
         action =
             chooseAction(
@@ -112,8 +115,15 @@ record Merge(
     return new DoNothing();
   }
 
-  private byte @Nullable [] lockRow(
+  private @Nullable LockedRow lockRow(
       Transaction transaction, byte[] key, byte[] joinedValue, LockMode mode) {
+    return transaction.lockRow(key, joinedValue, mode, recheck.reader().columnMask(), currentKey -> {
+      requireUnwritten(transaction, currentKey);
+      return true;
+    });
+  }
+
+  private static void requireUnwritten(Transaction transaction, byte[] key) {
     if (transaction.isWrittenByStatement(key)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
@@ -121,6 +131,5 @@ record Merge(
               SqlException.Field.HINT,
               "Ensure that not more than one source row matches any one target row.");
     }
-    return transaction.lockTarget(key, joinedValue, mode, recheck.reader().columnMask());
   }
 }

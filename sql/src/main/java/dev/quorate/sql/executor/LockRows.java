@@ -1,4 +1,6 @@
 package dev.quorate.sql.executor;
+import dev.quorate.transaction.LockedRow;
+import dev.quorate.sql.expression.Slot;
 
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.codec.RowCodec;
@@ -36,23 +38,28 @@ public record LockRows(
    * What a row that changed since it was scanned must still satisfy.
    *
    * @param reader decodes at least the columns of {@code condition}
-   * @param fixedPositions the columns that the input has used in a way that cannot be repeated for
-   *     one row; if one has changed, the statement is rerun
+   * @param fixedPositions the columns that the input has used in other ways than in {@code condition}. If one has changed, a READ COMMITTED row needs a {@link FullRecheck}, and a serializable statement is rerun
+   * @param scannedValueSlot gets the scanned value of a row that needs a full recheck, or else null.
+   * @param fullRecheck true if it is left to a {@link RecheckRows}, after the locks of all tables
    */
-  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions) {
+  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions, int scannedValueSlot, Scalar fullRecheck) {
     /**
      * Loads {@code value}, the successor of {@code scannedValue}, and returns whether it qualifies.
      */
     public boolean testRow(
         byte[] key, byte[] value, byte[] scannedValue, Object[] frame, QueryContext context) {
+      reader.loadRow(key, value, frame);
       RowCodec codec = reader.layout().getRowCodec();
       if (fixedPositions.length > 0
           && !codec.hasIdenticalColumns(
               codec.decode(value), codec.decode(scannedValue), fixedPositions)) {
+        if (context.getTransaction().rechecksChangedRows()) {
+          frame[scannedValueSlot] = scannedValue;
+          return fullRecheck.test(frame, context);
+        }
         context.getTransaction().requestRerun();
         return false;
       }
-      reader.loadRow(key, value, frame);
       return condition.test(frame, context);
     }
   }
@@ -104,18 +111,16 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
-    if (transaction.isWrittenByStatement(key) || !tryLock(key, transaction)) {
+    frame[recheck.scannedValueSlot] = null;
+    LockedRow row =
+        transaction.lockRow(key, scannedValue, lock.mode, lock.revealedMask,
+            currentKey -> !transaction.isWrittenByStatement(currentKey) && tryLock(currentKey, transaction));
+    if (row == null) {
       return false;
     }
-    byte[] value = transaction.lockTarget(key, scannedValue, lock.mode, lock.revealedMask);
-    if (value == null) {
-      return false;
-    }
-    reader.loadRow(key, value, frame);
-    if (Arrays.equals(value, scannedValue)) {
-      return true;
-    }
-    return recheck.testRow(key, value, scannedValue, frame, context);
+    reader.loadRow(row.key(), row.value(), frame);
+    return Arrays.equals(row.value(), scannedValue)
+        || recheck.testRow(row.key(), row.value(), scannedValue, frame, context);
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {

@@ -59,7 +59,7 @@ public record TableReader(
     };
   }
 
-  private void loadValue(byte[] value, Object[] frame) {
+  void loadValue(byte[] value, Object[] frame) {
     frame[keySlot + 1] = value;
     if (positions.length > 0) {
       layout.getRowCodec().decodeColumns(value, positions, frame, firstSlot);

@@ -100,8 +100,7 @@ public final class Planner {
    * consumers}.
    */
   public LockRows.Recheck planRecheck(BoundTable table, Scalar condition, List<Scalar> consumers) {
-    return lockPlanner.createRecheck(
-        table, Simplifier.toConjuncts(condition), new BitSet(), Scalars.getSlots(consumers));
+    return lockPlanner.planRecheck(table, condition, Scalars.getSlots(consumers));
   }
 
   /** Returns an executable form of {@code scalar}; its type may be another of the same values. */

@@ -36,7 +36,7 @@ class ReadCommittedTest extends DatabaseTest {
           UPDATE stock SET quantity = 0; INSERT INTO stock VALUES (3, 0) | UPDATE stock SET quantity = quantity + 1 | 1:1 2:1 3:0
           DELETE FROM stock; INSERT INTO stock VALUES (1, 0) | UPDATE stock SET quantity = 5 WHERE id = 1 | 1:0
           UPDATE stock SET id = id + 10 | UPDATE stock SET quantity = quantity + 1 | 11:11 12:12
-          UPDATE stock SET quantity = quantity + 1 | UPDATE stock SET quantity = 0 WHERE quantity IN (SELECT generate_series(1, 11)) | 1:0 2:12
+          UPDATE stock SET quantity = quantity + 1 | UPDATE stock SET quantity = 0 WHERE quantity IN (SELECT generate_series(1, 11)) | 1:11 2:12
           LOCK stock IN SHARE MODE; INSERT INTO stock VALUES (3, 0) | UPDATE stock SET quantity = 1 | 1:1 2:1 3:1
           DELETE FROM stock WHERE id = 1 | INSERT INTO stock VALUES (1, 5) ON CONFLICT DO NOTHING | 1:5 2:11
           UPDATE stock SET code = 3 WHERE id = 1 | INSERT INTO stock VALUES (3, 5, 1) ON CONFLICT (code) DO UPDATE SET quantity = 0 | 1:10 2:11 3:5

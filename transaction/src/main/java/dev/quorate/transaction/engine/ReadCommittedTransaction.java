@@ -1,4 +1,8 @@
 package dev.quorate.transaction.engine;
+import dev.quorate.transaction.LockedRow;
+import java.util.function.Predicate;
+import java.util.Arrays;
+import dev.quorate.transaction.versions.Version;
 
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
@@ -42,9 +46,34 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public @Nullable LockedRow lockRow(byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask, Predicate<byte[]> mayLock) {
+    Snapshot current = statements.getSnapshot();
+    Version removal = LaterVersions.followMoves(current, key);
+    while (true) {
+      byte[] currentKey = removal == null ? key : removal.getMovedKey();
+      if (currentKey == null || !mayLock.test(currentKey)) {
+        return null;
+      }
+      byte[] value = removal == null ? lockTarget(key, snapshotValue, mode, revealedMask) : getForUpdate(currentKey, mode, revealedMask);
+      Version lastRemoval = LaterVersions.followMoves(current, key);
+      if (Objects.equals(removal, lastRemoval)) {
+        return value == null ? null : new LockedRow(currentKey, value);
+      }
+      locks.held.discardLastRequest();
+      removal = lastRemoval;
+    }
+  }
+
+  @Override
+  public boolean rechecksChangedRows() {
+    return true;
+  }
+
+  @Override
   public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
     byte[] value = get(key, ColumnMasks.NONE);
-    return value == null ? null : lockTarget(key, value, mode, revealedMask);
+    LockedRow row = value == null ? null : lockRow(key, value, mode, revealedMask, _ -> true);
+    return row != null && Arrays.equals(row.key(), key) ? row.value() : null;
   }
 
   @Override

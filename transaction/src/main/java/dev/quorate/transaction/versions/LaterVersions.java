@@ -1,4 +1,5 @@
 package dev.quorate.transaction.versions;
+import org.jspecify.annotations.Nullable;
 
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.RowPredicate;
@@ -24,24 +25,55 @@ public final class LaterVersions {
 
   /**
    * Returns whether the row that the position has under a locked entry was deleted since, even if
-   * its key is in use again. If the row may only have moved to another key, the attempt becomes
+   * its key is in use again. If the row may have moved to a key that is no longer known, the attempt becomes
    * stale, so that its rerun finds the row there.
    */
   public static boolean checkRemoval(Snapshot snapshot, RowEntry entry, boolean isKeyAbsent) {
-    Version firstDeletion = null;
-    for (Version version = entry.findCommitted(snapshot.history.getLast());
-        version != null && version.commit.sequence > snapshot.getPosition().sequence;
-        version = version.older) {
-      if (version.value() == null) {
-        firstDeletion = version;
-      }
-    }
-    if (firstDeletion == null
-        ? isKeyAbsent && !snapshot.history.isCompleteAfter(snapshot.getPosition())
-        : firstDeletion.isMove) {
+    Version removal = findRemoval(snapshot, entry, null);
+    snapshot.followsMoves |= removal != null && removal.isMove;
+    if (removal == null && isKeyAbsent && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
       snapshot.markStale();
     }
-    return firstDeletion != null || isKeyAbsent;
+    return removal != null || isKeyAbsent;
+  }
+
+  /**
+   * Returns the last committed move or deletion of the row that the position has under {@code key},
+   * or null if that row has never moved. If versions were pruned from an attempt that has met a move,
+   * it can no longer tell the rows of one key apart, and becomes stale.
+   */
+  public static @Nullable Version followMoves(Snapshot snapshot, byte[] key) {
+    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
+    Version lastRemoval = null;
+    while (removal != null && removal.movedKey != null) {
+      Version next = findRemoval(snapshot, snapshot.rows.find(new Key(removal.movedKey)), removal);
+      lastRemoval = next == null ? removal : next;
+      removal = next;
+    }
+    if (lastRemoval != null) {
+      snapshot.followsMoves = true;
+      snapshot.dependOn(lastRemoval.commit);
+    }
+    if (snapshot.followsMoves && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
+      snapshot.markStale();
+      return null;
+    }
+    return lastRemoval;
+  }
+
+  /** Returns the first committed deletion in {@code entry} after {@code move}, or else the position. */
+  private static @Nullable Version findRemoval(Snapshot snapshot, @Nullable RowEntry entry, @Nullable Version move) {
+    long sequence = (move == null ? snapshot.getPosition() : move.commit).sequence;
+    int index = move == null ? Integer.MAX_VALUE : move.index;
+    Version removal = null;
+    for (Version version = entry == null ? null : entry.findCommitted(snapshot.history.getLast());
+        version != null && (version.commit.sequence == sequence ? version.index > index : version.commit.sequence > sequence);
+        version = version.older) {
+      if (version.value() == null) {
+        removal = version;
+      }
+    }
+    return removal;
   }
 
   /** Returns whether a locked entry was updated since the position, but never exclusively. */

@@ -49,6 +49,9 @@ public final class Snapshot {
   /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
   private boolean stale;
 
+  /** The running attempt has met a row with a new key, so it needs all later versions. */
+  boolean followsMoves;
+
   /** The schema for which the running attempt was planned. Catching up can move past it. */
   private long attemptSchemaVersion;
 
@@ -101,6 +104,7 @@ public final class Snapshot {
     }
     requireView(0);
     stale = false;
+    followsMoves = false;
     attemptSchemaVersion = position.schemaVersion;
     if (!hasOpenCursor) {
       oldestReadSequence = position.sequence;

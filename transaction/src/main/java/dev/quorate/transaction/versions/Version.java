@@ -26,6 +26,9 @@ public final class Version implements Change {
   /** Whether this deletion gave the row another key. It is set before the commit. */
   boolean isMove;
 
+  /** The key that a move gave the row. */
+  byte @Nullable [] movedKey;
+
   /** Whether the writer held an exclusive lock, as for a change of a unique key. */
   boolean isExclusive;
 
@@ -64,6 +67,11 @@ public final class Version implements Change {
   @Override
   public byte @Nullable [] value() {
     return value;
+  }
+
+  /** Returns the row's key after this deletion, or null if the row has ended. */
+  public byte @Nullable [] getMovedKey() {
+    return movedKey;
   }
 
   boolean conflictsWith(long readMask) {

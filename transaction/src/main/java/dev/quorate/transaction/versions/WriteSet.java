@@ -78,6 +78,9 @@ public final class WriteSet {
           "the writes of this transaction exceed the limit of %d MiB; commit in smaller batches"
               .formatted(MAX_ENCODED_BYTES >> 20));
     }
+    if (!changes.isEmpty() && changes.getLast() instanceof Version last && last.isMove) {
+      last.movedKey = entry.key.bytes;
+    }
     add(entry.push(commit, changedMask, value));
   }
 

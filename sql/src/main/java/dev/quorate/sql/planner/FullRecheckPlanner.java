@@ -1,0 +1,229 @@
+package dev.quorate.sql.planner;
+import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.type.Types;
+import dev.quorate.sql.executor.RecheckRows;
+import dev.quorate.sql.expression.Let;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.expression.Junction;
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.quorate.sql.expression.Scalar;
+import java.util.Objects;
+import java.util.List;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.executor.FullRecheck;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Slot;
+import java.util.LinkedHashMap;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.expression.Scalars;
+import java.util.Map;
+
+/** Plans the {@link FullRecheck} of the rows of one logical node. */
+final class FullRecheckPlanner {
+  private final Planner planner;
+  private final Map<BoundTable, Slot> scannedValueSlots = new LinkedHashMap<>();
+  private final BitSet lockedSlots = new BitSet();
+
+  /** The columns of the locked tables, and the slots whose values follow from them. */
+  private final BitSet changingSlots = new BitSet();
+
+  private final BitSet requiredSlots;
+  private final BitSet readSlots = new BitSet();
+  private final BitSet writtenSlots = new BitSet();
+  private final List<Scalar> captures = new ArrayList<>();
+
+  /** Collected from the last to the first, so that only what a later one reads is computed. */
+  private final List<Scalar> reversedSteps = new ArrayList<>();
+
+  /** {@code requiredSlots} are those that are read after the recheck. */
+  FullRecheckPlanner(Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
+    this.planner = planner;
+    this.requiredSlots = requiredSlots;
+    for (BoundTable table : tables) {
+      scannedValueSlots.put(table, planner.slots.allocate(Types.BYTEA, "scanned row"));
+      lockedSlots.or(Scalars.getSlots(table.getColumns()));
+    }
+    changingSlots.or(lockedSlots);
+    findChangingSlots(rows);
+    addSteps(rows);
+  }
+
+  int getScannedValueSlot(BoundTable table) {
+    return Objects.requireNonNull(scannedValueSlots.get(table)).index();
+  }
+
+  BitSet getReadSlots() {
+    return readSlots;
+  }
+
+  /** Returns the slots that the recheck reads and does not decode itself. */
+  BitSet getInputSlots() {
+    return SlotSets.subtract(readSlots, lockedSlots);
+  }
+
+  FullRecheck compileRecheck() {
+    List<FullRecheck.LockedTable> tables = new ArrayList<>();
+    scannedValueSlots.forEach((table, slot) -> tables.add(new FullRecheck.LockedTable(table.createReader(readSlots), slot.index())));
+    return new FullRecheck(
+        tables,
+        planner.compiler.compileSimplified(Junction.and(captures)),
+        planner.compiler.compileSimplified(Junction.and(reversedSteps.reversed())));
+  }
+
+  Operator createOperator(Operator lockedRows) {
+    return new RecheckRows(lockedRows, compileRecheck(), planner.slots.createLayout(List.of(), writtenSlots));
+  }
+
+  /** Returns whether the recheck repeats {@code node}. Any other keeps the row that it gave. */
+  private boolean isRepeated(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.Filter _, LogicalNode.Project _ -> {
+        LogicalNode input = node.getInputs().getFirst();
+        yield input.getInputs().isEmpty() || input instanceof LogicalNode.ProjectSet || isRepeated(input);
+      }
+      case LogicalNode.Join join -> join.type() != FromItem.JoinType.FULL;
+      default -> node.getProducedSlots().intersects(lockedSlots);
+    };
+  }
+
+  private void findChangingSlots(LogicalNode node) {
+    if (!isRepeated(node)) {
+      return;
+    }
+    node.getInputs().forEach(this::findChangingSlots);
+    if (node instanceof LogicalNode.Project project) {
+      for (int index = 0; index < project.slots().size(); index++) {
+        changingSlots.set(project.slots().get(index).index(), mayChange(project.values().get(index)));
+      }
+    } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
+      if (mayChangeMatch(join)) {
+        changingSlots.or(join.right().getProducedSlots());
+      }
+    }
+  }
+
+  private boolean mayChange(Scalar value) {
+    return Scalars.getSlots(value).intersects(changingSlots);
+  }
+
+  private boolean mayChangeMatch(LogicalNode.Join join) {
+    return mayChange(join.condition()) || join.right().getFreeSlots().intersects(changingSlots);
+  }
+
+  private void addSteps(LogicalNode node) {
+    if (!isRepeated(node)) {
+      return;
+    }
+    switch (node) {
+      case LogicalNode.Filter filter -> reversedSteps.add(repeatCondition(filter.condition()));
+      case LogicalNode.Join join when join.type() == FromItem.JoinType.LEFT -> {
+        addNullExtension(join);
+        addSteps(join.left());
+        return;
+      }
+      case LogicalNode.Join join -> reversedSteps.add(repeatCondition(join.condition()));
+      case LogicalNode.Project project -> {
+        for (int index = project.slots().size() - 1; index >= 0; index--) {
+          Slot slot = project.slots().get(index);
+          if (changingSlots.get(slot.index()) && isReadLater(slot)) {
+            reversedSteps.add(overwriteSlot(slot, project.values().get(index)));
+          }
+        }
+      }
+      default -> {}
+    }
+    node.getInputs().reversed().forEach(this::addSteps);
+  }
+
+  /** A match that no longer satisfies ON becomes nulls, and no other match is sought. */
+  private void addNullExtension(LogicalNode.Join join) {
+    if (!mayChangeMatch(join)) {
+      return;
+    }
+    List<Scalar> nulls =
+        planner.slots.getSlots(join.right().getProducedSlots()).stream()
+            .filter(this::isReadLater)
+            .map(slot -> overwriteSlot(slot, new Constant(slot.type(), null)))
+            .toList();
+    int laterStepCount = reversedSteps.size();
+    reversedSteps.add(repeatCondition(join.condition()));
+    if (join.right().getFreeSlots().intersects(changingSlots)) {
+      addSteps(join.right());
+      reversedSteps.add(testPresence(join.right()));
+    }
+    List<Scalar> matchSteps = reversedSteps.subList(laterStepCount, reversedSteps.size());
+    Scalar match = Junction.and(matchSteps.reversed());
+    matchSteps.clear();
+    reversedSteps.add(Junction.or(List.of(match, Junction.and(nulls))));
+  }
+
+  /** Returns a condition that is false if an outer join has found no row of {@code node}. */
+  private Scalar testPresence(LogicalNode node) {
+    if (isRepeated(node)) {
+      return testPresence(node.getInputs().getFirst());
+    }
+    if (node instanceof LogicalNode.TableScan scan) {
+      readSlots.set(scan.table().getKeySlot());
+    }
+    List<Slot> slots = planner.slots.getSlots(node.getProducedSlots());
+    return slots.isEmpty()
+        ? Constant.TRUE
+        : Junction.or(slots.stream().filter(this::isReadLater).<Scalar>map(slot -> new Not(new NullTest(slot, false))).toList());
+  }
+  private boolean isReadLater(Slot slot) {
+    return requiredSlots.get(slot.index()) || readSlots.get(slot.index());
+  }
+
+  private Scalar overwriteSlot(Slot slot, Scalar value) {
+    writtenSlots.set(slot.index());
+    value.collectSlots(readSlots);
+    return new Let(slot, Simplifier.simplify(value), Constant.TRUE);
+  }
+
+  private Scalar repeatCondition(Scalar condition) {
+    List<Scalar> tests = new ArrayList<>();
+    for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
+      if (mayChange(conjunct)) {
+        conjunct.collectSlots(readSlots);
+        tests.add(conjunct instanceof Subquery subquery ? repeatSemiJoin(subquery) : conjunct);
+      }
+    }
+    return Junction.and(tests);
+  }
+
+  /**
+   * IN and EXISTS are joins, which keep the row that matched, so their keys must not have changed.
+   * A subquery that has no other use of the row does not run again; it may be open as a join member.
+   */
+  private Scalar repeatSemiJoin(Subquery subquery) {
+    LogicalNode rows = subquery.getNode();
+    Scalar condition = subquery.getValue();
+    if (subquery.getKind() == Subplan.Kind.EXISTS && rows instanceof LogicalNode.Filter filter) {
+      rows = filter.input();
+      condition = filter.condition();
+    }
+    if (subquery.getKind() == Subplan.Kind.SCALAR || rows.getFreeSlots().intersects(changingSlots)) {
+      return subquery;
+    }
+    List<Scalar> tests = new ArrayList<>();
+    boolean hasOnlyKeys = true;
+    for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
+      Compare equality = LookupPlanner.orientEquality(conjunct, rows.getProducedSlots());
+      if (equality == null) {
+        hasOnlyKeys &= !mayChange(conjunct);
+      } else if (mayChange(equality.right())) {
+        Slot scannedKey = planner.slots.allocateFor(equality.right());
+        captures.add(new Let(scannedKey, equality.right(), Constant.TRUE));
+        tests.add(equality.withChildren(List.of(scannedKey, equality.right())));
+      }
+    }
+    if (!hasOnlyKeys) {
+      tests.add(subquery);
+    }
+    return Junction.and(tests);
+  }
+}

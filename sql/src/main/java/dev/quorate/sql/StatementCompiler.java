@@ -79,7 +79,7 @@ final class StatementCompiler {
             ? context.getStatementTimestamp() + lifetimeMicros
             : Long.MAX_VALUE,
         resolver.getReadIds(),
-        binder.hasScans() && !(plan instanceof ExplainPlan),
+        binder.hasScans() && !(plan instanceof ExplainPlan || plan instanceof DdlPlan),
         binder.readsSequence() || binder.getViewQueries().stream().anyMatch(engine::isWriting),
         !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),
         binder.findContextualLiterals(statement.getSyntaxTree()).stream()
@@ -113,7 +113,11 @@ final class StatementCompiler {
       Statement tree, NameResolver resolver, Binder binder, CatalogStore catalogs) {
     return switch (tree) {
       case DataStatement data -> new DataPlan(binder, data);
-      case DdlStatement ddl -> new DdlPlan(catalogs, ddl);
+      case DdlStatement.CreateTableAs create when statement.getParameterCount() > 0 -> {
+        binder.planStatement(create.query());
+        yield new DdlPlan(catalogs, create, binder.getParameterTypes(statement.getParameterCount()));
+      }
+      case DdlStatement ddl -> new DdlPlan(catalogs, ddl, List.of());
       case UtilityStatement.Do block -> BlockExecutor.createPlan(engine, block);
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->

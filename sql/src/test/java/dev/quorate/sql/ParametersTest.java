@@ -1,4 +1,6 @@
 package dev.quorate.sql;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +18,17 @@ class ParametersTest extends DatabaseTest {
   void groupingKeyDoesNotMakeOtherUsesOfItsParameterNull() {
     String sql = "SELECT $1::int, sum(amount) * $1 FROM invoice GROUP BY ROLLUP (1) ORDER BY 1";
     assertThat(execute(sql, 2L).formatRows()).containsExactly("2|60", "NULL|60");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "CREATE TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
+    "CREATE TEMP TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
+    "SELECT amount, $2 AS note INTO archive FROM invoice WHERE amount > $1"})
+  void tableIsCreatedFromAQueryWithParameters(String sql) {
+    assertThat(session.getSqlState(sql)).isEqualTo("42P02");
+    assertThat(execute(sql, 10L, "late").tag).isEqualTo("SELECT 1");
+    assertThat(session.query("SELECT *, pg_typeof(note) FROM archive")).containsExactly("20|late|text");
   }
 
   private TestSession.Result execute(String sql, Object... parameters) {

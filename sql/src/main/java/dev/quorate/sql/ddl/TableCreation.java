@@ -1,4 +1,5 @@
 package dev.quorate.sql.ddl;
+import dev.quorate.sql.type.DataType;
 
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
@@ -71,7 +72,7 @@ final class TableCreation {
     ConstraintDdl.addAll(context, table.oid(), constraints);
   }
 
-  static CommandResult createAs(DdlContext context, DdlStatement.CreateTableAs statement) {
+  static CommandResult createAs(DdlContext context, DdlStatement.CreateTableAs statement, List<DataType> parameterTypes) {
     CommandResult withoutRows = CommandResult.of("CREATE TABLE AS");
     Table table =
         createEmpty(
@@ -83,10 +84,9 @@ final class TableCreation {
     if (table == null) {
       return withoutRows;
     }
-    StoredExpressions.requireNoParameters(statement.query());
     ExecutionContext execution = context.createExecutionContext();
     NameResolver resolver = execution.createResolver();
-    Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
+    Binder binder = DmlPlanner.createBinder(execution, resolver, parameterTypes);
     binder.enableCustomPlans();
     DataPlan plan = new DataPlan(binder, statement.query());
     for (Column column :

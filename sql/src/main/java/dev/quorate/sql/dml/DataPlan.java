@@ -1,4 +1,7 @@
 package dev.quorate.sql.dml;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.sql.ast.Trees;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
@@ -24,10 +27,14 @@ public final class DataPlan implements StatementPlan {
   private final boolean returnsRows;
   private final boolean locksRows;
 
+  /** Local execution finds locking clauses in a statement's text, and would defer these locks. */
+  private final boolean locksOnlyInViews;
+
   public DataPlan(Binder binder, DataStatement statement) {
     plan = binder.planStatement(statement);
     outputs = plan.outputs().toArray(Scalar[]::new);
     locksRows = binder.locksRows();
+    locksOnlyInViews = locksRows && Trees.findAll(statement, Query.Locking.class).isEmpty();
     returnsRows = statement instanceof Query || outputs.length > 0;
     command =
         switch (statement) {
@@ -60,6 +67,9 @@ public final class DataPlan implements StatementPlan {
   public long run(ExecutionContext context, RowConsumer consumer) {
     if (locksRows) {
       context.requireWritable("SELECT FOR UPDATE");
+    }
+    if (locksOnlyInViews && context.getTransaction() instanceof LocalTransaction) {
+      throw TransactionException.createNeedsCoordinator();
     }
     Object[] frame = new Object[plan.frameSize()];
     Object[] row = returnsRows ? new Object[outputs.length] : null;

@@ -115,7 +115,8 @@ final class StatementCompiler {
       case DataStatement data -> new DataPlan(binder, data);
       case DdlStatement.CreateTableAs create when statement.getParameterCount() > 0 -> {
         binder.planStatement(create.query());
-        yield new DdlPlan(catalogs, create, binder.getParameterTypes(statement.getParameterCount()));
+        yield new DdlPlan(
+            catalogs, create, binder.getParameterTypes(statement.getParameterCount()));
       }
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl, List.of());
       case UtilityStatement.Do block -> BlockExecutor.createPlan(engine, block);

@@ -1,11 +1,11 @@
 package dev.quorate.sql;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parameters where a statement treats them as constants. */
 class ParametersTest extends DatabaseTest {
@@ -21,14 +21,17 @@ class ParametersTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "CREATE TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
-    "CREATE TEMP TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
-    "SELECT amount, $2 AS note INTO archive FROM invoice WHERE amount > $1"})
+  @ValueSource(
+      strings = {
+        "CREATE TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
+        "CREATE TEMP TABLE archive AS SELECT amount, $2 AS note FROM invoice WHERE amount > $1",
+        "SELECT amount, $2 AS note INTO archive FROM invoice WHERE amount > $1"
+      })
   void tableIsCreatedFromAQueryWithParameters(String sql) {
     assertThat(session.getSqlState(sql)).isEqualTo("42P02");
     assertThat(execute(sql, 10L, "late").tag).isEqualTo("SELECT 1");
-    assertThat(session.query("SELECT *, pg_typeof(note) FROM archive")).containsExactly("20|late|text");
+    assertThat(session.query("SELECT *, pg_typeof(note) FROM archive"))
+        .containsExactly("20|late|text");
   }
 
   private TestSession.Result execute(String sql, Object... parameters) {

@@ -1,6 +1,6 @@
 package dev.quorate.transaction;
-import java.util.function.Predicate;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,12 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
    *
    * @param mayLock is asked before each lock; the row is skipped if it refuses the key
    */
-  default @Nullable LockedRow lockRow(byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask, Predicate<byte[]> mayLock) {
+  default @Nullable LockedRow lockRow(
+      byte[] key,
+      byte[] snapshotValue,
+      LockMode mode,
+      long revealedMask,
+      Predicate<byte[]> mayLock) {
     byte[] value = mayLock.test(key) ? lockTarget(key, snapshotValue, mode, revealedMask) : null;
     return value == null ? null : new LockedRow(key, value);
   }

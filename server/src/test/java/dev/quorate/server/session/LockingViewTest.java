@@ -2,31 +2,20 @@ package dev.quorate.server.session;
 
 import static dev.quorate.server.session.TestCluster.assertSqlState;
 import static dev.quorate.server.session.TestCluster.execute;
-import static dev.quorate.server.session.TestCluster.queryColumn;
-import static dev.quorate.server.session.TestCluster.queryValue;
-import static dev.quorate.server.session.TestCluster.startInBackground;
-import static dev.quorate.server.session.TestCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A locking clause in a view takes its locks before the statement replies. */
 @Timeout(60)
 class LockingViewTest {
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT id FROM locked_item", "INSERT INTO item SELECT -id FROM locked_item"})
+  @ValueSource(
+      strings = {"SELECT id FROM locked_item", "INSERT INTO item SELECT -id FROM locked_item"})
   void statementHoldsTheLocksOfItsView(String sql, @TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Connection reader = cluster.connect(TestCluster.FOLLOWER);
@@ -41,7 +30,8 @@ class LockingViewTest {
           """);
       execute(reader, "SELECT FROM item");
       execute(reader, "BEGIN; " + sql);
-      assertSqlState("55P03", () -> execute(other, "SELECT FROM item WHERE id = 1 FOR UPDATE NOWAIT"));
+      assertSqlState(
+          "55P03", () -> execute(other, "SELECT FROM item WHERE id = 1 FOR UPDATE NOWAIT"));
     }
   }
 }

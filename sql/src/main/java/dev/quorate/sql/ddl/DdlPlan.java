@@ -1,6 +1,4 @@
 package dev.quorate.sql.ddl;
-import dev.quorate.sql.type.DataType;
-import java.util.List;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
@@ -13,10 +11,13 @@ import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.type.DataType;
+import java.util.List;
 import java.util.Objects;
 
 /** Executes a schema change. Its names are resolved when it runs, under the schema lock. */
-public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType> parameterTypes) implements StatementPlan {
+public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType> parameterTypes)
+    implements StatementPlan {
   @Override
   public CommandResult execute(ExecutionContext execution, ResultSink sink) {
     String command = getCommand();
@@ -38,7 +39,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     CommandResult result = CommandResult.of(command);
     switch (statement) {
       case DdlStatement.CreateTable create -> TableCreation.create(context, create);
-      case DdlStatement.CreateTableAs create -> result = TableCreation.createAs(context, create, parameterTypes);
+      case DdlStatement.CreateTableAs create ->
+          result = TableCreation.createAs(context, create, parameterTypes);
       case DdlStatement.CreateIndex create -> IndexDdl.create(context, create);
       case DdlStatement.CreateView create -> ViewDdl.create(context, create);
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);

@@ -1,5 +1,4 @@
 package dev.quorate.sql.ddl;
-import dev.quorate.sql.type.DataType;
 
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
@@ -17,6 +16,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,8 @@ final class TableCreation {
     ConstraintDdl.addAll(context, table.oid(), constraints);
   }
 
-  static CommandResult createAs(DdlContext context, DdlStatement.CreateTableAs statement, List<DataType> parameterTypes) {
+  static CommandResult createAs(
+      DdlContext context, DdlStatement.CreateTableAs statement, List<DataType> parameterTypes) {
     CommandResult withoutRows = CommandResult.of("CREATE TABLE AS");
     Table table =
         createEmpty(

@@ -1,10 +1,8 @@
 package dev.quorate.sql.dml;
-import dev.quorate.transaction.TransactionException;
-import dev.quorate.transaction.LocalTransaction;
-import dev.quorate.sql.ast.Trees;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.expression.Scalar;
@@ -16,6 +14,8 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.TransactionException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,4 @@
 package dev.quorate.sql.dml;
-import dev.quorate.transaction.LockedRow;
 
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -12,6 +11,7 @@ import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
@@ -117,10 +117,15 @@ record Merge(
 
   private @Nullable LockedRow lockRow(
       Transaction transaction, byte[] key, byte[] joinedValue, LockMode mode) {
-    return transaction.lockRow(key, joinedValue, mode, recheck.reader().columnMask(), currentKey -> {
-      requireUnwritten(transaction, currentKey);
-      return true;
-    });
+    return transaction.lockRow(
+        key,
+        joinedValue,
+        mode,
+        recheck.reader().columnMask(),
+        currentKey -> {
+          requireUnwritten(transaction, currentKey);
+          return true;
+        });
   }
 
   private static void requireUnwritten(Transaction transaction, byte[] key) {

@@ -1,9 +1,10 @@
 package dev.quorate.sql.executor;
+
+import dev.quorate.sql.expression.Condition;
+import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import java.util.ArrayList;
 import java.util.List;
-import dev.quorate.sql.expression.EvaluationContext;
-import dev.quorate.sql.expression.Condition;
 
 /**
  * Repeats the joins, projections and conditions of one row with the newest versions of its locked
@@ -12,7 +13,8 @@ import dev.quorate.sql.expression.Condition;
  * @param capture stores what {@code steps} need of the scanned versions
  * @param steps a condition that also writes the slots that it computes again
  */
-public record FullRecheck(List<LockedTable> tables, Scalar capture, Scalar steps) implements Condition {
+public record FullRecheck(List<LockedTable> tables, Scalar capture, Scalar steps)
+    implements Condition {
   /** See {@link LockRows.Recheck} for {@code scannedValueSlot}. */
   public record LockedTable(TableReader reader, int scannedValueSlot) {}
 
@@ -31,7 +33,10 @@ public record FullRecheck(List<LockedTable> tables, Scalar capture, Scalar steps
     for (LockedTable table : tables) {
       newestValues.add((byte[]) frame[table.reader.getValueSlot()]);
       table.reader.loadValue(
-          frame[table.scannedValueSlot] instanceof byte[] scanned ? scanned : newestValues.getLast(), frame);
+          frame[table.scannedValueSlot] instanceof byte[] scanned
+              ? scanned
+              : newestValues.getLast(),
+          frame);
     }
     capture.evaluate(frame, context);
     for (int index = 0; index < tables.size(); index++) {

@@ -1,6 +1,4 @@
 package dev.quorate.sql.executor;
-import dev.quorate.transaction.LockedRow;
-import dev.quorate.sql.expression.Slot;
 
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.codec.RowCodec;
@@ -8,6 +6,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
@@ -38,11 +37,19 @@ public record LockRows(
    * What a row that changed since it was scanned must still satisfy.
    *
    * @param reader decodes at least the columns of {@code condition}
-   * @param fixedPositions the columns that the input has used in other ways than in {@code condition}. If one has changed, a READ COMMITTED row needs a {@link FullRecheck}, and a serializable statement is rerun
-   * @param scannedValueSlot gets the scanned value of a row that needs a full recheck, or else null.
+   * @param fixedPositions the columns that the input has used in other ways than in {@code
+   *     condition}. If one has changed, a READ COMMITTED row needs a {@link FullRecheck}, and a
+   *     serializable statement is rerun
+   * @param scannedValueSlot gets the scanned value of a row that needs a full recheck, or else
+   *     null.
    * @param fullRecheck true if it is left to a {@link RecheckRows}, after the locks of all tables
    */
-  public record Recheck(Scalar condition, TableReader reader, int[] fixedPositions, int scannedValueSlot, Scalar fullRecheck) {
+  public record Recheck(
+      Scalar condition,
+      TableReader reader,
+      int[] fixedPositions,
+      int scannedValueSlot,
+      Scalar fullRecheck) {
     /**
      * Loads {@code value}, the successor of {@code scannedValue}, and returns whether it qualifies.
      */
@@ -113,8 +120,13 @@ public record LockRows(
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
     frame[recheck.scannedValueSlot] = null;
     LockedRow row =
-        transaction.lockRow(key, scannedValue, lock.mode, lock.revealedMask,
-            currentKey -> !transaction.isWrittenByStatement(currentKey) && tryLock(currentKey, transaction));
+        transaction.lockRow(
+            key,
+            scannedValue,
+            lock.mode,
+            lock.revealedMask,
+            currentKey ->
+                !transaction.isWrittenByStatement(currentKey) && tryLock(currentKey, transaction));
     if (row == null) {
       return false;
     }

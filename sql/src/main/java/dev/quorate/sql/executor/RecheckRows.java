@@ -1,12 +1,15 @@
 package dev.quorate.sql.executor;
+
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@code recheck} to the rows for which a {@link LockRows} in {@code input} has asked for it.
+ * Applies {@code recheck} to the rows for which a {@link LockRows} in {@code input} has asked for
+ * it.
  *
  * @param writtenSlots the slots of {@code input} that {@code recheck} computes again
  */
-public record RecheckRows(Operator input, FullRecheck recheck, RowLayout writtenSlots) implements Operator {
+public record RecheckRows(Operator input, FullRecheck recheck, RowLayout writtenSlots)
+    implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     return new PipelineCursor(input.open(frame, context)) {

@@ -1,26 +1,27 @@
 package dev.quorate.sql.planner;
+
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.executor.FullRecheck;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.RecheckRows;
+import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Let;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.type.Types;
-import dev.quorate.sql.executor.RecheckRows;
-import dev.quorate.sql.expression.Let;
-import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.expression.Junction;
 import java.util.ArrayList;
 import java.util.BitSet;
-import dev.quorate.sql.expression.Scalar;
-import java.util.Objects;
-import java.util.List;
-import dev.quorate.sql.expression.Simplifier;
-import dev.quorate.sql.executor.FullRecheck;
-import dev.quorate.sql.executor.Subplan;
-import dev.quorate.sql.expression.Constant;
-import dev.quorate.sql.expression.Slot;
 import java.util.LinkedHashMap;
-import dev.quorate.sql.ast.FromItem;
-import dev.quorate.sql.expression.Scalars;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Plans the {@link FullRecheck} of the rows of one logical node. */
 final class FullRecheckPlanner {
@@ -40,7 +41,8 @@ final class FullRecheckPlanner {
   private final List<Scalar> reversedSteps = new ArrayList<>();
 
   /** {@code requiredSlots} are those that are read after the recheck. */
-  FullRecheckPlanner(Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
+  FullRecheckPlanner(
+      Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
     this.planner = planner;
     this.requiredSlots = requiredSlots;
     for (BoundTable table : tables) {
@@ -67,7 +69,8 @@ final class FullRecheckPlanner {
 
   FullRecheck compileRecheck() {
     List<FullRecheck.LockedTable> tables = new ArrayList<>();
-    scannedValueSlots.forEach((table, slot) -> tables.add(new FullRecheck.LockedTable(table.createReader(readSlots), slot.index())));
+    scannedValueSlots.forEach((table, slot) ->
+        tables.add(new FullRecheck.LockedTable(table.createReader(readSlots), slot.index())));
     return new FullRecheck(
         tables,
         planner.compiler.compileSimplified(Junction.and(captures)),
@@ -75,7 +78,8 @@ final class FullRecheckPlanner {
   }
 
   Operator createOperator(Operator lockedRows) {
-    return new RecheckRows(lockedRows, compileRecheck(), planner.slots.createLayout(List.of(), writtenSlots));
+    return new RecheckRows(
+        lockedRows, compileRecheck(), planner.slots.createLayout(List.of(), writtenSlots));
   }
 
   /** Returns whether the recheck repeats {@code node}. Any other keeps the row that it gave. */
@@ -83,7 +87,9 @@ final class FullRecheckPlanner {
     return switch (node) {
       case LogicalNode.Filter _, LogicalNode.Project _ -> {
         LogicalNode input = node.getInputs().getFirst();
-        yield input.getInputs().isEmpty() || input instanceof LogicalNode.ProjectSet || isRepeated(input);
+        yield input.getInputs().isEmpty()
+            || input instanceof LogicalNode.ProjectSet
+            || isRepeated(input);
       }
       case LogicalNode.Join join -> join.type() != FromItem.JoinType.FULL;
       default -> node.getProducedSlots().intersects(lockedSlots);
@@ -97,7 +103,8 @@ final class FullRecheckPlanner {
     node.getInputs().forEach(this::findChangingSlots);
     if (node instanceof LogicalNode.Project project) {
       for (int index = 0; index < project.slots().size(); index++) {
-        changingSlots.set(project.slots().get(index).index(), mayChange(project.values().get(index)));
+        changingSlots.set(
+            project.slots().get(index).index(), mayChange(project.values().get(index)));
       }
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       if (mayChangeMatch(join)) {
@@ -172,8 +179,13 @@ final class FullRecheckPlanner {
     List<Slot> slots = planner.slots.getSlots(node.getProducedSlots());
     return slots.isEmpty()
         ? Constant.TRUE
-        : Junction.or(slots.stream().filter(this::isReadLater).<Scalar>map(slot -> new Not(new NullTest(slot, false))).toList());
+        : Junction.or(
+            slots.stream()
+                .filter(this::isReadLater)
+                .<Scalar>map(slot -> new Not(new NullTest(slot, false)))
+                .toList());
   }
+
   private boolean isReadLater(Slot slot) {
     return requiredSlots.get(slot.index()) || readSlots.get(slot.index());
   }
@@ -197,7 +209,8 @@ final class FullRecheckPlanner {
 
   /**
    * IN and EXISTS are joins, which keep the row that matched, so their keys must not have changed.
-   * A subquery that has no other use of the row does not run again; it may be open as a join member.
+   * A subquery that has no other use of the row does not run again; it may be open as a join
+   * member.
    */
   private Scalar repeatSemiJoin(Subquery subquery) {
     LogicalNode rows = subquery.getNode();
@@ -206,7 +219,8 @@ final class FullRecheckPlanner {
       rows = filter.input();
       condition = filter.condition();
     }
-    if (subquery.getKind() == Subplan.Kind.SCALAR || rows.getFreeSlots().intersects(changingSlots)) {
+    if (subquery.getKind() == Subplan.Kind.SCALAR
+        || rows.getFreeSlots().intersects(changingSlots)) {
       return subquery;
     }
     List<Scalar> tests = new ArrayList<>();

@@ -1,16 +1,15 @@
 package dev.quorate.sql.planner;
-import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.expression.Junction;
-import java.util.function.Supplier;
-import dev.quorate.sql.expression.Constant;
 
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
+import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.PointLookup;
 import dev.quorate.sql.executor.SkippingScan;
 import dev.quorate.sql.executor.TableReader;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Plans row locks. The columns that only later nodes read are decoded after the lock is taken, so
@@ -35,7 +35,9 @@ final class LockPlanner {
     this.planner = planner;
   }
 
-  /** Plans {@code node} and the locks of other tables directly below it, which share one recheck. */
+  /**
+   * Plans {@code node} and the locks of other tables directly below it, which share one recheck.
+   */
   Plan plan(LogicalNode.Lock node, PlanRequirements request) {
     List<BoundTable> tables = new ArrayList<>();
     LogicalNode rows = node;
@@ -44,17 +46,34 @@ final class LockPlanner {
       rows = lock.input();
     }
     FullRecheckPlanner full =
-        new FullRecheckPlanner(planner, tables, new LogicalNode.Filter(rows, Junction.and(request.conjuncts())), request.requiredSlots());
+        new FullRecheckPlanner(
+            planner,
+            tables,
+            new LogicalNode.Filter(rows, Junction.and(request.conjuncts())),
+            request.requiredSlots());
     Plan locked =
-        planLocks(node, tables.size(), request.withRequiredSlots(SlotSets.unite(request.requiredSlots(), full.getInputSlots())), full);
-    return hasFixedColumns(locked.operator()) ? locked.extend(full.createOperator(locked.operator()), 1) : locked;
+        planLocks(
+            node,
+            tables.size(),
+            request.withRequiredSlots(
+                SlotSets.unite(request.requiredSlots(), full.getInputSlots())),
+            full);
+    return hasFixedColumns(locked.operator())
+        ? locked.extend(full.createOperator(locked.operator()), 1)
+        : locked;
   }
 
   /** See {@link Planner#planRecheck}. */
   LockRows.Recheck planRecheck(BoundTable table, Scalar condition, BitSet reloadedSlots) {
     LogicalNode rows = new LogicalNode.Filter(new LogicalNode.TableScan(table), condition);
     FullRecheckPlanner full = new FullRecheckPlanner(planner, List.of(table), rows, reloadedSlots);
-    return createRecheck(table, Simplifier.toConjuncts(condition), new BitSet(), SlotSets.unite(reloadedSlots, full.getReadSlots()), full.getScannedValueSlot(table), full::compileRecheck);
+    return createRecheck(
+        table,
+        Simplifier.toConjuncts(condition),
+        new BitSet(),
+        SlotSets.unite(reloadedSlots, full.getReadSlots()),
+        full.getScannedValueSlot(table),
+        full::compileRecheck);
   }
 
   private static boolean hasFixedColumns(Operator operator) {
@@ -62,7 +81,8 @@ final class LockPlanner {
         && (locks.recheck().fixedPositions().length > 0 || hasFixedColumns(locks.input()));
   }
 
-  private Plan planLocks(LogicalNode.Lock node, int tableCount, PlanRequirements request, FullRecheckPlanner full) {
+  private Plan planLocks(
+      LogicalNode.Lock node, int tableCount, PlanRequirements request, FullRecheckPlanner full) {
     RowLock rowLock = node.lock();
     BoundTable table = rowLock.table();
     List<Scalar> conditions = new ArrayList<>(request.conjuncts());
@@ -81,8 +101,11 @@ final class LockPlanner {
       planner.access.skipValidation(table);
     }
     PlanRequirements inputRequest = request.withRequiredSlots(inputSlots);
-    Plan input = tableCount == 1 ? planner.planNode(node.input(), inputRequest)
-        : planner.measure(planLocks((LogicalNode.Lock) node.input(), tableCount - 1, inputRequest, full));
+    Plan input =
+        tableCount == 1
+            ? planner.planNode(node.input(), inputRequest)
+            : planner.measure(
+                planLocks((LogicalNode.Lock) node.input(), tableCount - 1, inputRequest, full));
     // Locks are taken by one thread, so only a scan that discards rows gains from several.
     if (rowLock.waitPolicy() == Query.WaitPolicy.WAIT
         && input.totalCost() > input.rowCount() * MIN_PARALLEL_COST_PER_ROW) {
@@ -96,7 +119,9 @@ final class LockPlanner {
             table.getTable().name(),
             rowLock.mode(),
             rowLock.waitPolicy(),
-            table.getColumnMask(SlotSets.unite(revealedSlots, SlotSets.unite(conditionSlots, full.getReadSlots()))));
+            table.getColumnMask(
+                SlotSets.unite(
+                    revealedSlots, SlotSets.unite(conditionSlots, full.getReadSlots()))));
     TableReader reader = table.createReader(request.requiredSlots());
     // With another condition, the key is not locked until the row is known to satisfy it.
     if (Measured.unwrap(input.operator()) instanceof PointLookup lookup
@@ -118,7 +143,13 @@ final class LockPlanner {
             input.operator(),
             lock,
             reader,
-            createRecheck(table, conditions, fixedSlots, new BitSet(), full.getScannedValueSlot(table), () -> Constant.TRUE),
+            createRecheck(
+                table,
+                conditions,
+                fixedSlots,
+                new BitSet(),
+                full.getScannedValueSlot(table),
+                () -> Constant.TRUE),
             skipping),
         1);
   }
@@ -128,7 +159,12 @@ final class LockPlanner {
    * condition on two locked tables must not see the new row of only one.
    */
   private LockRows.Recheck createRecheck(
-      BoundTable table, List<Scalar> conditions, BitSet fixedSlots, BitSet reloadedSlots, int scannedValueSlot, Supplier<Scalar> fullRecheck) {
+      BoundTable table,
+      List<Scalar> conditions,
+      BitSet fixedSlots,
+      BitSet reloadedSlots,
+      int scannedValueSlot,
+      Supplier<Scalar> fullRecheck) {
     BitSet ownSlots = Scalars.getSlots(table.getColumns());
     BitSet otherLockedSlots = SlotSets.subtract(lockedSlots, ownSlots);
     List<Scalar> repeatable = new ArrayList<>();
@@ -145,7 +181,9 @@ final class LockPlanner {
     return new LockRows.Recheck(
         planner.compiler.compileConjuncts(repeatable),
         table.createReader(SlotSets.unite(Scalars.getSlots(repeatable), reloadedSlots)),
-        fixedSlots.stream().map(slot -> slot - table.getFirstSlot()).toArray(), scannedValueSlot, fixedSlots.isEmpty() ? Constant.TRUE : fullRecheck.get());
+        fixedSlots.stream().map(slot -> slot - table.getFirstSlot()).toArray(),
+        scannedValueSlot,
+        fixedSlots.isEmpty() ? Constant.TRUE : fullRecheck.get());
   }
 
   /**

@@ -25,7 +25,6 @@ import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.FunctionRegistry;

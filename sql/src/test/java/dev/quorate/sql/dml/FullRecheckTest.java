@@ -1,12 +1,14 @@
 package dev.quorate.sql.dml;
-import org.junit.jupiter.params.provider.CsvSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.quorate.sql.DatabaseTest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A READ COMMITTED statement keeps its snapshot whatever changes. The rows are PostgreSQL 15's. */
 class FullRecheckTest extends DatabaseTest {
@@ -43,7 +45,8 @@ class FullRecheckTest extends DatabaseTest {
           UPDATE stock SET kind = kind + 1; UPDATE category SET kind = 2 ! SELECT stock.id, category.id FROM stock JOIN category USING (kind) FOR UPDATE ! 1|1
           UPDATE stock SET kind = 2, quantity = 0 ! SELECT id, total FROM stock s LEFT JOIN LATERAL (SELECT bound + quantity AS total FROM category WHERE kind = s.kind) c ON true FOR UPDATE OF s ! 1|NULL 2|25 3|NULL
           """)
-  void statementReturnsOnlyTheRowsOfItsSnapshotThatStillQualify(String first, String second, String expectedRows) {
+  void statementReturnsOnlyTheRowsOfItsSnapshotThatStillQualify(
+      String first, String second, String expectedRows) {
     assertThat(String.join(" ", queryAfterWait(first, second))).isEqualTo(expectedRows);
   }
 

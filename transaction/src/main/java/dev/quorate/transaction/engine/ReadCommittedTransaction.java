@@ -1,20 +1,20 @@
 package dev.quorate.transaction.engine;
-import dev.quorate.transaction.LockedRow;
-import java.util.function.Predicate;
-import java.util.Arrays;
-import dev.quorate.transaction.versions.Version;
 
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.versions.LaterVersions;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
+import dev.quorate.transaction.versions.Version;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,12 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
-  public @Nullable LockedRow lockRow(byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask, Predicate<byte[]> mayLock) {
+  public @Nullable LockedRow lockRow(
+      byte[] key,
+      byte[] snapshotValue,
+      LockMode mode,
+      long revealedMask,
+      Predicate<byte[]> mayLock) {
     Snapshot current = statements.getSnapshot();
     Version removal = LaterVersions.followMoves(current, key);
     while (true) {
@@ -54,7 +59,10 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       if (currentKey == null || !mayLock.test(currentKey)) {
         return null;
       }
-      byte[] value = removal == null ? lockTarget(key, snapshotValue, mode, revealedMask) : getForUpdate(currentKey, mode, revealedMask);
+      byte[] value =
+          removal == null
+              ? lockTarget(key, snapshotValue, mode, revealedMask)
+              : getForUpdate(currentKey, mode, revealedMask);
       Version lastRemoval = LaterVersions.followMoves(current, key);
       if (Objects.equals(removal, lastRemoval)) {
         return value == null ? null : new LockedRow(currentKey, value);

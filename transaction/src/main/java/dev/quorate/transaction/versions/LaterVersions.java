@@ -1,8 +1,8 @@
 package dev.quorate.transaction.versions;
-import org.jspecify.annotations.Nullable;
 
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.RowPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the commits after a snapshot's position have done to one row. */
 public final class LaterVersions {
@@ -25,13 +25,15 @@ public final class LaterVersions {
 
   /**
    * Returns whether the row that the position has under a locked entry was deleted since, even if
-   * its key is in use again. If the row may have moved to a key that is no longer known, the attempt becomes
-   * stale, so that its rerun finds the row there.
+   * its key is in use again. If the row may have moved to a key that is no longer known, the
+   * attempt becomes stale, so that its rerun finds the row there.
    */
   public static boolean checkRemoval(Snapshot snapshot, RowEntry entry, boolean isKeyAbsent) {
     Version removal = findRemoval(snapshot, entry, null);
     snapshot.followsMoves |= removal != null && removal.isMove;
-    if (removal == null && isKeyAbsent && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
+    if (removal == null
+        && isKeyAbsent
+        && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
       snapshot.markStale();
     }
     return removal != null || isKeyAbsent;
@@ -39,8 +41,8 @@ public final class LaterVersions {
 
   /**
    * Returns the last committed move or deletion of the row that the position has under {@code key},
-   * or null if that row has never moved. If versions were pruned from an attempt that has met a move,
-   * it can no longer tell the rows of one key apart, and becomes stale.
+   * or null if that row has never moved. If versions were pruned from an attempt that has met a
+   * move, it can no longer tell the rows of one key apart, and becomes stale.
    */
   public static @Nullable Version followMoves(Snapshot snapshot, byte[] key) {
     Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
@@ -61,13 +63,19 @@ public final class LaterVersions {
     return lastRemoval;
   }
 
-  /** Returns the first committed deletion in {@code entry} after {@code move}, or else the position. */
-  private static @Nullable Version findRemoval(Snapshot snapshot, @Nullable RowEntry entry, @Nullable Version move) {
+  /**
+   * Returns the first committed deletion in {@code entry} after {@code move}, or else the position.
+   */
+  private static @Nullable Version findRemoval(
+      Snapshot snapshot, @Nullable RowEntry entry, @Nullable Version move) {
     long sequence = (move == null ? snapshot.getPosition() : move.commit).sequence;
     int index = move == null ? Integer.MAX_VALUE : move.index;
     Version removal = null;
     for (Version version = entry == null ? null : entry.findCommitted(snapshot.history.getLast());
-        version != null && (version.commit.sequence == sequence ? version.index > index : version.commit.sequence > sequence);
+        version != null
+            && (version.commit.sequence == sequence
+                ? version.index > index
+                : version.commit.sequence > sequence);
         version = version.older) {
       if (version.value() == null) {
         removal = version;

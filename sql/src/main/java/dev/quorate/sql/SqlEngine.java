@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.LiteralMigration;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
@@ -256,6 +257,8 @@ public final class SqlEngine {
         compiled.lengthPredictor().recordLongAttempt();
       }
       throw wait;
+    } catch (SqlException error) {
+      throw rerunForNewLabel(error, context);
     } finally {
       if (!hasSucceeded) {
         session.setSessionSettings(settingsBefore);
@@ -285,6 +288,26 @@ public final class SqlEngine {
 
   boolean isWriting(Query query) {
     return classifier.classify(query) == StatementKind.WRITE;
+  }
+
+  /**
+   * A writer can read a row that is newer than its plan, with an enum label that was added since.
+   * Then this makes the attempt stale, and returns the error for a statement that cannot run again.
+   */
+  private SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
+    Transaction transaction = context.getTransaction();
+    if (transaction.isReadOnly()
+        || !RowCodec.UNKNOWN_LABEL_ROUTINE.equals(error.getFields().get(SqlException.Field.ROUTINE))) {
+      return error;
+    }
+    transaction.refreshSnapshot();
+    if (catalogStore.getCatalog(transaction).equals(context.getCatalog().getPermanent())) {
+      return error;
+    }
+    transaction.requestRerun();
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: a concurrent transaction added an enum label");
   }
 
   private Catalog readNewestCatalog(ExecutionContext context, Supplier<Transaction> readerFactory) {

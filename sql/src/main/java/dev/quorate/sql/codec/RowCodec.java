@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * missing value.
  */
 public final class RowCodec {
+  /** The routine in the error for a row whose enum label the column's type does not have. */
+  public static final String UNKNOWN_LABEL_ROUTINE = "findLabel";
+
   private static final int FORMAT_VERSION = 1;
 
   private final DataType[] types;

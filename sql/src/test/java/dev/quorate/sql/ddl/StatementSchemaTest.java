@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,27 @@ class StatementSchemaTest extends DatabaseTest {
     assertThat(session.getSqlState(insertDuplicate)).isEqualTo("40001");
     other.execute(takeJob);
     assertThat(session.getSqlState(insertDuplicate)).isEqualTo("23505");
+  }
+
+  @Test
+  void statementThatWaitedReadsAnEnumLabelThatWasAddedMeanwhile() {
+    String increment = "UPDATE shipment SET scan_count = scan_count + 1 WHERE id = 1 RETURNING *";
+    session.execute(
+        """
+        CREATE TYPE state AS ENUM ('open');
+        CREATE TABLE shipment (id int PRIMARY KEY, status state, scan_count int);
+        INSERT INTO shipment VALUES (1, 'open', 0)
+        """);
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; " + increment);
+    CompletableFuture<String> update =
+        startBlocked("BEGIN ISOLATION LEVEL READ COMMITTED; " + increment + "; COMMIT");
+    try (TestSession migrator = database.connect()) {
+      migrator.execute("ALTER TYPE state ADD VALUE 'held'");
+    }
+    session.execute("UPDATE shipment SET status = 'held'; COMMIT");
+
+    assertThat(update.join()).isEqualTo("00000");
+    assertThat(session.query("TABLE shipment")).containsExactly("1|held|2");
   }
 
   @Test

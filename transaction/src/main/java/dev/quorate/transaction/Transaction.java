@@ -24,7 +24,10 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /** Counts {@code sizeBytes} that the caller keeps toward the size limit, until the end. */
   void reserveMemory(long sizeBytes);
 
-  /** Returns how much of its size limit the transaction's locks and writes take, from 0 to 1. */
+  /**
+   * Returns how much of the size limit the transaction's locks and writes take, from 0 to about 1.
+   * Unless it is small, those of all others count too, since they share one budget.
+   */
   double getUsedSizeFraction();
 
   /** Returns the newest known outcome of any transaction, whatever the snapshot. */

@@ -31,6 +31,15 @@ class BulkLoadLimitTest extends DatabaseTest {
   }
 
   @Test
+  void succeedsWhileAnotherTransactionHasMostOfTheBudget() {
+    session.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE filler (payload text)");
+    other.execute(
+        "BEGIN; INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 2800)");
+
+    assertThat(copyRows(ROWS)).isEqualTo("COPY 40000");
+  }
+
+  @Test
   void checksADeferrableConstraintAtTheEndOfTheStatement() {
     session.execute("CREATE TABLE t (id int UNIQUE DEFERRABLE)");
 

@@ -49,8 +49,10 @@ public final class MemoryAccount {
     return usedBytes <= limits.budget().getSmallBytes();
   }
 
+  /** All transactions share the budget, so one that is not small counts the others too. */
   public double getUsedFraction() {
-    return (double) usedBytes / limits.transactionBytes();
+    long sharedBytes = isSmall() ? 0 : limits.budget().getUsedBytes(MemoryUse.TRANSACTIONS);
+    return (double) Math.max(usedBytes, sharedBytes) / limits.transactionBytes();
   }
 
   public void add(long deltaBytes) {

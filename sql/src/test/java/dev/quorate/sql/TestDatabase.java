@@ -77,6 +77,10 @@ public final class TestDatabase implements AutoCloseable {
     return engine;
   }
 
+  public long countLockWaiters() {
+    return storage.getCoordinator().listLocks().stream().filter(lock -> !lock.granted()).count();
+  }
+
   /** Shifts the timestamps of later transactions. */
   public void setClockOffset(Duration offset) {
     clockOffset = offset;

@@ -38,22 +38,18 @@ class LateBulkLoadTest extends DatabaseTest {
             .mapToObj(id -> id + "\n")
             .collect(Collectors.joining())
             .getBytes(UTF_8);
-    long waiterCount = countLockWaiters();
+    long waiterCount = database.countLockWaiters();
     CompletableFuture<String> tag =
         runInBackground(() -> {
           try (TestSession loader = database.connect()) {
             return loader.copyIn("COPY t FROM STDIN", data).tag;
           }
         });
-    waitUntil(() -> countLockWaiters() > waiterCount);
+    waitUntil(() -> database.countLockWaiters() > waiterCount);
     return tag;
   }
 
-  private long countLockWaiters() {
-    return database.getStorage().getCoordinator().listLocks().stream()
-        .filter(lock -> !lock.granted())
-        .count();
-  }
+  
 
   @Test
   void passesTheLimitAfterAnUnrelatedSchemaChange() {

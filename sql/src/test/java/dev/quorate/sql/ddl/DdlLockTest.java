@@ -3,10 +3,15 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table locks of schema changes, which are those of PostgreSQL 15. */
 class DdlLockTest extends DatabaseTest {
@@ -77,6 +82,28 @@ class DdlLockTest extends DatabaseTest {
 
     assertThat(insertion.join()).isEqualTo("00000");
     assertThat(session.query("SELECT id FROM shipment")).containsExactly("2");
+  }
+
+  /** The cycle exists only because the second writer is queued behind the index build. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuedSchemaChangeCausesNoDeadlock(boolean isTableWaitLast) {
+    other.execute("RESET lock_timeout");
+    try (TestSession second = database.connect()) {
+      session.execute("BEGIN; INSERT INTO shipment VALUES (1)");
+      second.execute("BEGIN; SELECT pg_advisory_xact_lock(1)");
+      List<CompletableFuture<String>> results = new ArrayList<>();
+      results.add(startBlocked("CREATE INDEX ON shipment (note)"));
+      List<Supplier<String>> waits =
+          List.of(
+              () -> second.getSqlState("INSERT INTO shipment VALUES (2); COMMIT"),
+              () -> session.getSqlState("SELECT pg_advisory_xact_lock(1); COMMIT"));
+      results.add(runInBackground(waits.get(isTableWaitLast ? 1 : 0)));
+      waitUntil(() -> database.countLockWaiters() == 2);
+
+      assertThat(waits.get(isTableWaitLast ? 0 : 1).get()).isEqualTo("00000");
+      assertThat(results).map(CompletableFuture::join).containsOnly("00000");
+    }
   }
 
   private void assertSqlStateDuring(String schemaChange, String statement, String expected) {

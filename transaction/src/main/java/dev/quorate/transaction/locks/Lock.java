@@ -192,6 +192,18 @@ public abstract class Lock {
     requests.add(request);
   }
 
+  /** Grants a queued {@code request} that only earlier requests block; returns whether it did. */
+  @GuardedBy("this")
+  final boolean tryGrantOutOfOrder(Request request) {
+    if (!LockModes.isFair(request.mode())
+        || conflictsWithHolder(request.owner(), request.mode())
+        || !dequeue(request)) {
+      return false;
+    }
+    grant(request.owner(), request.mode());
+    return true;
+  }
+
   /** Returns false if {@code request} has been granted. */
   @GuardedBy("this")
   final boolean dequeue(Request request) {

@@ -22,6 +22,17 @@ import org.jspecify.annotations.Nullable;
  * @param <E> a key's lock, with whatever else is kept for that key
  */
 public abstract class LockTable<E extends Lock> {
+  /** A {@code request} whose owner blocks that of {@code previous}. */
+  private record WaitPath(Lock.Request request, @Nullable WaitPath previous) {
+    List<Lock.Request> listRequests() {
+      List<Lock.Request> requests = new ArrayList<>();
+      for (WaitPath path = this; path != null; path = path.previous) {
+        requests.add(path.request);
+      }
+      return requests;
+    }
+  }
+
   /** The number of transactions that hold or request a table lock that conflicts with writing. */
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
 
@@ -122,17 +133,33 @@ public abstract class LockTable<E extends Lock> {
 
   /**
    * Withdraws {@code request} if it closes a cycle of waits. Only a new wait can close one, so this
-   * check finds every deadlock when it forms.
+   * check finds every deadlock when it forms. As in PostgreSQL, a cycle that is due only to the
+   * order of a queue is broken by changing that order.
    */
   boolean cancelIfDeadlocked(Lock.Request request) {
     synchronized (detectionMutex) {
-      List<LockOwner> unvisited = new ArrayList<>();
-      Set<LockOwner> visited = new HashSet<>();
-      collectBlockers(request, unvisited);
-      while (!unvisited.isEmpty()) {
-        LockOwner blocker = unvisited.removeLast();
-        if (blocker.getGroup().equals(request.owner().getGroup())) {
+      for (List<Lock.Request> cycle = findCycle(request); !cycle.isEmpty(); cycle = findCycle(request)) {
+        if (cycle.stream().noneMatch(this::tryGrantOutOfOrder)) {
           return request.owner().cancelRequest();
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Returns the requests of a cycle through {@code request}, or none. Blockers get its priority. */
+  private static List<Lock.Request> findCycle(Lock.Request request) {
+    List<LockOwner> blockers = new ArrayList<>();
+    Set<LockOwner> visited = new HashSet<>();
+    List<WaitPath> unvisited = new ArrayList<>();
+    unvisited.add(new WaitPath(request, null));
+    while (!unvisited.isEmpty()) {
+      WaitPath path = unvisited.removeLast();
+      blockers.clear();
+      collectBlockers(path.request(), blockers);
+      for (LockOwner blocker : blockers) {
+        if (blocker.getGroup().equals(request.owner().getGroup())) {
+          return path.listRequests();
         }
         blocker.markAsBlocker();
         boolean hasInherited = blocker.inheritWaitNumber(request.owner().getWaitNumber());
@@ -143,11 +170,22 @@ public abstract class LockTable<E extends Lock> {
               blockerRequest.entry().promote(blockerRequest);
             }
           }
-          collectBlockers(blockerRequest, unvisited);
+          unvisited.add(new WaitPath(blockerRequest, path));
         }
       }
-      return false;
     }
+    return List.of();
+  }
+
+  private boolean tryGrantOutOfOrder(Lock.Request request) {
+    synchronized (request.entry()) {
+      if (!request.entry().tryGrantOutOfOrder(request)) {
+        return false;
+      }
+    }
+    request.wakeUp().complete(null);
+    wakeWaiters(request.entry());
+    return true;
   }
 
   /**

@@ -297,7 +297,8 @@ public final class SqlEngine {
   private SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
     Transaction transaction = context.getTransaction();
     if (transaction.isReadOnly()
-        || !RowCodec.UNKNOWN_LABEL_ROUTINE.equals(error.getFields().get(SqlException.Field.ROUTINE))) {
+        || !RowCodec.UNKNOWN_LABEL_ROUTINE.equals(
+            error.getFields().get(SqlException.Field.ROUTINE))) {
       return error;
     }
     transaction.refreshSnapshot();

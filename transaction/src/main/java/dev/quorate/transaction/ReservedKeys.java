@@ -31,7 +31,13 @@ public final class ReservedKeys {
     return encode('T', tableId);
   }
 
-  /** Returns the table ID if {@code key} is a result of {@link #forTableLock}, and otherwise 0. */
+  /** Names a lock that only one wait for the writers of a table uses, and is never stored. */
+  public static byte[] forWriterWait(long tableId, long waitNumber) {
+    byte[] prefix = forTableLock(tableId);
+    return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(waitNumber).array();
+  }
+
+  /** Returns the table ID if {@code key} names a lock of a table, and otherwise 0. */
   public static long findLockedTableId(byte[] key) {
     return isReserved(key) && key[1] == 'T' ? ByteBuffer.wrap(key).getLong(2) : 0;
   }

@@ -24,6 +24,15 @@ public interface SchemaOperations {
    */
   void lockSchemaKeepingPlan();
 
+  /** Releases the schema lock unless the schema has been changed; returns whether it did. */
+  boolean unlockUnchangedSchema();
+
+  /**
+   * Waits for the end of the transactions that have {@link TableLockMode#WRITE} on a table now. It
+   * is a lock wait that blocks no later writer. The statement must be in blocking mode.
+   */
+  void awaitTableWriters(long tableId);
+
   /** Opens the newest commit for a long check that does not keep writers out. */
   SnapshotReader openSnapshotReader();
 

@@ -159,7 +159,7 @@ final class FieldEncoding {
       }
     }
     throw new SqlException(
-        SqlState.INTERNAL_ERROR, "enum " + type.getName() + " has no label with OID " + oid)
+            SqlState.INTERNAL_ERROR, "enum " + type.getName() + " has no label with OID " + oid)
         .with(SqlException.Field.ROUTINE, RowCodec.UNKNOWN_LABEL_ROUTINE);
   }
 }

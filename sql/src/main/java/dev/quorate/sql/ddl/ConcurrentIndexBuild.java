@@ -10,6 +10,7 @@ import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -17,8 +18,10 @@ import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -27,22 +30,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * CREATE INDEX CONCURRENTLY, as a series of short transactions.
  *
- * <p>The first adds the index as invalid, after which every writer maintains it. The next ones add
- * the entries of the existing rows, each under its row's lock. A batch skips locked rows, which are
- * then handled one by one. The last marks the index valid. As in PostgreSQL, a build that fails
- * leaves the invalid index to be dropped.
+ * <p>The first adds the index as invalid, and every later writer maintains it. The build waits for
+ * the earlier writers, which may change a row and leave its entry. The next transactions delete
+ * such entries, and then add those of the existing rows, each under its row's lock. A batch skips
+ * locked rows, which are then handled one by one. No transaction waits while it holds a row lock,
+ * so no writer can deadlock with the build. The last marks the index valid. As in PostgreSQL, a
+ * build that fails leaves the invalid index to be dropped.
  */
 final class ConcurrentIndexBuild {
   private static final int BATCH_ROW_COUNT = 1000;
   private static final byte[] ZERO_BYTE = {0};
 
-  /**
-   * The result of one batch.
-   *
-   * @param nextKey where to go on, or null at the end
-   * @param busyKeys the rows that were skipped because of another transaction's lock
-   */
-  private record Progress(byte @Nullable [] nextKey, List<byte[]> busyKeys) {}
+  /** A row to index or, if {@code entryKey} is not null, whose entry may be stale. */
+  private record Task(byte[] rowKey, byte @Nullable [] entryKey) {}
+
+  /** A task that needs a lock on {@code key}, which another transaction holds. */
+  private record BlockedTask(Task task, byte[] key, LockMode mode) {}
+
+  /** The result of one batch. {@code nextKey} is where to go on, or null at the end. */
+  private record Progress(byte @Nullable [] nextKey, List<BlockedTask> blockedTasks) {}
 
   private final ExecutionContext context;
   private final CatalogStore store;
@@ -59,12 +65,18 @@ final class ConcurrentIndexBuild {
     context.getTransaction().forbidRerun();
     // The statement then logs a commit of its own, which makes the side transactions durable.
     context.getTransaction().revealId();
+    Table known = context.createResolver().resolveTable(statement.table());
+    if (context.getCatalog().isMember(context.getCurrentRole(), known.acl().ownerOid())) {
+      // A schema change can fail a statement that cannot run again, such as a long COPY.
+      context.getTransaction().awaitTableWriters(known.oid());
+    }
     Optional<Index> created =
         changeSchema(
             context,
             store,
             ddl -> {
-              Table table = ddl.lockOwnedTable(statement.table(), TableLockMode.SHARE);
+              Table table =
+                  ddl.lockOwnedTable(statement.table(), TableLockMode.SHARE_UPDATE_EXCLUSIVE);
               Optional<Index> index = Optional.ofNullable(IndexDdl.define(ddl, table, statement));
               index.ifPresent(defined -> ddl.editor.put(table.withIndex(defined.withValid(false))));
               return index;
@@ -85,16 +97,9 @@ final class ConcurrentIndexBuild {
   }
 
   private void fillAndValidate() {
-    byte[] nextLocator = {};
-    while (nextLocator != null) {
-      byte[] startLocator = nextLocator;
-      Progress progress =
-          SideTransactions.run(context, side -> new Batch(side).fillFrom(startLocator));
-      for (byte[] key : progress.busyKeys()) {
-        SideTransactions.run(context, side -> new Batch(side).fillBusyRow(key));
-      }
-      nextLocator = progress.nextKey() == null ? null : TableLayout.toLocator(progress.nextKey());
-    }
+    context.getTransaction().awaitTableWriters(index.tableOid());
+    runPass(true);
+    runPass(false);
     changeSchema(
         context,
         store,
@@ -103,6 +108,23 @@ final class ConcurrentIndexBuild {
           ddl.editor.put(ddl.getTable(index.tableOid()).withIndex(valid));
           return valid;
         });
+  }
+
+  /** Visits the index's entries if {@code scansIndex}, and otherwise the table's rows. */
+  private void runPass(boolean scansIndex) {
+    byte[] nextSuffix = {};
+    while (nextSuffix != null) {
+      byte[] startSuffix = nextSuffix;
+      Progress progress =
+          SideTransactions.run(context, side -> new Batch(side).scanFrom(scansIndex, startSuffix));
+      Deque<BlockedTask> blockedTasks = new ArrayDeque<>(progress.blockedTasks());
+      while (!blockedTasks.isEmpty()) {
+        BlockedTask blocked = blockedTasks.removeFirst();
+        blockedTasks.addAll(
+            SideTransactions.run(context, side -> new Batch(side).resumeTask(blocked)));
+      }
+      nextSuffix = progress.nextKey() == null ? null : TableLayout.toLocator(progress.nextKey());
+    }
   }
 
   private Index getCurrentIndex(Catalog catalog) {
@@ -123,6 +145,7 @@ final class ConcurrentIndexBuild {
     private final TableLayout layout;
     private final IndexWriter writer;
     private final int[] positions;
+    private final List<BlockedTask> blockedTasks = new ArrayList<>();
 
     /** Whether TRUNCATE or a rewrite has given the index new storage, which is complete. */
     private final boolean isRebuilt;
@@ -140,50 +163,68 @@ final class ConcurrentIndexBuild {
       positions = writer.getColumns().stream().toArray();
     }
 
-    Progress fillFrom(byte[] startLocator) {
-      List<byte[]> busyKeys = new ArrayList<>();
+    Progress scanFrom(boolean scansIndex, byte[] startSuffix) {
+      int storageId = scansIndex ? index.storageId() : table.storageId();
       try (KeyCursor cursor =
           transaction.scanWithoutValidation(
-              layout.toRowKey(startLocator), layout.getEndKey(), false)) {
-        for (int rowCount = 1; !isRebuilt && cursor.next(); rowCount++) {
+              TableLayout.concatenate(KeySpace.DATA.getPrefix(storageId), startSuffix),
+              KeySpace.DATA.getPrefix(storageId + 1),
+              false)) {
+        for (int keyCount = 1; !isRebuilt && cursor.next(); keyCount++) {
           byte[] key = cursor.getKey();
-          if (!transaction.tryLock(key, LockMode.SHARE)
-              || !tryAddEntry(
-                  key,
-                  transaction.lockAndReread(
-                      key, cursor.getValue(), LockMode.SHARE, ColumnMasks.NONE),
-                  false)) {
-            busyKeys.add(key);
+          if (scansIndex) {
+            runTask(new Task(layout.toRowKey(cursor.getValue()), key), null);
+          } else {
+            runTask(new Task(key, null), cursor.getValue());
           }
-          if (rowCount == BATCH_ROW_COUNT) {
-            return new Progress(TableLayout.concatenate(key, ZERO_BYTE), busyKeys);
+          if (keyCount == BATCH_ROW_COUNT) {
+            return new Progress(TableLayout.concatenate(key, ZERO_BYTE), blockedTasks);
           }
         }
       }
-      return new Progress(null, busyKeys);
+      return new Progress(null, blockedTasks);
     }
 
-    boolean fillBusyRow(byte[] key) {
-      return isRebuilt
-          || tryAddEntry(
-              key, transaction.getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE), true);
-    }
-
-    /** Returns false if the entry of the locked row is itself locked and {@code waits} is false. */
-    private boolean tryAddEntry(byte[] key, byte @Nullable [] value, boolean waits) {
-      if (value == null) {
-        return true;
+    /** Waits for the lock of {@code blocked}, and returns the task if another lock blocks it. */
+    List<BlockedTask> resumeTask(BlockedTask blocked) {
+      if (!isRebuilt) {
+        transaction.getForUpdate(blocked.key(), blocked.mode(), ColumnMasks.NONE);
+        runTask(blocked.task(), null);
       }
+      return blockedTasks;
+    }
+
+    /** {@code scannedValue} is the row as the batch's scan read it, if it did. */
+    private void runTask(Task task, byte @Nullable [] scannedValue) {
+      byte[] rowKey = task.rowKey();
+      if (!tryLock(task, rowKey, LockMode.SHARE)) {
+        return;
+      }
+      byte[] value =
+          scannedValue == null
+              ? transaction.getForUpdate(rowKey, LockMode.SHARE, ColumnMasks.NONE)
+              : transaction.lockAndReread(rowKey, scannedValue, LockMode.SHARE, ColumnMasks.NONE);
+      byte[] locator = TableLayout.toLocator(rowKey);
       Object[] row = new Object[table.columns().size()];
-      layout.getRowCodec().decodeColumns(value, positions, row, 0);
-      byte[] locator = TableLayout.toLocator(key);
-      IndexWriter.Entry entry = writer.computeEntry(execution, row, locator);
-      if (entry == null) {
-        return true;
+      IndexWriter.Entry entry = null;
+      if (value != null) {
+        layout.getRowCodec().decodeColumns(value, positions, row, 0);
+        entry = writer.computeEntry(execution, row, locator);
       }
+      byte[] entryKey = task.entryKey();
+      if (entryKey == null) {
+        if (entry != null) {
+          addEntry(task, entry, row, locator);
+        }
+      } else if (entry == null || !Arrays.equals(entry.key(), entryKey)) {
+        deleteEntry(task, entryKey, locator);
+      }
+    }
+
+    private void addEntry(Task task, IndexWriter.Entry entry, Object[] row, byte[] locator) {
       if (entry.isUnique()) {
-        if (!waits && !transaction.tryLock(entry.key(), LockMode.UPDATE)) {
-          return false;
+        if (!tryLock(task, entry.key(), LockMode.UPDATE)) {
+          return;
         }
         byte[] existing = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
         if (existing != null && !Arrays.equals(existing, locator)) {
@@ -191,7 +232,23 @@ final class ConcurrentIndexBuild {
         }
       }
       transaction.put(entry.key(), locator, ColumnMasks.ALL);
-      return true;
+    }
+
+    /** Another row may have taken a unique {@code key} since the scan. */
+    private void deleteEntry(Task task, byte[] key, byte[] locator) {
+      if (tryLock(task, key, LockMode.EXCLUSIVE)
+          && Arrays.equals(
+              locator, transaction.getForUpdate(key, LockMode.EXCLUSIVE, ColumnMasks.NONE))) {
+        transaction.delete(key);
+      }
+    }
+
+    private boolean tryLock(Task task, byte[] key, LockMode mode) {
+      boolean isLocked = transaction.tryLock(key, mode);
+      if (!isLocked) {
+        blockedTasks.add(new BlockedTask(task, key, mode));
+      }
+      return isLocked;
     }
   }
 }

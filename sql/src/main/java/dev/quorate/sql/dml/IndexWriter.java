@@ -48,6 +48,9 @@ public final class IndexWriter {
   /** Null if the index is {@link IndexState#TRUSTED}. */
   private final @Nullable UntrustedIndex untrusted;
 
+  /** Is {@link #untrusted}, and is also set for an invalid index, whose entries may be stale. */
+  private final @Nullable UntrustedIndex duplicateFinder;
+
   public IndexWriter(TableExpressions expressions, Index index) {
     this.table = expressions.getTable();
     this.index = index;
@@ -64,6 +67,8 @@ public final class IndexWriter {
             : expressions.compileIndexPredicate(Parser.parseExpression(index.predicate()));
     IndexState state = expressions.getCatalog().getIndexState(index);
     untrusted = state == IndexState.TRUSTED ? null : new UntrustedIndex(this, table, state);
+    duplicateFinder =
+        untrusted != null || index.valid() ? untrusted : new UntrustedIndex(this, table, state);
   }
 
   @Nullable UntrustedIndex getUntrusted() {
@@ -286,9 +291,9 @@ public final class IndexWriter {
     Transaction transaction = context.getTransaction();
     if (entry.isUnique()) {
       byte[] duplicate =
-          untrusted == null
+          duplicateFinder == null
               ? transaction.lockIfAbsent(entry.key())
-              : untrusted.findDuplicate(context, entry.key(), locator);
+              : duplicateFinder.findDuplicate(context, entry.key(), locator);
       if (duplicate != null) {
         throw createViolation(context, row);
       }

@@ -22,8 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces uniqueness in an index that is not {@link IndexState#TRUSTED}. An entry there proves
- * nothing until its row has been read, and a row may have no entry. See journal/stale-indexes.md.
+ * Enforces uniqueness in an index that is invalid or not {@link IndexState#TRUSTED}. An entry there
+ * proves nothing until its row has been read, and a row may have no entry. See
+ * journal/stale-indexes.md.
  *
  * <p>Writers of this release give every row that they change a correct entry. So the rows without
  * one only become fewer during a term, and any snapshot of the term has all of them. One scan in
@@ -57,7 +58,8 @@ final class UntrustedIndex {
     }
     if (state == IndexState.DEFECTIVE) {
       candidates.addAll(readNewestData(context, side -> listDuplicateEntries(side, key)));
-    } else if (!context.getEnvironment().verifiedIndexes().contains(writer.getIndex())) {
+    } else if (state == IndexState.UNVERIFIED
+        && !context.getEnvironment().verifiedIndexes().contains(writer.getIndex())) {
       List<byte[]> unindexed = getUnindexedRows(context).findLocators(key);
       candidates.addAll(
           unindexed != null

@@ -18,24 +18,30 @@ import java.util.function.Supplier;
  */
 public final class SideTransactions {
   private static final long INTERRUPT_POLL_MILLIS = 10;
-  private static final long LOCK_TIMEOUT_MILLIS = 100;
-  private static final long RETRY_DELAY_MILLIS = 400;
+  private static final long LOCK_POLL_MILLIS = 100;
 
   private SideTransactions() {}
 
   /**
-   * Runs {@code work} as the only statement of a new transaction, and commits it. Other
-   * transactions queue behind its lock requests, so it gives up a long wait and starts again later.
+   * Runs {@code work} as the only statement of a new transaction, and commits it. After a lock wait
+   * of {@link #LOCK_POLL_MILLIS} it checks for an interrupt and starts again, until the session's
+   * lock timeout. Those attempts join the session's lock group, which a read-only statement lacks,
+   * so that a deadlock through the session is found.
    *
    * <p>It does not wait for the commit to be durable. Any later commit of this term implies that.
    */
   public static <T> T run(ExecutionContext context, Function<Transaction, T> work) {
-    while (true) {
-      Transaction side = context.getEnvironment().transactionFactory().get();
+    long timeoutMillis = context.getSession().getSettings().getLockTimeoutMillis();
+    for (long waitedMillis = 0; ; waitedMillis += LOCK_POLL_MILLIS) {
+      long remainingMillis = timeoutMillis == 0 ? Long.MAX_VALUE : timeoutMillis - waitedMillis;
+      Transaction side =
+          waitedMillis == 0
+              ? context.getEnvironment().transactionFactory().get()
+              : context.getTransaction().beginInSameLockGroup();
       try {
         // The end of the statement's term interrupts it, so this refuses a side of a later term.
         context.chargeWork(1);
-        side.setLockTimeout(LOCK_TIMEOUT_MILLIS);
+        side.setLockTimeout(Math.min(LOCK_POLL_MILLIS, remainingMillis));
         T result = side.runStatement(() -> work.apply(side));
         CompletableFuture<?> commit = side.commit();
         if (commit.isCompletedExceptionally()) {
@@ -43,16 +49,12 @@ public final class SideTransactions {
         }
         return result;
       } catch (TransactionException e) {
-        if (e.getReason() != Reason.LOCK_TIMEOUT && e.getReason() != Reason.DEADLOCK) {
+        if (e.getReason() != Reason.LOCK_TIMEOUT || remainingMillis <= LOCK_POLL_MILLIS) {
           throw e;
         }
       } finally {
         abandon(side);
       }
-      await(
-          context,
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
     }
   }
 

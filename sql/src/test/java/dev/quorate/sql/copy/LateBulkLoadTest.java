@@ -49,8 +49,6 @@ class LateBulkLoadTest extends DatabaseTest {
     return tag;
   }
 
-  
-
   @Test
   void passesTheLimitAfterAnUnrelatedSchemaChange() {
     CompletableFuture<String> copy = startCopy(0, 40_000);

@@ -3,11 +3,21 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.table.KeySpace;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CREATE INDEX CONCURRENTLY beside open writers. */
 class ConcurrentIndexTest extends DatabaseTest {
+  private static final String CREATE_INDEX =
+      "CREATE UNIQUE INDEX CONCURRENTLY by_code ON parcel (code)";
+
   @BeforeEach
   void createTable() {
     session.execute(
@@ -15,6 +25,71 @@ class ConcurrentIndexTest extends DatabaseTest {
         CREATE TABLE parcel (id int PRIMARY KEY, code text);
         INSERT INTO parcel VALUES (1, '1'), (2, 'x'), (3, 'y')
         """);
+  }
+
+  @Test
+  void waitingBuildBlocksNoWriter() {
+    session.execute("BEGIN; UPDATE parcel SET code = 'a' WHERE id = 1");
+    CompletableFuture<String> build = startBlocked(CREATE_INDEX);
+
+    try (TestSession writer = database.connect()) {
+      writer.execute("SET lock_timeout = 1");
+      for (int count = 0; count < 50; count++) {
+        assertThat(writer.getSqlState("UPDATE parcel SET code = 'b' WHERE id = 2"))
+            .isEqualTo("00000");
+      }
+    }
+
+    session.execute("COMMIT");
+    assertThat(build.join()).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM parcel", "CREATE TABLE unrelated (id int)"})
+  void buildObeysTheLockTimeout(String blocker) {
+    session.execute("BEGIN; " + blocker);
+
+    assertThat(other.getSqlState("SET lock_timeout = 250; " + CREATE_INDEX)).isEqualTo("55P03");
+  }
+
+  @Test
+  void buildCorrectsTheEntriesThatAnEarlierWriterMadeStale() {
+    try (TestSession earlier = database.connect()) {
+      database.setSideTransactionListener(() -> {
+        database.setSideTransactionListener(() -> {});
+        earlier.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+        session.execute("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        // It is planned without the index, and writes the rows only after the other session has.
+        var _ =
+            runInBackground(() ->
+                earlier.execute(
+                    """
+                    UPDATE parcel SET code = 'old' || id WHERE (SELECT pg_advisory_xact_lock(1) IS NOT NULL);
+                    COMMIT
+                    """));
+        waitUntil(() -> database.countLockWaiters() == 1);
+      });
+      CompletableFuture<String> build = runInBackground(() -> other.getSqlState(CREATE_INDEX));
+      waitUntil(() -> database.countLockWaiters() == 2);
+      try (TestSession later = database.connect()) {
+        later.execute("UPDATE parcel SET code = 'new' || id");
+        database.setSideTransactionListener(() -> {
+          database.setSideTransactionListener(() -> {});
+          later.execute("INSERT INTO parcel VALUES (4, 'new1')");
+        });
+        session.execute("COMMIT");
+
+        assertThat(build.join()).isEqualTo("00000");
+      }
+    }
+
+    int storageId =
+        ((Index) readCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, "by_code")).storageId();
+    assertThat(countKeys(KeySpace.DATA, storageId, storageId + 1)).isEqualTo(4);
+    assertThat(
+            session.query(
+                "SELECT id FROM parcel WHERE code IN ('new1', 'new2', 'old3') ORDER BY id"))
+        .containsExactly("3", "4");
   }
 
   @Test

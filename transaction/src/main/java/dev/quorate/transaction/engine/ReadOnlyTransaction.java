@@ -336,6 +336,16 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public boolean unlockUnchangedSchema() {
+    return false;
+  }
+
+  @Override
+  public void awaitTableWriters(long tableId) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void markAltered(long objectId) {
     throw refuseWrite();
   }

@@ -189,6 +189,16 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public boolean unlockUnchangedSchema() {
+    return schema.unlockIfUnchanged();
+  }
+
+  @Override
+  public void awaitTableWriters(long tableId) {
+    locks.awaitTableWriters(tableId);
+  }
+
+  @Override
   public void markAltered(long objectId) {
     schema.getAlteredTableIds().add(objectId);
   }

@@ -35,6 +35,8 @@ final class SchemaAccess {
    */
   private boolean hasUncheckedIntentLock;
 
+  private boolean holdsSchemaLock;
+
   SchemaAccess(RowTable rows, LockOwner locks, WriteSet writes) {
     this.rows = rows;
     this.locks = locks;
@@ -93,7 +95,18 @@ final class SchemaAccess {
   }
 
   RowEntry lockSchema() {
-    return rows.acquire(locks, SCHEMA_KEY, LockModes.EXCLUSIVE);
+    RowEntry entry = rows.acquire(locks, SCHEMA_KEY, LockModes.EXCLUSIVE);
+    holdsSchemaLock = true;
+    return entry;
+  }
+
+  boolean unlockIfUnchanged() {
+    if (!holdsSchemaLock || isChanged()) {
+      return false;
+    }
+    locks.downgrade(SCHEMA_KEY, 0);
+    holdsSchemaLock = false;
+    return true;
   }
 
   void markChanged() {

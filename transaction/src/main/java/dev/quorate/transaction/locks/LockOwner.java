@@ -349,8 +349,15 @@ public final class LockOwner {
       hasRequestedStrongTableLock = true;
       table.strongTableLockerCount.incrementAndGet();
     }
-    table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId));
+    table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId, getTableKey(tableId)));
     acquire(getTableKey(tableId), mode);
+  }
+
+  /** Waits for the present holders of a table's intent lock, under a key that no other requests. */
+  public void awaitTableWriters(long tableId) {
+    Key key = new Key(ReservedKeys.forWriterWait(tableId, table.allocateWaitNumber()));
+    table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId, key));
+    acquire(key, LockModes.FAIR_SHARE);
   }
 
   public void releaseAll() {
@@ -382,12 +389,12 @@ public final class LockOwner {
     return true;
   }
 
-  private synchronized void moveIntentLock(long tableId) {
+  private synchronized void moveIntentLock(long tableId, Key key) {
     if (hasWrittenTable(tableId)) {
       if (movedEntries == null) {
         movedEntries = new ArrayList<>();
       }
-      movedEntries.add(table.forceGrant(getTableKey(tableId), this, LockModes.INTENT_WRITE));
+      movedEntries.add(table.forceGrant(key, this, LockModes.INTENT_WRITE));
     }
   }
 

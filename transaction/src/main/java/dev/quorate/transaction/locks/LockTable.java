@@ -138,7 +138,9 @@ public abstract class LockTable<E extends Lock> {
    */
   boolean cancelIfDeadlocked(Lock.Request request) {
     synchronized (detectionMutex) {
-      for (List<Lock.Request> cycle = findCycle(request); !cycle.isEmpty(); cycle = findCycle(request)) {
+      for (List<Lock.Request> cycle = findCycle(request);
+          !cycle.isEmpty();
+          cycle = findCycle(request)) {
         if (cycle.stream().noneMatch(this::tryGrantOutOfOrder)) {
           return request.owner().cancelRequest();
         }
@@ -147,7 +149,9 @@ public abstract class LockTable<E extends Lock> {
     }
   }
 
-  /** Returns the requests of a cycle through {@code request}, or none. Blockers get its priority. */
+  /**
+   * Returns the requests of a cycle through {@code request}, or none. Blockers get its priority.
+   */
   private static List<Lock.Request> findCycle(Lock.Request request) {
     List<LockOwner> blockers = new ArrayList<>();
     Set<LockOwner> visited = new HashSet<>();

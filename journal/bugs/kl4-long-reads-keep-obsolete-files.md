@@ -10,7 +10,8 @@ Status: fixed
 
 **Fix.** The checksum takes a new iterator on the same snapshot after each 8 MiB, and a backup deletes each file once it is sent. The snapshot still keeps one old
 version of each changed row, so both also stop once three quarters of the free space are used, as a rebuild's source did.
+The transaction that holds a session's advisory lock kept a snapshot for as long as the lock, and now releases it after each statement.
 
 **Cost.** One seek for each 8 MiB; not measured. The checksum's value is unchanged.
 
-**Test.** `LongScanTest.checksumReleasesTheFilesThatCompactionReplaces` and `FreeSpaceGuardTest`.
+**Test.** `LongScanTest.checksumReleasesTheFilesThatCompactionReplaces`, `FreeSpaceGuardTest` and `AdvisoryLocksTest.sessionLockKeepsNoOldRows`.

@@ -44,6 +44,12 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
 
   // Between statements
 
+  /**
+   * Lets a transaction that only holds locks keep no old rows from compaction. Its next statement
+   * takes a new snapshot.
+   */
+  default void keepOnlyLocks() {}
+
   /** Returns a savepoint, which needs no release. Savepoint 0 is the transaction's start. */
   int createSavepoint();
 

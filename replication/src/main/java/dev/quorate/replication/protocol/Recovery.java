@@ -137,6 +137,10 @@ final class Recovery {
   }
 
   String describeWait() {
+    if (!registered && node.hasLostData()) {
+      return "this node has lost its data, and waits for a majority of the other voters to"
+          + " rebuild it. A cluster of one node needs a backup";
+    }
     if (!registered) {
       Configuration configuration = getConfiguration();
       return ("the disk is not proven current: %d of the %d required proven voters have answered."

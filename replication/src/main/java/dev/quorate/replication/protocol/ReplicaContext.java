@@ -69,7 +69,7 @@ final class ReplicaContext {
     applyFeed = new ApplyFeed(log, settings, effects);
     retention = new LogRetention(log, settings, effects);
     readRounds = new ReadRounds(random.nextLong(), settings, effects);
-    diskTrusted = startup.mode() == Startup.Mode.TRUST_DISK;
+    diskTrusted = startup.mode() == Startup.Mode.TRUST_DISK && !hasLostData();
     // Acknowledgments do not wait for the metadata, so the log may know a later term.
     state.advanceTerm(Math.max(log.getEnd().term(), recovered.store.appliedTerm()));
     role = new Follower(this);
@@ -146,6 +146,11 @@ final class ReplicaContext {
   Ballot getBallot() {
     boolean blank = log.getLastLsn() == 0 && !state.isBootstrapVoter();
     return new Ballot(log.getEnd(), state.isProven(), state.isInitialized(), blank);
+  }
+
+  /** Returns true if only the metadata shows that this node has belonged to a cluster. */
+  boolean hasLostData() {
+    return state.isInitialized() && getBallot().blank();
   }
 
   Readiness getReadiness() {

@@ -50,6 +50,25 @@ class BootstrapTest {
   }
 
   @Test
+  void onlyNodeThatLostItsDataCreatesNoEmptyClusterEvenIfTrusted() {
+    Scenario single = new Scenario(0, ReplicaSettings.DEFAULTS, 1);
+    SimulatedNode node = single.getNode(1);
+    node.start(Mode.BOOTSTRAP);
+    single.commitTransaction(single.waitForCoordinator(1));
+    single.runFor(100);
+
+    node.loseLogAndRows();
+    node.start(Mode.BOOTSTRAP);
+    single.runFor(3_000);
+    assertThat(single.getStatus(1).waitReason()).contains("backup").doesNotContain("--trust-disk");
+
+    node.kill();
+    node.start(Mode.TRUST_DISK);
+    single.runFor(3_000);
+    assertThat(single.getElectionCount()).isEqualTo(1);
+  }
+
+  @Test
   void survivesPowerLossAndWipeBeforeAllNodesHaveEvents() {
     scenario.blockEventsTo(4, 5);
     scenario.cluster.bootstrap();

@@ -104,6 +104,13 @@ public final class SimulatedNode {
     restoreDisk(new SimulatedDisk(cluster.application.getEmptyImage()));
   }
 
+  /** Keeps only the metadata, as when damaged rows are quarantined with their trimmed log. */
+  public void loseLogAndRows() {
+    SimulatedDisk previous = disk;
+    wipeDisk();
+    disk.metadata = previous.metadata;
+  }
+
   private boolean stopProcess(String description) {
     if (process == null) {
       return false;

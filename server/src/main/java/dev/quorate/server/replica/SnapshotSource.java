@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends checkpoints of this node's rows, at a limited rate. It keeps no state between transfers.
+ * Sends checkpoints of this node's rows, at a limited rate. The rate doubles whenever a receiver
+ * returns to update a complete checkpoint, since the rows may change faster than they are sent.
  */
 final class SnapshotSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSource.class);
@@ -29,6 +31,7 @@ final class SnapshotSource {
   private final ReplicaStorage storage;
   private final ProtocolThread protocolThread;
   private final long bytesPerSecond;
+  private final Map<Integer, Long> updateRatesByReceiver = new ConcurrentHashMap<>();
 
   SnapshotSource(ReplicaStorage storage, ProtocolThread protocolThread, long bytesPerSecond) {
     this.storage = storage;
@@ -37,7 +40,7 @@ final class SnapshotSource {
   }
 
   void sendAllFiles(int receiverId, OutputStream output) throws IOException {
-    sendCheckpoint(receiverId, output, (_, _) -> {});
+    sendCheckpoint(receiverId, bytesPerSecond, output, (_, _) -> {});
   }
 
   /** Answers a {@link SnapshotFetch}. */
@@ -48,17 +51,23 @@ final class SnapshotSource {
       throw new IOException("this node has no rows of cluster %016x".formatted(clusterId));
     }
     Map<String, String> receiverListing = SnapshotDelta.readListing(input);
+    if (receiverListing.isEmpty()) {
+      updateRatesByReceiver.remove(receiverId);
+    }
+    long rate = updateRatesByReceiver.getOrDefault(receiverId, bytesPerSecond);
     sendCheckpoint(
         receiverId,
+        rate,
         output,
         (checkpoint, state) -> {
           output.writeLong(state.replayLsn());
           output.flush();
           SnapshotDelta.removeSharedFiles(checkpoint, receiverListing, output);
         });
+    updateRatesByReceiver.put(receiverId, 2 * Math.min(rate, Long.MAX_VALUE / 2));
   }
 
-  private void sendCheckpoint(int receiverId, OutputStream output, Preamble preamble)
+  private void sendCheckpoint(int receiverId, long rate, OutputStream output, Preamble preamble)
       throws IOException {
     DataDirectory directory = storage.directory();
     Path checkpoint = directory.createTemporaryPath("checkpoint");
@@ -66,7 +75,7 @@ final class SnapshotSource {
       AppliedState state = storage.database().createCheckpoint(checkpoint);
       LOGGER.info("sending a snapshot at LSN {} to node {}", state.appliedLsn(), receiverId);
       preamble.writePreamble(checkpoint, state);
-      RateLimiter limiter = new RateLimiter(bytesPerSecond);
+      RateLimiter limiter = new RateLimiter(rate);
       // The checkpoint keeps the files that compaction replaces. A new one releases them.
       FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
       SnapshotArchive.moveToArchive(

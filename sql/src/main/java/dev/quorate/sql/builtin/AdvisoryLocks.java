@@ -127,6 +127,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       }
       return isHeld;
     } finally {
+      holder.keepOnlyLocks();
       releaseUnusedModes(key);
     }
   }

@@ -24,6 +24,19 @@ class AdvisoryLocksTest extends DatabaseTest {
   }
 
   @Test
+  void sessionLockKeepsNoOldRows() {
+    session.execute("SELECT pg_advisory_lock(1)");
+    other.execute("CREATE TABLE t (id int)");
+    for (int id = 0; id < 20; id++) {
+      other.execute("INSERT INTO t VALUES (" + id + ")");
+      database.getStorage().waitUntilApplied();
+    }
+
+    assertThat(database.getStorage().getOldViewCount()).isLessThan(10);
+    assertThat(other.query("SELECT pg_try_advisory_lock(1)")).containsExactly("f");
+  }
+
+  @Test
   void sharedLocksCoexistAndEndWithTheirSession() {
     session.execute("SELECT pg_advisory_lock_shared(1)");
     assertThat(other.query("SELECT pg_try_advisory_lock_shared(1), pg_try_advisory_lock(1)"))

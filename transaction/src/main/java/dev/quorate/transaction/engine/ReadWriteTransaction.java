@@ -303,6 +303,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void keepOnlyLocks() {
+    statements.close();
+  }
+
+  @Override
   public int createSavepoint() {
     Savepoint savepoint = new Savepoint(writes.size(), locks.held.getPosition());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {

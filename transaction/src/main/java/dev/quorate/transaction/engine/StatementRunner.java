@@ -75,6 +75,7 @@ final class StatementRunner {
   /** Whether the running statement has had an attempt that ended in a wait. */
   private boolean isSuspended;
 
+  private boolean isAdmitted;
   private boolean expectsCommit;
   private boolean revealsColumns;
 
@@ -156,7 +157,10 @@ final class StatementRunner {
       awaitLogCapacity();
     }
     if (snapshot == null) {
-      coordinator.admit(writes.commit.transactionId, transaction);
+      if (!isAdmitted) {
+        coordinator.admit(writes.commit.transactionId, transaction);
+        isAdmitted = true;
+      }
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       snapshot.startAttempt(false, false);
     }

@@ -60,6 +60,10 @@ public final class EmbeddedDatabase implements AutoCloseable {
     return coordinator;
   }
 
+  public int getOldViewCount() {
+    return getCoordinator().history.getOldViewCount();
+  }
+
   public Transaction begin(Isolation isolation) {
     return coordinator.begin(isolation);
   }

@@ -1,6 +1,7 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
@@ -14,7 +15,6 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
@@ -31,7 +31,6 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at an {@link Execute} request. Its output is buffered, so that the attempt can be
@@ -126,9 +125,11 @@ final class ExecuteAttempt extends ResultEncoder {
       if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
         return Reply.TEMPLATE_REJECTED;
       }
-      checkResultTypes(description.columns());
-      writeDescription(
-          output, toWireColumns(description.columns()), request.resultFormats(), request.flags());
+      List<Column> columns = toWireColumns(description.columns());
+      if (request.expectedResult() != null && columns != null) {
+        request.expectedResult().requireMatch(columns);
+      }
+      writeDescription(output, columns, request.resultFormats(), request.flags());
       if (request.hasFlag(Execute.EXCLUDE_WRITERS) && transaction.isBlocking()) {
         WriterExclusion.lockTargetTables(
             engine.createContext(session, transaction), statement.getSyntaxTree());
@@ -220,24 +221,6 @@ final class ExecuteAttempt extends ResultEncoder {
     byte[] bytes = output.isReadable() ? ByteBufUtil.getBytes(output) : Reply.NO_OUTPUT;
     output.clear();
     return bytes;
-  }
-
-  /** A client decodes rows by the types that it was told, which DDL may have changed since. */
-  private void checkResultTypes(@Nullable List<ResultColumn> columns) {
-    int[] expectedOids = request.expectedTypeOids();
-    if (expectedOids == null || columns == null) {
-      return;
-    }
-    boolean isUnchanged = columns.size() == expectedOids.length;
-    for (int index = 0; isUnchanged && index < expectedOids.length; index++) {
-      isUnchanged = columns.get(index).type().getOid() == expectedOids[index];
-    }
-    if (!isUnchanged) {
-      throw new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-          // pgjdbc and asyncpg prepare the statement again only if the routine has this name.
-          .with(SqlException.Field.ROUTINE, "RevalidateCachedQuery");
-    }
   }
 
   private Object[] decodeParameters(List<DataType> types, SqlEngine engine, SessionState session) {

@@ -353,9 +353,6 @@ public final class LocalBackend implements Backend {
               : attempt.apply(statement);
         };
     running = createStatement(open, commitFollows, boundedAttempt);
-    if (interruptReason != null) {
-      running.interrupt(interruptReason);
-    }
     return trackStatement(
         open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
   }
@@ -363,7 +360,12 @@ public final class LocalBackend implements Backend {
   private RunningStatement createStatement(
       Transaction open, boolean commitFollows, Function<RunningStatement, Reply> attempt) {
     durableSequenceValues = session.getSequenceValues();
-    return new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
+    RunningStatement statement =
+        new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
+    if (interruptReason != null) {
+      statement.interrupt(interruptReason);
+    }
+    return statement;
   }
 
   private CompletableFuture<Reply> trackStatement(

@@ -53,7 +53,7 @@ public sealed interface Request {
   /**
    * Runs a statement.
    *
-   * @param expectedTypeOids the result types that the client was told, or null if it was told none
+   * @param expectedResult the columns that the client was told, or null if it was told none
    * @param rowLimit the number of rows after which the rest is not needed, or 0
    * @param flags a combination of the constants of this class
    */
@@ -61,7 +61,7 @@ public sealed interface Request {
       StatementSource source,
       Parameters parameters,
       Formats resultFormats,
-      int @Nullable [] expectedTypeOids,
+      @Nullable ResultSignature expectedResult,
       int rowLimit,
       int flags)
       implements Request {
@@ -91,8 +91,7 @@ public sealed interface Request {
     public static final int EXCLUDE_WRITERS = 32;
 
     public Execute withFlag(int flag) {
-      return new Execute(
-          source, parameters, resultFormats, expectedTypeOids, rowLimit, flags | flag);
+      return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag);
     }
 
     @Override

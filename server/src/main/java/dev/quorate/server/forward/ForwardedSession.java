@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,14 @@ final class ForwardedSession {
 
   /** The ID that the session's node gave or predicted for the last transaction, or 0. */
   private long requestedId;
+
+  /** An interrupt since the last REQUEST frame. It also fails what was prefetched behind that. */
+  private @Nullable SqlException interruptReason;
+
+  /**
+   * The clock of the session's node less this node's monotonic clock, at the last REQUEST frame.
+   */
+  private long clockOffsetMicros;
 
   ForwardedSession(
       FrameChannel channel,
@@ -79,6 +88,8 @@ final class ForwardedSession {
       isAutocommit = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     }
     areRepliesPredictable = true;
+    interruptReason = null;
+    clockOffsetMicros = state.getState().getStatementTimestamp() - readMonotonicMicros();
     run(request, prediction);
   }
 
@@ -94,17 +105,31 @@ final class ForwardedSession {
     if (isRunning) {
       prefetchedRequests.add(request);
     } else if (isPrefetchAllowed) {
-      run(request, null);
+      runPrefetched(request);
     }
   }
 
   void interrupt(SqlException reason) {
+    interruptReason = reason;
     backend.interrupt(reason);
   }
 
   void close() {
     isClosed = true;
     backend.close();
+  }
+
+  private void runPrefetched(Request request) {
+    if (interruptReason != null) {
+      finishRequest(Reply.createFailure(Reply.Status.FAILED, interruptReason), null);
+      return;
+    }
+    state.getState().setStatementTimestamp(readMonotonicMicros() + clockOffsetMicros);
+    run(request, null);
+  }
+
+  private long readMonotonicMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(routes.readNanos());
   }
 
   private void run(Request request, @Nullable CommitPrediction prediction) {
@@ -120,7 +145,7 @@ final class ForwardedSession {
               prediction == null
                   ? request.hasFlag(Request.Execute.COMMIT_IF_PREDICTED)
                   : prediction.matches(reply);
-          if (isCommitRequested && areRepliesPredictable) {
+          if (isCommitRequested && areRepliesPredictable && interruptReason == null) {
             awaitReply(
                 backend.submit(Request.Step.COMMIT),
                 commitReply -> finishRequest(reply, commitReply));
@@ -154,7 +179,7 @@ final class ForwardedSession {
     if (!isPrefetchAllowed) {
       prefetchedRequests.clear();
     } else if (!prefetchedRequests.isEmpty()) {
-      run(prefetchedRequests.remove(), null);
+      runPrefetched(prefetchedRequests.remove());
     }
   }
 

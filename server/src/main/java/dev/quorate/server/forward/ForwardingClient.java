@@ -2,6 +2,7 @@ package dev.quorate.server.forward;
 
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.Backend;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class ForwardingClient extends FrameChannel implements Route {
   private final TransactionIdPool transactionIds =
       new TransactionIdPool(
           count -> endFrame(beginFrame(FrameType.RESERVE_IDS, 0).writeInt(count)));
-  private final @Nullable Integer supportedVersion;
+  private final int supportedVersion;
   private long term;
   private int nextStreamId;
   private boolean isClosed;
@@ -38,14 +40,21 @@ final class ForwardingClient extends FrameChannel implements Route {
     super(channel, coordinatorId, SILENCE_TIMEOUT_MILLIS);
     this.onReady = onReady;
     this.onClose = onClose;
-    supportedVersion = channel.attr(RoutingContext.SUPPORTED_VERSION).get();
+    // A channel without a handshake ends in this process.
+    supportedVersion =
+        Objects.requireNonNullElse(
+            channel.attr(RoutingContext.SUPPORTED_VERSION).get(),
+            ClusterVersion.NEWEST.getNumber());
+  }
+
+  /** Returns the newest cluster version of the coordinator's release. */
+  int getSupportedVersion() {
+    return supportedVersion;
   }
 
   /** Returns why the coordinator's release cannot run a statement of {@code session}, if so. */
   @Nullable SqlException findCompatibilityError(SessionState session) {
-    return supportedVersion == null
-        ? null
-        : CoordinatorCompatibility.findError(session.getSessionSettings(), supportedVersion);
+    return CoordinatorCompatibility.findError(session.getSessionSettings(), supportedVersion);
   }
 
   /** Asks the peer to report when it coordinates {@code term}. */

@@ -10,7 +10,9 @@ import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -39,6 +41,10 @@ final class ForwardingCodec {
   private static final int CONFIRMATION = 3;
   private static final int MISMATCH = 4;
   private static final int DRAWN_VALUES = 5;
+  private static final int NO_SIGNATURE = 0;
+  private static final int TYPE_SIGNATURE = 1;
+  private static final int TYPE_AND_NAME_SIGNATURE = 2;
+
   private static final Request.Step[] STEPS = Request.Step.values();
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
@@ -46,7 +52,7 @@ final class ForwardingCodec {
 
   static void writeRequest(ByteBuf output, Request request, StateSynchronizer state) {
     switch (request) {
-      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute);
+      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute, state);
       case Request.Step step -> output.writeByte(STEP).writeByte(step.ordinal());
       case Request.Describe describe -> writeSource(output.writeByte(DESCRIBE), describe.source());
       case Request.CopyData copyData -> writeBytes(output.writeByte(COPY_DATA), copyData.data());
@@ -68,7 +74,7 @@ final class ForwardingCodec {
               readSource(input),
               new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
               Formats.read(input),
-              input.readBoolean() ? readOids(input) : null,
+              readSignature(input),
               input.readInt(),
               input.readByte());
       case STEP -> STEPS[input.readByte()];
@@ -180,16 +186,36 @@ final class ForwardingCodec {
     return input.readString(input.readInt(), UTF_8);
   }
 
-  private static void writeExecute(ByteBuf output, Request.Execute execute) {
+  private static void writeExecute(
+      ByteBuf output, Request.Execute execute, StateSynchronizer state) {
     writeSource(output, execute.source());
     execute.parameters().formats().write(output);
     BackendEncoder.writeValues(output, execute.parameters().values());
     execute.resultFormats().write(output);
-    output.writeBoolean(execute.expectedTypeOids() != null);
-    if (execute.expectedTypeOids() != null) {
-      writeOids(output, execute.expectedTypeOids());
-    }
+    writeSignature(output, execute.expectedResult(), state.isSupportedByPeer(ClusterVersion.V3));
     output.writeInt(execute.rowLimit()).writeByte(execute.flags());
+  }
+
+  private static void writeSignature(
+      ByteBuf output, @Nullable ResultSignature signature, boolean includesNames) {
+    if (signature == null) {
+      output.writeByte(NO_SIGNATURE);
+    } else if (includesNames) {
+      writeOids(output.writeByte(TYPE_AND_NAME_SIGNATURE), signature.typeOids());
+      output.writeLong(signature.nameDigest());
+    } else {
+      writeOids(output.writeByte(TYPE_SIGNATURE), signature.typeOids());
+    }
+  }
+
+  private static @Nullable ResultSignature readSignature(ByteBuf input) {
+    int type = input.readByte();
+    return switch (type) {
+      case NO_SIGNATURE -> null;
+      case TYPE_SIGNATURE -> new ResultSignature(readOids(input), ResultSignature.UNKNOWN_NAMES);
+      case TYPE_AND_NAME_SIGNATURE -> new ResultSignature(readOids(input), input.readLong());
+      default -> throw new CorruptedFrameException("invalid result signature type " + type);
+    };
   }
 
   private static void writeSource(ByteBuf output, StatementSource source) {

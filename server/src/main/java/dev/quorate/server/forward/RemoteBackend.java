@@ -83,7 +83,7 @@ final class RemoteBackend implements Backend {
   RemoteBackend(ForwardingClient channel, int streamId, SessionState state) {
     this.channel = channel;
     this.streamId = streamId;
-    this.state = new StateSynchronizer(state);
+    this.state = new StateSynchronizer(state, channel.getSupportedVersion());
   }
 
   @Override

@@ -187,8 +187,9 @@ final class CoordinatorLink {
     return interruptReason;
   }
 
-  void clearInterrupt() {
-    interruptReason = null;
+  /** Fails the later requests with {@code reason}, or none for null. It sends nothing. */
+  void setInterruptReason(@Nullable SqlException reason) {
+    interruptReason = reason;
   }
 
   /** Fails the current request, unless its commit record is appended or is being settled. */
@@ -228,7 +229,11 @@ final class CoordinatorLink {
     if (state == State.ABORTED || isClosed) {
       return completedFuture(Reply.createLost());
     }
-    if (state == State.OPEN) {
+    // An interrupted transaction must still take its early replies, and end its statement.
+    if (state == State.OPEN
+        && (interruptReason == null
+            || hasPrefetched()
+            || (call.step != null && call.step.request() instanceof Step))) {
       return submit(call, false);
     }
     if (interruptReason != null) {

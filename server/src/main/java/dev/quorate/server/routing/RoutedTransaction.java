@@ -75,6 +75,9 @@ public final class RoutedTransaction {
   /** Set by a conflict, so that the retry takes real locks and cannot lose the same race. */
   private boolean forwardsNextTransaction;
 
+  /** Whether the last reply was intermediate, and no request has followed it yet. */
+  private boolean isStatementSuspended;
+
   private boolean isFirstTransaction = true;
   private boolean isClosed;
 
@@ -99,6 +102,10 @@ public final class RoutedTransaction {
     return link.getTransactionId();
   }
 
+  public boolean holdsSessionLocks() {
+    return link.holdsSessionLocks();
+  }
+
   /** Returns whether the session's advisory locks ended with their coordinator or channel. */
   public boolean hasLostSessionLocks() {
     return link.hasLostSessionLocks();
@@ -115,7 +122,35 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
-    link.clearInterrupt();
+    if (request != Step.STOP && isInterrupted()) {
+      return failInterruptedStatement();
+    }
+    isStatementSuspended = false;
+    return route(request, mayRunLocally)
+        .thenCompose(reply -> {
+          isStatementSuspended = reply.isIntermediate();
+          // The interrupt has crossed this reply, and would otherwise fail a later request.
+          return isStatementSuspended && request != Step.STOP && isInterrupted()
+              ? failInterruptedStatement()
+              : completedFuture(reply);
+        });
+  }
+
+  /** Requests that the coordinator has started early get their own replies first. */
+  private boolean isInterrupted() {
+    return link.getInterruptReason() != null && !link.hasPrefetched();
+  }
+
+  private Reply createInterruptReply() {
+    return Reply.createFailure(Status.FAILED, requireNonNull(link.getInterruptReason()));
+  }
+
+  private CompletableFuture<Reply> failInterruptedStatement() {
+    Reply failure = createInterruptReply();
+    return (isStatementSuspended ? stopStatement() : COMPLETED).thenApply(_ -> failure);
+  }
+
+  private CompletableFuture<Reply> route(Request request, boolean mayRunLocally) {
     if (isClosed || unreportedFailure != null) {
       return completedFuture(takeFailure());
     }
@@ -137,7 +172,7 @@ public final class RoutedTransaction {
    * @param expectsNoWrites whether a transaction that starts now is to try being read-only
    */
   public CompletableFuture<Reply> submitOrStart(Request request, boolean expectsNoWrites) {
-    if (state != State.IDLE) {
+    if (state != State.IDLE || isInterrupted()) {
       return submit(request);
     }
     long earlierWaitNanos = isFirstTransaction && routes.hadRecentOutage() ? RECONNECTION_NANOS : 0;
@@ -190,21 +225,21 @@ public final class RoutedTransaction {
 
   /** Takes the deferred locks between requests. A failure becomes the reply to the next one. */
   public CompletableFuture<?> takeDeferredLocks() {
-    link.clearInterrupt();
     return link.send(null)
         .thenCompose(reply -> {
           if (acceptConfirmation(reply)) {
             return COMPLETED;
           }
           leaveLocalState(State.FORWARDED);
-          unreportedFailure = noteConflict(reply);
+          noteConflict(reply);
+          // An interrupt is reported by its own statement, and must not reach a later one.
+          unreportedFailure = isInterrupted() ? null : reply;
           return link.abort().thenApply(_ -> reply);
         });
   }
 
   /** Ends the transaction. The reply is never {@link Status#IN_DOUBT}. */
   public CompletableFuture<Reply> commit() {
-    link.clearInterrupt();
     if (state == State.IDLE) {
       return COMPLETED;
     }
@@ -213,6 +248,11 @@ public final class RoutedTransaction {
       return rollback().thenApply(_ -> failure);
     }
     ReplayRecord record = link.getRecord();
+    // Without writes there is nothing to undo, and an error would hide a granted advisory lock.
+    if (isInterrupted() && (record.hasWrites() || link.getTransactionId() != 0)) {
+      Reply failure = createInterruptReply();
+      return rollback().thenApply(_ -> failure);
+    }
     if (state != State.FORWARDED && !record.hasWrites()) {
       // Every reply is true of one snapshot, so the transaction is serialized there.
       if (link.isUnopened()) {
@@ -234,6 +274,7 @@ public final class RoutedTransaction {
       return COMPLETED;
     }
     unreportedFailure = null;
+    isStatementSuspended = false;
     if (state == State.READ_ONLY) {
       state = State.IDLE;
       return isClosed ? COMPLETED : replicaBackend.submit(Step.ROLLBACK);
@@ -242,14 +283,32 @@ public final class RoutedTransaction {
     return link.rollback();
   }
 
-  /** Fails the running or waiting request, unless it has appended a commit record. */
+  /**
+   * Fails the running or waiting request, unless it has appended a commit record, and every later
+   * one until {@link #resetInterrupt}. A suspended statement fails only if it is resumed meanwhile.
+   */
   public void interrupt(SqlException reason) {
+    link.setInterruptReason(reason);
     if (pendingStart != null) {
       pendingStart.completeExceptionally(reason);
-      return;
+    } else if (!isStatementSuspended) {
+      replicaBackend.interrupt(reason);
+      link.interrupt(reason);
     }
-    replicaBackend.interrupt(reason);
-    link.interrupt(reason);
+  }
+
+  /**
+   * Ends the interrupt between two client statements, unless {@code remainingReason} continues it.
+   */
+  public void resetInterrupt(@Nullable SqlException remainingReason) {
+    link.setInterruptReason(remainingReason);
+  }
+
+  /** Throws the interrupt's reason, for work that sends no request. */
+  public void checkNotInterrupted() {
+    if (isInterrupted()) {
+      throw requireNonNull(link.getInterruptReason());
+    }
   }
 
   /** Releases what the session holds beyond a transaction, here and on the coordinator. */

@@ -151,6 +151,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {
+    transaction.checkNotInterrupted();
     for (int byteCount = 0;
         position < Math.min(target, getRowCount()) && byteCount < ROW_BYTES_PER_FLUSH;
         position++) {
@@ -173,6 +174,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   private CompletableFuture<?> retreatTo(long target, Consumer<ByteBuffer> sink) {
+    transaction.checkNotInterrupted();
     for (int byteCount = 0; position > target && byteCount < ROW_BYTES_PER_FLUSH; ) {
       position--;
       byteCount += position == 0 ? 0 : sendRow(position, sink);

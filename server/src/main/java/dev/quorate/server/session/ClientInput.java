@@ -97,12 +97,19 @@ final class ClientInput {
     return decoded.get(headIndex + index);
   }
 
-  /** Removes and returns the next message, or returns null if it has not arrived in full. */
-  @Nullable FrontendMessage poll() {
+  /** Is {@link #peek()} for a session that does nothing until a whole message has arrived. */
+  @Nullable FrontendMessage peekOrResumeReading() {
     FrontendMessage message = peek();
     if (message == null) {
       prepareForMore();
-    } else if (++headIndex == decoded.size() || headIndex == MAX_REMOVED_COUNT) {
+    }
+    return message;
+  }
+
+  /** Removes and returns the next message, or returns null if it has not arrived in full. */
+  @Nullable FrontendMessage poll() {
+    FrontendMessage message = peekOrResumeReading();
+    if (message != null && (++headIndex == decoded.size() || headIndex == MAX_REMOVED_COUNT)) {
       decoded.subList(0, headIndex).clear();
       headIndex = 0;
       decodedBytes = decoded.isEmpty() ? 0 : Math.min(decodedBytes, READ_AHEAD_BYTES);
@@ -119,6 +126,10 @@ final class ClientInput {
     arrival = new CompletableFuture<>();
     timer.startClientWait();
     return arrival;
+  }
+
+  boolean isAwaitingArrival() {
+    return arrival != null;
   }
 
   /** Frees the buffer if it is empty, so that a waiting session holds none. */

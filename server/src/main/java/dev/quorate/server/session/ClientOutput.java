@@ -90,6 +90,10 @@ final class ClientOutput implements RowDestination {
     }
   }
 
+  boolean hasBufferedMessages() {
+    return buffer != null && buffer.isReadable();
+  }
+
   void flushIfFull() {
     if (buffer != null && buffer.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
       flush();

@@ -11,6 +11,8 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -42,6 +44,15 @@ final class DataStatements {
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
     int rowLimit = portal.prepared.isCopy() ? 0 : options.rowLimit();
+    Statement tree = getStatement(portal).getSyntaxTree();
+    if (!options.isLast() && !portal.prepared.commitsAtOnce() && mayDeferChecks(portal)) {
+      session.state.setInTransactionBlock(true);
+    }
+    if (tree instanceof UtilityStatement.CopyFrom
+        && options.isExtended()
+        && session.block.isImplicit()) {
+      return copyInPipeline(portal, options);
+    }
     if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
@@ -64,6 +75,30 @@ final class DataStatements {
       }
       return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
     });
+  }
+
+  /** As in PostgreSQL, the commands that need a block find none at the start of a pipeline. */
+  private static boolean mayDeferChecks(Portal portal) {
+    SqlStatement statement = getStatement(portal);
+    return statement.getKind() == StatementKind.WRITE
+        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables);
+  }
+
+  /** COPY FROM ignores each Sync before CopyDone, so only the message after that can commit it. */
+  private CompletableFuture<?> copyInPipeline(Portal portal, ExecuteOptions options) {
+    return start(portal, options.describeFlags(), 0, false)
+        .thenCompose(this::relayIntermediate)
+        .thenCompose(reply -> commitIfSyncFollows(reply.requireSuccess()))
+        .thenAccept(reply -> writeFinal(portal, reply));
+  }
+
+  private CompletableFuture<Reply> commitIfSyncFollows(Reply statementReply) {
+    return switch (session.input.peek()) {
+      case null ->
+          session.input.awaitArrival().thenCompose(_ -> commitIfSyncFollows(statementReply));
+      case FrontendMessage.Signal.SYNC -> commitWithReply(statementReply);
+      default -> completedFuture(statementReply);
+    };
   }
 
   /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */

@@ -39,8 +39,11 @@ final class MessageHandler {
 
   private boolean isScriptMultiStatement;
 
-  /** Whether ReadyForQuery is due once {@link #script} is empty and its transaction has ended. */
-  private boolean isReadyDue;
+  /**
+   * Whether ReadyForQuery is due once {@link #script} is empty and its transaction has ended. The
+   * first one completes the login.
+   */
+  private boolean isReadyDue = true;
 
   private boolean isSkippingUntilSync;
   private boolean isCycleOpen;
@@ -74,6 +77,9 @@ final class MessageHandler {
     if (message == null) {
       return null;
     }
+    if (!isCycleOpen && message != Signal.TERMINATE) {
+      session.block.checkTemporaryObjectsKnown();
+    }
     isCycleOpen = true;
     boolean endsSkipping =
         message == Signal.SYNC
@@ -96,7 +102,7 @@ final class MessageHandler {
   }
 
   /** Writes the reported settings that have changed, then ReadyForQuery. */
-  CompletableFuture<?> writeReadyForQuery() {
+  private CompletableFuture<?> writeReadyForQuery() {
     return Steps.runAfter(reporter.reportChanges(), this::endCycle);
   }
 
@@ -266,7 +272,10 @@ final class MessageHandler {
     // Only the next message tells whether this is an autocommit statement, which is run again if it
     // is lost. No reply is due before that message, unless the statement is COPY.
     if (next == null && !session.block.isOpen() && !portal.prepared.isCopy()) {
-      return input.awaitArrival().thenCompose(_ -> execute(execute, describeFlags));
+      return input
+          .awaitArrival()
+          .thenRun(session::restartStatementTimeout)
+          .thenCompose(_ -> execute(execute, describeFlags));
     }
     boolean isLast = next == Signal.SYNC;
     return dispatcher.execute(

@@ -55,7 +55,7 @@ final class Portal {
         prepared.getSource(),
         parameters,
         resultFormats,
-        prepared.getResultTypeOids(),
+        prepared.getResultSignature(),
         rowLimit,
         flags);
   }

@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.DdlStatement;
@@ -18,7 +19,7 @@ final class PreparedStatement {
   private final @Nullable SqlStatement statement;
   private final @Nullable StatementSource source;
   private final @Nullable Description description;
-  private final int @Nullable [] resultTypeOids;
+  private final @Nullable ResultSignature resultSignature;
 
   /**
    * @param statement null for an empty query
@@ -30,7 +31,7 @@ final class PreparedStatement {
     this.description = description;
     source = statement == null ? null : StatementSource.of(statement);
     List<Column> columns = description == null ? null : description.columns();
-    resultTypeOids = columns == null ? null : columns.stream().mapToInt(Column::typeOid).toArray();
+    resultSignature = columns == null ? null : ResultSignature.of(columns);
   }
 
   @Nullable SqlStatement getStatement() {
@@ -45,8 +46,8 @@ final class PreparedStatement {
     return description;
   }
 
-  int @Nullable [] getResultTypeOids() {
-    return resultTypeOids;
+  @Nullable ResultSignature getResultSignature() {
+    return resultSignature;
   }
 
   /** Returns whether the statement cannot share its transaction, so that it commits before Sync. */

@@ -76,6 +76,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private @Nullable SqlException terminationReason;
 
+  /** Pending while an idle transaction takes its deferred locks. */
+  private CompletableFuture<?> lockAcquisition = Steps.DONE;
+
+  /** It is read between steps, since a replay on this node installs earlier settings meanwhile. */
+  private long statementTimeoutMillis;
+
   Session(
       SessionServices services,
       Router router,
@@ -108,7 +114,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Returns what the session is doing. Another thread gets values that may be slightly stale. */
   SessionActivity getActivity() {
-    boolean isActive = isBusy;
+    boolean isActive = isBusy || !lockAcquisition.isDone();
     String status =
         isActive
             ? "active"
@@ -130,7 +136,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         status,
         output.isStalled()
             ? "ClientWrite"
-            : !isActive || timer.isWaitingForClient() ? "ClientRead" : null,
+            : !isActive || (isBusy && timer.isWaitingForClient()) ? "ClientRead" : null,
         transaction.getTransactionId(),
         meter.getLastQueryId(),
         meter.getLastQuery());
@@ -162,14 +168,22 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     eventLoop.execute(() -> startTermination(reason));
   }
 
-  void checkNotCanceled() {
-    if (pendingCancel != null && !transaction.hasPrefetched()) {
-      throw pendingCancel;
-    }
-  }
-
+  /** Ends the cancel and the deadline, once every statement that has arrived is answered. */
   void clearCancel() {
     pendingCancel = terminationReason;
+    endStatement();
+  }
+
+  /** Gives a statement that has waited for its client, before it began, its whole timeout. */
+  void restartStatementTimeout() {
+    endStatement();
+    timer.startStep(statementTimeoutMillis);
+  }
+
+  /** A deadline, and its interrupt, last through every attempt and wait of one statement. */
+  private void endStatement() {
+    timer.endStatement();
+    transaction.resetInterrupt(pendingCancel);
   }
 
   /** A client may send Terminate before it has read its replies, and closing drops unsent ones. */
@@ -198,8 +212,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     services.registry().add(this);
 
     BackendEncoder.writeBackendKeyData(output.getBuffer(), state.getProcessId(), secretKey);
-    messages.writeReadyForQuery();
-    output.flush();
+    runStepsIfIdle();
   }
 
   @Override
@@ -251,7 +264,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   @Override
   public boolean hasDeferredLocks() {
-    return !isBusy && transaction.hasDeferredLocks();
+    return !isBusy && lockAcquisition.isDone() && transaction.hasDeferredLocks();
   }
 
   /** Messages wait meanwhile, as they would have behind the write whose lock is taken now. */
@@ -260,16 +273,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     if (router.getRoute() == null) {
       return false;
     }
-    isBusy = true;
-    transaction
-        .takeDeferredLocks()
-        .whenComplete((_, _) -> {
-          isBusy = false;
-          clearCancel();
-          if (input.peek() != null || terminationReason != null) {
-            runStepsIfIdle();
-          }
-        });
+    lockAcquisition = transaction.takeDeferredLocks().exceptionally(_ -> null);
     return true;
   }
 
@@ -305,16 +309,19 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private void runSteps() {
     for (int stepCount = 0; !isClosed; stepCount++) {
-      meter.finish(null);
+      if (meter.isRunning()) {
+        meter.finish(null);
+        endStatement();
+      }
       output.flushIfFull();
-      CompletableFuture<?> step =
-          stepCount == MAX_STEPS_PER_TASK || output.isStalled() ? output.drain() : startStep();
+      boolean yields = stepCount == MAX_STEPS_PER_TASK || output.isStalled();
+      CompletableFuture<?> step = yields ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;
         clearCancel();
         reserveSettings();
         output.flushIfRequested();
-        timer.startIdle();
+        timer.startIdle(output.hasBufferedMessages());
         if (terminationReason != null) {
           terminate(terminationReason);
         }
@@ -323,7 +330,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       if (!step.isDone()) {
         input.releaseIfEmpty();
         output.flushIfRequested();
-        timer.startStep(state.getSettings().getStatementTimeoutMillis());
+        timer.startStep(yields ? 0 : statementTimeoutMillis);
         step.whenComplete((_, failure) -> finishStep(failure));
         return;
       }
@@ -340,6 +347,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   private @Nullable CompletableFuture<?> startStep() {
+    if (!lockAcquisition.isDone()) {
+      // The wait becomes part of the statement that has arrived. Until then, the session is idle.
+      return input.peekOrResumeReading() == null ? null : lockAcquisition;
+    }
+    statementTimeoutMillis = state.getSettings().getStatementTimeoutMillis();
     try {
       CompletableFuture<?> step = messages.startNextStep();
       return step != null && step.state() == Future.State.FAILED
@@ -351,7 +363,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   private void finishStep(@Nullable Throwable failure) {
-    timer.endStep();
     if (failure == null) {
       runSteps();
     } else {
@@ -390,7 +401,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** A session that only waits to send the rest of its last reply has nothing to cancel. */
   private void cancelIfRunning() {
-    if (isBusy && messages.isCycleOpen()) {
+    if (isBusy && (messages.isCycleOpen() || !lockAcquisition.isDone())) {
       pendingCancel =
           new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
       transaction.interrupt(pendingCancel);
@@ -426,7 +437,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   }
 
   private boolean hasRequestInProgress() {
-    return isBusy && (!output.isDraining() || transaction.hasPrefetched());
+    boolean isWaitingForClient = output.isDraining() || input.isAwaitingArrival();
+    return isBusy && (!isWaitingForClient || transaction.hasPrefetched());
   }
 
   private void terminate(SqlException reason) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
@@ -100,7 +101,7 @@ final class SessionCommands {
             .map(name -> "NULL::" + SqlPrinter.print(name))
             .collect(Collectors.joining(", ", "SELECT ", ""));
     return prepare(sql, NO_TYPES)
-        .thenApply(query -> Objects.requireNonNull(query.getResultTypeOids()));
+        .thenApply(query -> Objects.requireNonNull(query.getResultSignature()).typeOids());
   }
 
   private CompletableFuture<?> executePrepared(
@@ -196,7 +197,6 @@ final class SessionCommands {
         () -> {
           if (discardsAll) {
             session.statements.removeNamed();
-            session.transaction.releaseResources();
             session.state.setSessionSettings(session.state.getSessionSettings().discardAll());
           }
           if (target == SessionStatement.DiscardTarget.TEMP) {
@@ -206,11 +206,26 @@ final class SessionCommands {
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
             session.state.setSequenceValues(SequenceValues.EMPTY);
           }
-          // An error later in the pipeline must not bring back the discarded settings.
           return Steps.runAfter(
-              discardsAll ? session.block.finishImplicit() : Steps.DONE,
+              discardsAll ? finishDiscardAll() : Steps.DONE,
               () -> session.output.complete("DISCARD " + target));
         });
+  }
+
+  private CompletableFuture<?> finishDiscardAll() {
+    // Closing the backend would release the advisory locks too, but no reply would say when.
+    CompletableFuture<?> unlocked =
+        session.transaction.holdsSessionLocks()
+            ? dispatcher
+                .parseStatement("SELECT pg_catalog.pg_advisory_unlock_all()", NO_TYPES)
+                .thenCompose(unlock ->
+                    dataStatements.start(
+                        new Portal(unlock, Parameters.NONE, Formats.TEXT), 0, 0, false))
+                .thenApply(Reply::requireSuccess)
+            : Steps.DONE;
+    // An error later in the pipeline must not bring back the discarded settings.
+    return Steps.runAfter(unlocked, session.block::finishImplicit)
+        .thenRun(session.transaction::releaseResources);
   }
 
   private CompletableFuture<?> declareCursor(

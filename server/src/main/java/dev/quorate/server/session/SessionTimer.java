@@ -37,6 +37,7 @@ final class SessionTimer {
   private final Listener listener;
   private long statementDeadline = NEVER;
   private long keepAliveDeadline = NEVER;
+  private long pausedKeepAliveDeadline = NEVER;
   private long clientDeadline = NEVER;
   private long lockDeadline = NEVER;
   private boolean isWaitingForClient;
@@ -50,18 +51,20 @@ final class SessionTimer {
     this.listener = listener;
   }
 
-  /** Starts the timeout, if it is not 0, of a step that did not complete at once. */
+  /**
+   * Follows a step that did not complete at once. Unless {@code timeoutMillis} is 0, it sets the
+   * deadline of the statement, if no earlier step has.
+   */
   void startStep(long timeoutMillis) {
     long now = readClock();
-    statementDeadline =
-        timeoutMillis == 0 ? NEVER : now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    if (keepAliveDeadline == NEVER) {
-      keepAliveDeadline = now + keepAlives.getIntervalNanos();
+    if (statementDeadline == NEVER && timeoutMillis != 0) {
+      statementDeadline = now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     }
+    keepAliveDeadline = findKeepAliveDeadline(now);
     scheduleTask();
   }
 
-  void endStep() {
+  void endStatement() {
     statementDeadline = NEVER;
   }
 
@@ -83,8 +86,20 @@ final class SessionTimer {
     lockDeadline = NEVER;
   }
 
-  /** Ends the keep-alive messages, since the session has answered everything. */
-  void startIdle() {
+  /**
+   * Ends the keep-alive messages, since the session has handled all of its input. With {@code
+   * owesReplies} it only pauses them: the client of a batch has heard nothing since the first part.
+   */
+  void startIdle(boolean owesReplies) {
+    long deadline = NEVER;
+    if (owesReplies) {
+      long now = readClock();
+      deadline = findKeepAliveDeadline(now);
+      if (deadline <= now && listener.trySendKeepAlive()) {
+        deadline = now + keepAlives.getIntervalNanos();
+      }
+    }
+    pausedKeepAliveDeadline = deadline;
     stopKeepAlives();
     lockDeadline = listener.hasDeferredLocks() ? readClock() + LOCK_DEFERRAL_NANOS : NEVER;
     startClientWait();
@@ -96,6 +111,12 @@ final class SessionTimer {
       task.cancel(false);
     }
     taskDeadline = 0;
+  }
+
+  private long findKeepAliveDeadline(long now) {
+    return keepAliveDeadline != NEVER
+        ? keepAliveDeadline
+        : Math.min(pausedKeepAliveDeadline, now + keepAlives.getIntervalNanos());
   }
 
   private void stopKeepAlives() {

@@ -174,6 +174,10 @@ final class StatementDispatcher {
     }
     session.block.checkAllowed(statement);
     session.meter.start(portal);
+    // COMMIT and ROLLBACK must end the transaction even if they are interrupted.
+    if (statement.getKind() != StatementKind.TRANSACTION_CONTROL) {
+      session.transaction.checkNotInterrupted();
+    }
     if (portal.result != null || portal.completedTag != null) {
       CompletableFuture<?> described =
           options.describeFlags() == 0
@@ -188,7 +192,6 @@ final class StatementDispatcher {
           Steps.runAfter(
               session.portals.drainRunning(),
               () -> {
-                session.checkNotCanceled();
                 // EXECUTE and its target are one statement, so they form no transaction block.
                 if (portal.argumentBinder == null) {
                   session.block.startStatement(options.isInScript());

@@ -72,6 +72,10 @@ final class StatementMeter {
     }
   }
 
+  boolean isRunning() {
+    return portal != null;
+  }
+
   void setRowCount(long count) {
     rowCount = count;
   }

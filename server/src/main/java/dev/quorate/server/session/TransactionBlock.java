@@ -52,6 +52,7 @@ final class TransactionBlock {
   private SessionSettings settingsAtStart;
   private String isolationName = "";
   private long scriptTimestamp;
+  private boolean areTemporaryObjectsInDoubt;
 
   /**
    * The error of the last ROLLBACK TO SAVEPOINT, which COMMIT repeats. Drivers ignore it, since
@@ -147,16 +148,22 @@ final class TransactionBlock {
     SqlException error = reply.error();
     if (error != null && error.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
       state = State.IMPLICIT;
-      forgetTemporaryObjectsIfChanged();
+      areTemporaryObjectsInDoubt |=
+          !settingsAtStart
+              .temporaryObjects()
+              .equals(session.getSessionSettings().lastingTemporaryObjects());
     }
   }
 
-  /** After a commit in doubt, either the old or the new definitions may name freed storage. */
-  private void forgetTemporaryObjectsIfChanged() {
-    if (!settingsAtStart
-        .temporaryObjects()
-        .equals(session.getSessionSettings().lastingTemporaryObjects())) {
-      settingsAtStart = settingsAtStart.discardTemporaryObjects();
+  /**
+   * Throws 57P01 after a commit in doubt that changed temporary definitions. Either the old or the
+   * new ones may name freed storage, and without them a name could denote a permanent table.
+   */
+  void checkTemporaryObjectsKnown() {
+    if (areTemporaryObjectsInDoubt) {
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN,
+          "terminating connection because a transaction with an unknown outcome changed its temporary tables");
     }
   }
 

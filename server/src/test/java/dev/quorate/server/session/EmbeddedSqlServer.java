@@ -32,12 +32,12 @@ public final class EmbeddedSqlServer {
   }
 
   /** Serves a superuser on {@code channel}, and returns what cancels its running statement. */
-  public Runnable startSession(Channel channel) {
+  public Runnable startSession(Channel channel, Map<String, String> startupSettings) {
     SessionState state =
         new SessionState(
             "quorate",
             services.registry().allocateProcessId(),
-            SessionSettings.create("quorate", Map.of()));
+            SessionSettings.create("quorate", startupSettings));
     Session session = new Session(services, router, channel, state, 0, true);
     channel.pipeline().addLast(session);
     return () -> {

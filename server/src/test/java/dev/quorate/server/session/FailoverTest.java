@@ -288,7 +288,7 @@ class FailoverTest {
   @Test
   void lostQuorumReportsAnUnknownOutcomeWithItsIdAndRefusesNewWork() throws Exception {
     execute(connection, "CREATE TEMP TABLE scratch (n int)");
-    execute(connection, "BEGIN; TRUNCATE scratch; " + INCREMENT);
+    execute(connection, "BEGIN; " + INCREMENT);
     String transactionId = queryValue(connection, "SELECT pg_current_xact_id()");
     Future<?> commit = startStalledCommit("COMMIT");
     cluster.announceElection(true);
@@ -299,7 +299,7 @@ class FailoverTest {
 
     cluster.database.setStalled(false);
     cluster.announceCoordinator(COORDINATOR);
-    assertSqlState("42P01", () -> execute(connection, "TABLE scratch"));
+    assertThat(queryValue(connection, "SELECT count(*) FROM scratch")).isEqualTo("0");
   }
 
   @Test

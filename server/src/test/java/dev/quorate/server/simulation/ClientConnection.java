@@ -3,8 +3,9 @@ package dev.quorate.server.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.server.session.WireMessages;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class ClientConnection {
   private final SimulatedEventLoop.OrderedQueue network;
   private final SimulatedChannel channel;
   private final Runnable canceler;
+  private final ByteBuf input = Unpooled.buffer();
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final Map<String, String> statementNames = new HashMap<>();
   private final List<Reply> replies = new ArrayList<>();
@@ -37,14 +39,25 @@ final class ClientConnection {
   private CompletableFuture<Response> response = new CompletableFuture<>();
   private String lastError = "";
   private int statementCount;
+  private int keepAliveCount;
   private boolean hasLoggedIn;
+  private boolean cancelsAtNextOutput;
 
   ClientConnection(SimulatedCluster cluster, SimulatedNode node) {
+    this(cluster, node, Map.of());
+  }
+
+  ClientConnection(
+      SimulatedCluster cluster, SimulatedNode node, Map<String, String> startupSettings) {
     this.cluster = cluster;
     network = cluster.loop.new OrderedQueue(200);
     channel = new SimulatedChannel(cluster.loop, this::handleOutput, () -> finishBatch(CLOSED));
     node.channels.add(channel);
-    canceler = node.server.startSession(channel);
+    canceler = node.server.startSession(channel, startupSettings);
+  }
+
+  boolean hasLoggedIn() {
+    return hasLoggedIn;
   }
 
   boolean isOpen() {
@@ -58,6 +71,15 @@ final class ClientConnection {
 
   void cancel() {
     canceler.run();
+  }
+
+  /** Requests a cancel as soon as the server writes anything. */
+  void cancelAtNextOutput() {
+    cancelsAtNextOutput = true;
+  }
+
+  int getKeepAliveCount() {
+    return keepAliveCount;
   }
 
   void close() {
@@ -114,12 +136,12 @@ final class ClientConnection {
     var _ = flush();
   }
 
-  private void addMessage(char type, Object... fields) {
+  void addMessage(char type, Object... fields) {
     output.write(type);
     WireMessages.writeBody(output, fields);
   }
 
-  private CompletableFuture<Response> flush() {
+  CompletableFuture<Response> flush() {
     byte[] bytes = output.toByteArray();
     output.reset();
     response = new CompletableFuture<>();
@@ -131,14 +153,25 @@ final class ClientConnection {
   }
 
   private void handleOutput(byte[] bytes) {
-    for (ByteBuffer messages = ByteBuffer.wrap(bytes); messages.hasRemaining(); ) {
-      char type = (char) messages.get();
-      byte[] body = new byte[messages.getInt() - Integer.BYTES];
-      messages.get(body);
+    if (cancelsAtNextOutput) {
+      cancelsAtNextOutput = false;
+      cancel();
+    }
+    input.discardReadBytes().writeBytes(bytes);
+    while (input.readableBytes() > Integer.BYTES
+        && input.readableBytes() > input.getInt(input.readerIndex() + 1)) {
+      char type = (char) input.readByte();
+      byte[] body = new byte[input.readInt() - Integer.BYTES];
+      input.readBytes(body);
       switch (type) {
         case 'D' -> rows.append(WireMessages.render(type, body)).append(' ');
         case 'C' -> addReply(rows + WireMessages.render(type, body));
         case 's' -> addReply(rows + "s");
+        case 'S' -> {
+          if (hasLoggedIn && WireMessages.render(type, body).startsWith("S(in_hot_standby")) {
+            keepAliveCount++;
+          }
+        }
         case 'E' -> {
           // The error may have skipped a Parse.
           statementNames.clear();

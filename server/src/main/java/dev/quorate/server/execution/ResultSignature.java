@@ -1,0 +1,46 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The columns that a client was told, by whose types and names it reads a prepared statement's
+ * rows. Type modifiers are no part of it, so that widening a column fails no statement.
+ *
+ * @param nameDigest {@link #UNKNOWN_NAMES} if a node of an earlier release sent the signature
+ */
+public record ResultSignature(int[] typeOids, long nameDigest) {
+  public static final long UNKNOWN_NAMES = 0;
+
+  private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  public static ResultSignature of(List<Column> columns) {
+    int[] typeOids = new int[columns.size()];
+    long digest = 1;
+    for (int index = 0; index < typeOids.length; index++) {
+      typeOids[index] = columns.get(index).typeOid();
+      String name = columns.get(index).name();
+      for (int offset = 0; offset < name.length(); offset++) {
+        digest = (digest + name.charAt(offset)) * DIGEST_MULTIPLIER;
+      }
+      // No name contains the character 0, so it separates them.
+      digest *= DIGEST_MULTIPLIER;
+    }
+    return new ResultSignature(typeOids, digest);
+  }
+
+  /** Throws 0A000 if DDL or another search path has given the statement other {@code columns}. */
+  void requireMatch(List<Column> columns) {
+    ResultSignature actual = of(columns);
+    if (!Arrays.equals(typeOids, actual.typeOids)
+        || (nameDigest != UNKNOWN_NAMES && nameDigest != actual.nameDigest)) {
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+          // pgjdbc and asyncpg prepare the statement again only if the routine has this name.
+          .with(SqlException.Field.ROUTINE, "RevalidateCachedQuery");
+    }
+  }
+}

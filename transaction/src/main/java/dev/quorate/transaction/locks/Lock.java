@@ -91,11 +91,18 @@ public abstract class Lock {
   /**
    * Returns whether a request for {@code mode} waits even with NOWAIT or SKIP LOCKED. In
    * PostgreSQL, KEY SHARE passes an update that keeps the key, and then waits for a conflict on its
-   * new version.
+   * new version. Such a waiter can reach its next row before the holder has released that too.
    */
   @GuardedBy("this")
   final boolean alwaysWaits(int mode) {
-    return mode == LockModes.KEY_SHARE && hasUncommittedNonKeyUpdate();
+    if (mode != LockModes.KEY_SHARE) {
+      return false;
+    }
+    LockOwner holder =
+        firstHolder != null || otherHolders == null
+            ? firstHolder
+            : otherHolders.keySet().iterator().next();
+    return hasUncommittedNonKeyUpdate() || (holder != null && holder.isReleased());
   }
 
   /** Grants {@code mode} unless a holder conflicts, or a waiter that it may not overtake. */

@@ -360,6 +360,11 @@ public final class LockOwner {
     acquire(key, LockModes.FAIR_SHARE);
   }
 
+  /** Returns whether {@link #releaseAll} has begun. */
+  boolean isReleased() {
+    return isReleased;
+  }
+
   public void releaseAll() {
     isReleased = true;
     endClaim();

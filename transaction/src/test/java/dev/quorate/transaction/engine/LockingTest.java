@@ -87,6 +87,28 @@ class LockingTest extends TransactionFixture {
   }
 
   @Test
+  void keyShareIsNotRefusedByAHolderThatIsReleasingItsLocks() {
+    Transaction holder = begin();
+    Transaction waiter = begin();
+    Transaction prober = begin();
+    lock(holder, 1, LockMode.EXCLUSIVE);
+    lock(holder, 2, LockMode.EXCLUSIVE);
+    // The callback runs between the releases of the two locks.
+    CompletableFuture<?> probe =
+        assertWaits(waiter, () -> lock(waiter, 1, LockMode.KEY_SHARE))
+            .thenCompose(_ ->
+                assertWaits(
+                    prober,
+                    () ->
+                        prober.runStatement(
+                            () -> prober.tryLock(encodeKey(2), LockMode.KEY_SHARE))));
+    holder.commit().join();
+    assertThat(probe).isCompleted();
+    waiter.rollback();
+    prober.rollback();
+  }
+
+  @Test
   void detectsDeadlockOfThree() {
     Transaction[] transactions = {begin(), begin(), begin()};
     for (int index = 0; index < 3; index++) {

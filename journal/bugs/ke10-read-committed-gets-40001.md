@@ -4,15 +4,16 @@ Status: open
 
 **Found by** an independent reviewer (a model), from the docs: KE10.
 
-**Symptom.** A statement that has called `setval`, taken a session-level advisory lock or streamed, and then waits for a
-row whose primary key changes, gets 40001. The first was reproduced.
+**Symptom.** A statement that has called `setval`, taken a session-level advisory lock or streamed gets 40001 where
+another would run again. With `setval` it was reproduced for a row that moves, and for a schema change.
 
-**Cause.** Such a change is handled by running the statement again, which these cannot.
+**Cause.** A statement that meets such a change is planned and run again, which these cannot be.
 
-**Fix.** None was built. Following the row needs its new key in the version chain and a recheck of the whole plan for
-one row. Dropping the limit of eight reruns would bring back the livelock of [read-committed](../read-committed.md). The
-error is safe: nothing has committed.
+**Fix.** The [full recheck](kb4-read-committed-reruns.md) ended the reruns for changed and moved rows. Still open: a
+schema change that commits before the statement's first lock on a further table or sequence, and a move whose history is
+pruned. Nothing was built for them: continuing with an obsolete plan could corrupt an index, whereas the error is safe.
 
 **Cost.** None.
 
-**Test.** `ReadCommittedRerunTest.statementThatHasCalledSetvalUpdatesTheMovedRow`, which is expected to fail.
+**Test.** `ReadCommittedRerunTest`, where `statementContinuesAfterAChangeOfASequenceThatItHasYetToUse` is expected to
+fail.

@@ -2,7 +2,10 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.parser.ParsedStatement;
@@ -23,6 +26,8 @@ public final class SqlStatement {
   private static final int MAX_PLAN_COUNT = 16;
 
   private static final CompiledStatement[] NO_PLANS = {};
+  private static final Pattern ROW_EFFECT_CALL =
+      Pattern.compile("(?i)\\b(nextval|setval|pg_(try_)?advisory_\\w+)\"?\\s*\\(");
   private static final Pattern IRREVERSIBLE_CALL =
       Pattern.compile("(?i)\\b(setval|pg_cancel_backend|pg_terminate_backend)\"?\\s*\\(");
 
@@ -98,6 +103,17 @@ public final class SqlStatement {
    */
   public boolean mayHaveIrreversibleEffect() {
     return IRREVERSIBLE_CALL.matcher(getText()).find();
+  }
+
+  /**
+   * Returns whether this is a query each of whose rows may draw a value or take an advisory lock.
+   */
+  public boolean hasEffectsForEachRow() {
+    return kind == StatementKind.WRITE
+        && getSyntaxTree() instanceof Query query
+        && ROW_EFFECT_CALL.matcher(getText()).find()
+        && !getLockDeferral().hasNestedWrite()
+        && !Trees.findAll(query, FromItem.class).isEmpty();
   }
 
   public int getParameterCount() {

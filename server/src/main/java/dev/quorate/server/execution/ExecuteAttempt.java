@@ -154,6 +154,10 @@ final class ExecuteAttempt extends ResultEncoder {
 
   @Override
   public void addRow(Object[] values) {
+    if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
+      addRowAndPause(values);
+      return;
+    }
     if (request.rowLimit() != 0 && rowCount == request.rowLimit()) {
       return;
     }
@@ -183,6 +187,17 @@ final class ExecuteAttempt extends ResultEncoder {
     sendFullChunk();
   }
 
+  private void addRowAndPause(Object[] values) {
+    super.addRow(values);
+    if (++rowCount % request.rowLimit() != 0) {
+      sendFullChunk();
+      return;
+    }
+    transaction.forbidRerun();
+    running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
+    running.awaitFollowUp();
+  }
+
   /** As in PostgreSQL, a query that writes no rows runs only as far as its rows are read. */
   private boolean isStoppable() {
     return statement.getKind() == StatementKind.READ
@@ -207,7 +222,10 @@ final class ExecuteAttempt extends ResultEncoder {
   }
 
   private Reply createFinalReply(String tag) {
-    boolean isSuspended = request.rowLimit() != 0 && rowCount == request.rowLimit();
+    boolean isSuspended =
+        !request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)
+            && request.rowLimit() != 0
+            && rowCount == request.rowLimit();
     return new Reply(
         Reply.Status.COMPLETE,
         takeOutput(),

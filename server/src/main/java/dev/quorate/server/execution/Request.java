@@ -90,6 +90,12 @@ public sealed interface Request {
      */
     public static final int EXCLUDE_WRITERS = 32;
 
+    /**
+     * At each multiple of the row limit, the statement sends its rows and computes no more until it
+     * is continued. It needs cluster version 3.
+     */
+    public static final int PAUSE_AT_ROW_LIMIT = 64;
+
     public Execute withFlag(int flag) {
       return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag);
     }

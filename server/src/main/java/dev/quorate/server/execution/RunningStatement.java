@@ -177,13 +177,18 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   /** Returns the next part of the data, or null at its end. */
   private byte @Nullable [] receiveCopyData() {
-    Request request = takeFollowUpUnlessShed();
-    transaction.countWork(0);
-    if (request instanceof Request.CopyData copyData) {
+    if (awaitFollowUp() instanceof Request.CopyData copyData) {
       sendIntermediate(Reply.Status.AWAITING_COPY_DATA, Reply.NO_OUTPUT);
       return copyData.data();
     }
     return null;
+  }
+
+  /** Waits for the answer to the last intermediate reply, and throws any interrupt. */
+  Request awaitFollowUp() {
+    Request request = takeFollowUpUnlessShed();
+    transaction.countWork(0);
+    return request;
   }
 
   private Request takeFollowUpUnlessShed() {

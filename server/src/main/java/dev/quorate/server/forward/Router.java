@@ -118,6 +118,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean supportsPause() {
+    return node.getClusterVersion().isAtLeast(ClusterVersion.V3);
+  }
+
+  @Override
   public boolean isReplicaLagging() {
     return services.database().isLagging() || node.isDiskStalled();
   }

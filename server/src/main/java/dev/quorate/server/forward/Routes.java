@@ -33,6 +33,9 @@ public interface Routes {
   /** Returns whether every member understands {@link Request.Replay}. */
   boolean supportsReplay();
 
+  /** Returns whether every member understands {@link Request.Execute#PAUSE_AT_ROW_LIMIT}. */
+  boolean supportsPause();
+
   /** Returns the digest of {@code reply} in a form that every member can compare. */
   ReplyDigest digestReply(Reply reply);
 

@@ -88,6 +88,11 @@ public final class RoutedTransaction {
     link = new CoordinatorLink(session, routes);
   }
 
+  /** See {@link Routes#supportsPause}. */
+  public boolean supportsPause() {
+    return routes.supportsPause();
+  }
+
   public boolean isStarted() {
     return state != State.IDLE;
   }

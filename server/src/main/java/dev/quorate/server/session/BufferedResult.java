@@ -25,6 +25,10 @@ final class BufferedResult implements AutoCloseable {
   private final boolean isScrollable;
   private boolean isRunning = true;
   private boolean isComplete;
+
+  /** Whether the statement is a query that computes only the rows that are fetched. */
+  private boolean isPausing;
+
   private String tag = "";
 
   /** The one-based number of the current row: 0 before the first, and one more after the last. */
@@ -47,8 +51,17 @@ final class BufferedResult implements AutoCloseable {
     return isRunning;
   }
 
-  boolean isWrite() {
-    return isWrite;
+  void setPausing(boolean isPausing) {
+    this.isPausing = isPausing;
+  }
+
+  /** The rows are not needed, but a statement that writes must still run to its end. */
+  CompletableFuture<?> abandon() {
+    if (isPausing) {
+      // It may have locked rows, so a failure of its validation counts.
+      return stop().thenApply(Reply::requireSuccess);
+    }
+    return isWrite ? fill(Long.MAX_VALUE) : stop();
   }
 
   String getTag() {
@@ -102,7 +115,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   /** Ends the statement and ignores the rest of its output. */
-  CompletableFuture<?> stop() {
+  CompletableFuture<Reply> stop() {
     isRunning = false;
     return transaction.stopStatement();
   }

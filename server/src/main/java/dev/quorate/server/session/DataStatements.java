@@ -61,7 +61,12 @@ final class DataStatements {
         session.transaction.isStarted()
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
-    CompletableFuture<Reply> firstReply = start(portal, options.describeFlags(), 0, false);
+    boolean pauses =
+        rowLimit != 0
+            && getStatement(portal).hasEffectsForEachRow()
+            && session.transaction.supportsPause();
+    int flags = options.describeFlags() | (pauses ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
+    CompletableFuture<Reply> firstReply = start(portal, flags, pauses ? rowLimit : 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);
     }
@@ -73,7 +78,9 @@ final class DataStatements {
       if (isWhole) {
         return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
       }
-      return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
+      BufferedResult result = attachResult(portal, reply, false);
+      result.setPausing(pauses);
+      return resume(result, rowLimit).thenAccept(_ -> {});
     });
   }
 

@@ -142,13 +142,9 @@ final class Portals {
     firstNumberOfTransaction = nextNumber;
   }
 
-  /** The rows are not needed, but a statement that writes must still run to its end. */
   private CompletableFuture<?> abandonRunning() {
     BufferedResult running = findRunning();
-    if (running == null) {
-      return Steps.DONE;
-    }
-    return running.isWrite() ? drainRunning() : running.stop();
+    return running == null ? Steps.DONE : running.abandon();
   }
 
   private @Nullable BufferedResult findRunning() {

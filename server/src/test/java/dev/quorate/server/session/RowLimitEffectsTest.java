@@ -78,10 +78,40 @@ class RowLimitEffectsTest {
   }
 
   @Test
-  @ExpectedToFail("In a transaction block, a portal computes a whole chunk of rows ahead")
   void laterRowsOfAPortalInABlockDrawNoSequenceValues() throws IOException {
     client.query("BEGIN");
     fetchFirstRow("SELECT nextval('s') FROM job");
+
+    assertThat(client.query("SELECT currval('s')")).contains("D(1)");
+  }
+
+  @Test
+  void portalInABlockLocksOnlyTheRowsThatAreFetched() throws IOException {
+    String claimJobs = "SELECT id FROM job WHERE pg_try_advisory_xact_lock(id)";
+    client.query("BEGIN; INSERT INTO job VALUES (4)");
+    assertThat(fetchFirstRow(claimJobs)).isEqualTo("1 2 D(1) s Z(T)");
+    assertThat(client.execute("", 1).sync()).isEqualTo("D(2) s Z(T)");
+    client.query("SELECT 1");
+
+    try (WireClient other = new WireClient(cluster.getPort(COORDINATOR))) {
+      assertThat(other.query(claimJobs)).isEqualTo("T D(3) C(SELECT 1) Z(I)");
+    }
+    assertThat(client.query("COMMIT; SELECT max(id) FROM job")).contains("D(4)");
+  }
+
+  @Test
+  void portalInABlockCanBeReadToItsEnd() throws IOException {
+    client.query("BEGIN");
+    client.parse("", "SELECT nextval('s') FROM job").bind("", "").execute("", 2).execute("", 2);
+
+    assertThat(client.sync()).isEqualTo("1 2 D(1) D(2) s D(3) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  @ExpectedToFail("Before another statement runs, an open portal computes its remaining rows")
+  void openPortalDrawsNoSequenceValuesForAnotherStatement() throws IOException {
+    client.query("BEGIN");
+    client.parse("", "SELECT nextval('s') FROM job").bind("open", "").execute("open", 1).sync();
 
     assertThat(client.query("SELECT currval('s')")).contains("D(1)");
   }

@@ -89,6 +89,8 @@ public final class ServerTls implements AutoCloseable {
   private void checkHandshake(X509Certificate certificate) throws SSLException {
     SslHandler clientHandler =
         SslContextBuilder.forClient()
+            // BoringSSL's client refuses P-521, which its server and the usual clients accept.
+            .sslProvider(SslProvider.JDK)
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
             .endpointIdentificationAlgorithm(null)
             .build()

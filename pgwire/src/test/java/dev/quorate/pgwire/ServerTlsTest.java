@@ -1,5 +1,8 @@
 package dev.quorate.pgwire;
 
+import java.util.Base64;
+import java.security.KeyPairGenerator;
+import java.security.KeyPair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +46,23 @@ class ServerTlsTest {
                 directory.resolve("chain"), leaf.getCertificatePEM() + issuer.getCertificatePEM()),
             Files.writeString(directory.resolve("key"), leaf.getPrivateKeyPEM()))) {
       assertThat(tls.getExpiry()).isEqualTo(expiry);
+    }
+  }
+
+  @Test
+  void loadsAKeyOfTheLargestNistCurve() throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(521);
+    KeyPair keys = generator.generateKeyPair();
+    X509Bundle leaf =
+        new CertificateBuilder().subject("CN=db2").publicKey(keys.getPublic()).buildIssuedBy(createBundle());
+    String keyText = Base64.getMimeEncoder().encodeToString(keys.getPrivate().getEncoded());
+
+    try (ServerTls tls =
+        ServerTls.load(
+            Files.writeString(directory.resolve("certificate"), leaf.getCertificatePEM()),
+            Files.writeString(directory.resolve("key"), "-----BEGIN PRIVATE KEY-----\n" + keyText + "\n-----END PRIVATE KEY-----\n"))) {
+      assertThat(tls.getExpiry()).isEqualTo(leaf.getCertificate().getNotAfter().toInstant());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.http;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import dev.quorate.server.BuildVersion;
 import dev.quorate.server.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
@@ -75,10 +76,14 @@ public final class NodeMetrics implements AutoCloseable {
     return registry;
   }
 
-  /** Removes the gauges that read a closed runtime. A scrape or the next runtime adds them back. */
+  /** Removes the meters that read a closed runtime. A scrape or the next runtime adds them back. */
   public synchronized void removeRuntimeGauges() {
+    // A MultiGauge would not register a row again that was removed without its knowledge.
+    gauges.forEach(entry -> entry.gauge().register(List.of()));
+    lagGauge.register(List.of());
+    buildGauge.register(List.of());
     for (Meter meter : registry.getMeters()) {
-      if (meter instanceof Gauge
+      if ((meter instanceof Gauge || meter instanceof FunctionCounter)
           && meter.getId().getName().startsWith("quorate.")
           && !meter.equals(diskGauge)) {
         registry.remove(meter);

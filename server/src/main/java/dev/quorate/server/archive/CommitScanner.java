@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 /** Summarizes an archive's commits, so that an operator can find a mistaken one. */
 public final class CommitScanner {
   private static final byte DATA_MARKER = KeySpace.DATA.getPrefix(0)[0];
+  private static final byte PENDING_STORAGE_MARKER = KeySpace.PENDING_STORAGE.getPrefix(0)[0];
+  private static final TableChanges NO_CHANGES = new TableChanges(0, 0, false);
   private static final TableChanges WRITE = new TableChanges(1, 0, false);
   private static final TableChanges DELETION = new TableChanges(0, 1, false);
   private static final TableChanges DISCARD = new TableChanges(0, 0, true);
@@ -26,6 +28,7 @@ public final class CommitScanner {
   /** The changes of one event. A rollback to a savepoint drops whole events. */
   private static final class EventChanges {
     final Map<Integer, TableChanges> changesByStorageId = new HashMap<>();
+    final List<Change> pendingStorageChanges = new ArrayList<>(0);
     int changeCount;
     boolean changesSchema;
 
@@ -36,7 +39,9 @@ public final class CommitScanner {
     private void addChange(Change change) {
       changeCount++;
       changesSchema |= Arrays.equals(change.key(), ReservedKeys.SCHEMA_VERSION);
-      if (change.key()[0] == DATA_MARKER) {
+      if (change.key()[0] == PENDING_STORAGE_MARKER) {
+        pendingStorageChanges.add(change);
+      } else if (change.key()[0] == DATA_MARKER) {
         TableChanges added =
             switch (change.kind()) {
               case PUT -> WRITE;
@@ -50,6 +55,9 @@ public final class CommitScanner {
 
   private final TableNames names;
   private final Map<Long, List<EventChanges>> eventsByTransactionId = new HashMap<>();
+
+  /** A bulk load commits batches under IDs of their own, to storage that no table has yet. */
+  private final Map<Integer, TableChanges> batchesByPendingStorageId = new HashMap<>();
 
   private CommitScanner(TableNames names) {
     this.names = names;
@@ -106,15 +114,22 @@ public final class CommitScanner {
     boolean partial = sumChangeCounts(events) != Payload.getCount(commit.getPayload());
     events.add(new EventChanges(commit.getPayload()));
     Map<String, TableChanges> changesByTable = new TreeMap<>();
-    boolean changesSchema = false;
+    boolean changesSchema = events.stream().anyMatch(event -> event.changesSchema);
+    Map<Integer, TableChanges> changesByStorageId = new HashMap<>();
     for (EventChanges event : events) {
-      changesSchema |= event.changesSchema;
       event.changesByStorageId.forEach((storageId, changes) -> {
-        if (!names.isSecondaryIndex(storageId)) {
-          changesByTable.merge(names.getName(storageId), changes, TableChanges::add);
-        }
+        boolean isBatch = !changesSchema && batchesByPendingStorageId.containsKey(storageId);
+        (isBatch ? batchesByPendingStorageId : changesByStorageId).merge(storageId, changes, TableChanges::add);
       });
     }
+    for (EventChanges event : events) {
+      event.pendingStorageChanges.forEach(change -> trackPendingStorage(change, changesByStorageId));
+    }
+    changesByStorageId.forEach((storageId, changes) -> {
+      if (!names.isSecondaryIndex(storageId)) {
+        changesByTable.merge(names.getName(storageId), changes, TableChanges::add);
+      }
+    });
     return new CommitSummary(
         commit.getTransactionId(),
         commit.getLsn(),
@@ -122,6 +137,19 @@ public final class CommitScanner {
         changesByTable,
         changesSchema,
         partial);
+  }
+
+  /** The transaction that ends a pending record gets its batches, unless they were discarded. */
+  private void trackPendingStorage(Change change, Map<Integer, TableChanges> changesByStorageId) {
+    int storageId = KeySpace.getId(change.key());
+    if (change.kind() == Change.Kind.PUT) {
+      batchesByPendingStorageId.putIfAbsent(storageId, NO_CHANGES);
+      return;
+    }
+    TableChanges batches = batchesByPendingStorageId.remove(storageId);
+    if (batches != null && batches.writtenCount() > 0 && !batches.discarded()) {
+      changesByStorageId.merge(storageId, batches, TableChanges::add);
+    }
   }
 
   private static int sumChangeCounts(List<EventChanges> events) {

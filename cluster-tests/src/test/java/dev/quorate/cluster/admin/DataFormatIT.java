@@ -1,5 +1,6 @@
 package dev.quorate.cluster.admin;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the data directory and the backup that {@code scripts/create-fixture} saved for each
+ * Opens the data directory, the backup and the log archive that {@code scripts/create-fixture} saved for each
  * release.
  */
 class DataFormatIT {
@@ -45,6 +46,24 @@ class DataFormatIT {
             "--data-dir=" + restored)
         .assertSuccess();
     checkCluster(restored, fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "src/test/resources/fixtures/data-d28f5e9.tar.gz")
+  void restoresTheLogArchiveOfARelease(Path fixture) throws Exception {
+    extractFixture(fixture);
+    Path restored = directory.resolve("restored");
+    CommandResult.runQuorate(
+            "restore",
+            directory.resolve("backup").toString(),
+            "--archive=" + directory.resolve("archive"),
+            "--members=1",
+            "--data-dir=" + restored)
+        .assertSuccess();
+    try (LocalCluster cluster = AdminCommands.createBuilder(restored).nodeCount(1).start()) {
+      assertThat(runSql(cluster, 1, "SELECT sum(id) FROM archived")).isEqualTo("5050");
+      checkExpressionIndexes(cluster, false);
+    }
   }
 
   private void extractFixture(Path fixture) throws Exception {

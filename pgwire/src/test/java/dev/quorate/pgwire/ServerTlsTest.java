@@ -1,8 +1,5 @@
 package dev.quorate.pgwire;
 
-import java.util.Base64;
-import java.security.KeyPairGenerator;
-import java.security.KeyPair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +8,13 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,13 +55,18 @@ class ServerTlsTest {
     generator.initialize(521);
     KeyPair keys = generator.generateKeyPair();
     X509Bundle leaf =
-        new CertificateBuilder().subject("CN=db2").publicKey(keys.getPublic()).buildIssuedBy(createBundle());
+        new CertificateBuilder()
+            .subject("CN=db2")
+            .publicKey(keys.getPublic())
+            .buildIssuedBy(createBundle());
     String keyText = Base64.getMimeEncoder().encodeToString(keys.getPrivate().getEncoded());
 
     try (ServerTls tls =
         ServerTls.load(
             Files.writeString(directory.resolve("certificate"), leaf.getCertificatePEM()),
-            Files.writeString(directory.resolve("key"), "-----BEGIN PRIVATE KEY-----\n" + keyText + "\n-----END PRIVATE KEY-----\n"))) {
+            Files.writeString(
+                directory.resolve("key"),
+                "-----BEGIN PRIVATE KEY-----\n" + keyText + "\n-----END PRIVATE KEY-----\n"))) {
       assertThat(tls.getExpiry()).isEqualTo(leaf.getCertificate().getNotAfter().toInstant());
     }
   }

@@ -4,12 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.ClusterVersion;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
   @TempDir Path directory;
+
+  @Test
+  void acceptsTheDefinitionsThatEveryReleaseBinds() {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V1);
+        TestSession session = database.connect()) {
+      assertThat(
+              session.getSqlState(
+                  """
+                  CREATE TABLE host (id serial, token uuid DEFAULT gen_random_uuid(), name text CHECK (trim(name) LIKE 'a%'));
+                  CREATE VIEW summary AS
+                      SELECT row_number() OVER (), concat(id, name, 1), row_to_json(host), text(id), relname FROM host, pg_class
+                  """))
+          .isEqualTo("00000");
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -18,6 +34,10 @@ class ClusterVersionTest {
         "ALTER TABLE host ADD networks cidr[]",
         "CREATE VIEW address AS SELECT name::inet FROM host",
         "CREATE INDEX ON host ((name::inet))",
+        "ALTER TABLE host ALTER name SET DEFAULT uuid_generate_v4()",
+        "ALTER TABLE host ADD CHECK (name::inet << '10.0.0.0/8')",
+        "CREATE VIEW document AS SELECT row_to_json(host, true) FROM host",
+        "CREATE VIEW marked AS SELECT jsonb_set_lax('{}', '{a}', '1')",
         "ALTER TABLE host ADD UNIQUE (name) DEFERRABLE",
         "ALTER TABLE host ENABLE ROW LEVEL SECURITY",
         "REVOKE DELETE ON host FROM quorate",

@@ -1,6 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +14,11 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the data directory, the backup and the log archive that {@code scripts/create-fixture} saved for each
- * release.
+ * Opens the data directory, the backup and the log archive that {@code scripts/create-fixture}
+ * saved for each release.
  */
 class DataFormatIT {
   @TempDir Path directory;

@@ -119,11 +119,13 @@ public final class CommitScanner {
     for (EventChanges event : events) {
       event.changesByStorageId.forEach((storageId, changes) -> {
         boolean isBatch = !changesSchema && batchesByPendingStorageId.containsKey(storageId);
-        (isBatch ? batchesByPendingStorageId : changesByStorageId).merge(storageId, changes, TableChanges::add);
+        (isBatch ? batchesByPendingStorageId : changesByStorageId)
+            .merge(storageId, changes, TableChanges::add);
       });
     }
     for (EventChanges event : events) {
-      event.pendingStorageChanges.forEach(change -> trackPendingStorage(change, changesByStorageId));
+      event.pendingStorageChanges.forEach(
+          change -> trackPendingStorage(change, changesByStorageId));
     }
     changesByStorageId.forEach((storageId, changes) -> {
       if (!names.isSecondaryIndex(storageId)) {

@@ -1,5 +1,11 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.server.execution.Request;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.ColumnDefinition;
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -9,6 +15,7 @@ import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.type.Resources;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,23 +43,48 @@ final class CoordinatorCompatibility {
 
   private CoordinatorCompatibility() {}
 
-  /** Returns 0A000 if a release with {@code supportedVersion} would misread {@code settings}. */
-  static @Nullable SqlException findError(SessionSettings settings, int supportedVersion) {
+  /** Returns 0A000 if a release with {@code supportedVersion} would misread {@code request}. */
+  static @Nullable SqlException findError(
+      Request request, SessionSettings settings, int supportedVersion) {
     if (supportedVersion >= ClusterVersion.NEWEST.getNumber()) {
       return null;
     }
     for (Map.Entry<String, String> entry : SettingsCodec.toMaps(settings).getLast().entrySet()) {
       if (getRequiredVersion(entry.getKey(), entry.getValue()).getNumber() > supportedVersion) {
-        return new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "the coordinator runs an older release, which would ignore this session's "
-                    + entry.getKey().toLowerCase(Locale.ROOT))
-            .with(
-                SqlException.Field.HINT,
-                "Switch over to an upgraded node, or use another session.");
+        return createError("this session's " + entry.getKey().toLowerCase(Locale.ROOT));
       }
     }
-    return null;
+    SqlStatement statement = request.findStatement();
+    return supportedVersion == 1
+            && statement != null
+            && statement.getSyntaxTree() instanceof DdlStatement definition
+            && Trees.findAll(definition, Object.class).stream()
+                .anyMatch(CoordinatorCompatibility::mayBeIgnoredAtVersion1)
+        ? createError("part of this statement")
+        : null;
+  }
+
+  /** Those releases report success, and store nothing from which an upgrade could complete it. */
+  private static boolean mayBeIgnoredAtVersion1(Object node) {
+    return switch (node) {
+      // Only the coordinator can tell whether a grantee is the owner, whose privileges it keeps.
+      case DdlStatement.Grant grant -> grant.revoke();
+      case DdlStatement.AlterRole alteration ->
+          alteration.options().stream()
+              .anyMatch(option ->
+                  option.name().equals("password")
+                      && Objects.toString(option.value(), "").isEmpty());
+      case ColumnDefinition column -> column.collation() != null;
+      case AlterAction.SetColumnType change -> change.collation() != null;
+      default -> false;
+    };
+  }
+
+  private static SqlException createError(String subject) {
+    return new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the coordinator runs an older release, which could ignore " + subject)
+        .with(SqlException.Field.HINT, "Finish the upgrade, or switch over to an upgraded node.");
   }
 
   private static ClusterVersion getRequiredVersion(String name, String value) {

@@ -2,6 +2,7 @@ package dev.quorate.server.forward;
 
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.Backend;
+import dev.quorate.server.execution.Request;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
@@ -52,9 +53,10 @@ final class ForwardingClient extends FrameChannel implements Route {
     return supportedVersion;
   }
 
-  /** Returns why the coordinator's release cannot run a statement of {@code session}, if so. */
-  @Nullable SqlException findCompatibilityError(SessionState session) {
-    return CoordinatorCompatibility.findError(session.getSessionSettings(), supportedVersion);
+  /** Returns why the coordinator's release cannot run {@code request} of {@code session}, if so. */
+  @Nullable SqlException findCompatibilityError(Request request, SessionState session) {
+    return CoordinatorCompatibility.findError(
+        request, session.getSessionSettings(), supportedVersion);
   }
 
   /** Asks the peer to report when it coordinates {@code term}. */

@@ -106,7 +106,7 @@ final class RemoteBackend implements Backend {
     if (request instanceof Request.Execute
         || request instanceof Request.Replay
         || request instanceof Request.Describe) {
-      SqlException error = channel.findCompatibilityError(state.getState());
+      SqlException error = channel.findCompatibilityError(request, state.getState());
       if (error != null) {
         return completedFuture(Reply.createFailure(Reply.Status.FAILED, error));
       }

@@ -1,8 +1,8 @@
 package dev.quorate.server.http;
 
-import io.micrometer.core.instrument.FunctionCounter;
 import dev.quorate.server.BuildVersion;
 import dev.quorate.server.NodeStatus;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MultiGauge;

@@ -54,6 +54,8 @@ public final class DataMigrator implements AutoCloseable {
     if (previous == null || !previous.coordinator().equals(coordinator)) {
       Set<Integer> verifiedStorageIds = engine.getVerifiedIndexes().reset();
       currentTerm = coordinator == null ? null : new Term(coordinator, verifiedStorageIds);
+      // Older members must stop using the indexes that this term's writers may change.
+      LockSupport.unpark(thread);
     }
   }
 

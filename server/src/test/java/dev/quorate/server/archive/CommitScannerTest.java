@@ -75,14 +75,20 @@ class CommitScannerTest {
     byte[] abandonedKey = KeySpace.PENDING_STORAGE.getPrefix(9);
     log.addCommit(1, 100, Change.put(abandonedKey, new byte[0]));
     log.addCommit(2, 200, Change.put(KeySpace.DATA.getPrefix(9), new byte[1]));
-    log.addCommit(3, 300, Change.deleteRange(KeySpace.DATA.getPrefix(9), KeySpace.DATA.getPrefix(10)));
+    log.addCommit(
+        3, 300, Change.deleteRange(KeySpace.DATA.getPrefix(9), KeySpace.DATA.getPrefix(10)));
     log.addCommit(4, 400, Change.put(pendingKey, new byte[0]));
     log.addCommit(5, 500, WRITE, WRITE);
-    log.addCommit(6, 600, WRITE, Change.put(ReservedKeys.SCHEMA_VERSION, new byte[8]),
+    log.addCommit(
+        6,
+        600,
+        WRITE,
+        Change.put(ReservedKeys.SCHEMA_VERSION, new byte[8]),
         new Change.Unversioned(Change.Kind.DELETE, abandonedKey, null),
         new Change.Unversioned(Change.Kind.DELETE, pendingKey, null));
 
-    assertThat(describeCommits(0, Long.MAX_VALUE)).containsExactly("6 schema change; item: 3 written");
+    assertThat(describeCommits(0, Long.MAX_VALUE))
+        .containsExactly("6 schema change; item: 3 written");
   }
 
   private List<String> describeCommits(long sinceMicros, long untilMicros) throws IOException {

@@ -15,9 +15,14 @@ class NodeMetricsTest {
         Json.parse("{\"role\":\"coordinator\",\"ready\":true,\"members\":[]}", NodeStatus.class);
     try (NodeMetrics metrics = new NodeMetrics(() -> 0)) {
       for (int runtimeNumber : new int[] {1, 2}) {
-        FunctionCounter.builder("quorate.events", this, _ -> runtimeNumber).register(metrics.getRegistry());
+        FunctionCounter.builder("quorate.events", this, _ -> runtimeNumber)
+            .register(metrics.getRegistry());
         assertThat(metrics.scrapeMetrics(status))
-            .contains("quorate_ready 1.0", "quorate_coordinator 1.0", "quorate_build_info{", "quorate_events_total " + runtimeNumber);
+            .contains(
+                "quorate_ready 1.0",
+                "quorate_coordinator 1.0",
+                "quorate_build_info{",
+                "quorate_events_total " + runtimeNumber);
         metrics.removeRuntimeGauges();
       }
     }

@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,20 @@ class OlderCoordinatorTest {
 
     failOverToRelease(ClusterVersion.V2);
     assertThat(execute(connection, "DELETE FROM item")).isOne();
+  }
+
+  @Test
+  void refusesTheStatementsThatTheFirstReleaseAcceptsWithoutEffect() throws SQLException {
+    failOverToRelease(ClusterVersion.V1);
+    for (String statement :
+        List.of(
+            "REVOKE DELETE ON item FROM quorate",
+            "ALTER ROLE quorate PASSWORD NULL",
+            "ALTER TABLE item ADD label text COLLATE \"C\"",
+            "ALTER TABLE item ALTER id TYPE text COLLATE \"C\"")) {
+      assertSqlState("0A000", () -> execute(connection, statement));
+    }
+    execute(connection, "GRANT SELECT ON item TO PUBLIC; ALTER TABLE item ADD label text");
   }
 
   @Test

@@ -134,8 +134,12 @@ public final class Catalog {
     return ClusterVersion.fromNumber(getUpgradeState().clusterVersion());
   }
 
+  /** Below the newest version, a member with other function results may write any index. */
   public IndexState getIndexState(Index index) {
-    return getUpgradeState().getIndexState(index);
+    return getClusterVersion() == ClusterVersion.NEWEST
+            || PortableExpressions.isPortable(this, index)
+        ? getUpgradeState().getIndexState(index)
+        : IndexState.UNVERIFIED;
   }
 
   /** Refuses {@code feature} while a member may be unable to read what it would write. */

@@ -35,6 +35,12 @@ public record UpgradeState(
         clusterVersion, copyWithout(unverifiedStorageIds, storageId), defects, unverifiedTableOids);
   }
 
+  public UpgradeState withUnverifiedIndex(int storageId) {
+    Set<Integer> storageIds = new HashSet<>(unverifiedStorageIds);
+    storageIds.add(storageId);
+    return new UpgradeState(clusterVersion, storageIds, defectsByStorageId, unverifiedTableOids);
+  }
+
   public UpgradeState withRepairedTable(int tableOid) {
     return new UpgradeState(
         clusterVersion,
@@ -43,9 +49,9 @@ public record UpgradeState(
         copyWithout(unverifiedTableOids, tableOid));
   }
 
-  /** Below the newest version, a member with other function results may write any index. */
+  /** Returns the state that the releases of this cluster version agree on. */
   public IndexState getIndexState(Index index) {
-    if (clusterVersion < ClusterVersion.NEWEST.getNumber()
+    if (clusterVersion == 1
         ? !index.getExpressions().isEmpty()
         : unverifiedStorageIds.contains(index.storageId())) {
       return IndexState.UNVERIFIED;

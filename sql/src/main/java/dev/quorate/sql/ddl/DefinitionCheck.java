@@ -25,13 +25,11 @@ import org.jspecify.annotations.Nullable;
  * them, as their next use will. It is the defence against a dependency that was not tracked.
  */
 final class DefinitionCheck {
-  /** The SQLSTATE classes that describe a definition, and not the attempt to bind it. */
-  private static final Set<String> DEFINITION_ERROR_CLASSES = Set.of("0A", "22", "3F", "42");
-
   private DefinitionCheck() {}
 
   /** A definition that was invalid before the statement may stay so, or it could not be dropped. */
   static void checkChanges(DdlContext context) {
+    DefinitionCompatibility.checkChanges(context);
     ExecutionContext after = context.createExecutionContext();
     ExecutionContext before =
         after.withTransaction(context.transaction, context.editor.getOriginal());
@@ -98,7 +96,7 @@ final class DefinitionCheck {
       }
       return null;
     } catch (SqlException e) {
-      if (!DEFINITION_ERROR_CLASSES.contains(e.getState().getCode().substring(0, 2))) {
+      if (!e.getState().describesDefinition()) {
         throw e;
       }
       return e;

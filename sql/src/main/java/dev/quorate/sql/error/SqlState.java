@@ -123,4 +123,12 @@ public enum SqlState {
   public boolean isCausedByValue() {
     return code.startsWith("22") || code.startsWith("54") || this == FEATURE_NOT_SUPPORTED;
   }
+
+  /** Returns whether this describes a stored definition, and not the attempt to bind it. */
+  public boolean describesDefinition() {
+    return switch (getCode().substring(0, 2)) {
+      case "0A", "22", "3F", "42" -> true;
+      default -> false;
+    };
+  }
 }

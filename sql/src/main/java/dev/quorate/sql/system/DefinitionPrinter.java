@@ -1,6 +1,10 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -8,16 +12,20 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Prints catalog objects as the SQL that would create them under the session's search path. */
 final class DefinitionPrinter {
+  private static final String EXTENSION_FUNCTION = "uuid_generate_v4";
+
   private final ExecutionContext context;
   private final Catalog catalog;
   private final NameTranslator names;
@@ -38,6 +46,7 @@ final class DefinitionPrinter {
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
         .map(names::translate)
+        .map(this::replaceExtensionCalls)
         .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)
         .collect(Collectors.joining(", "));
   }
@@ -94,7 +103,55 @@ final class DefinitionPrinter {
   }
 
   String printView(ViewDefinition view) {
-    return " " + SqlPrinter.print(new ViewDeparser(view, context).deparse()) + ";";
+    Query query;
+    try {
+      query = new ViewDeparser(view, context).deparse();
+    } catch (SqlException e) {
+      if (!e.getState().describesDefinition()) {
+        throw e;
+      }
+      // An earlier release accepted the view. An error here would fail a dump of all the data.
+      context.addNotice(
+          new Notice(
+              Notice.Severity.WARNING,
+              e.getState(),
+              "view \"" + view.name() + "\" is no longer valid: " + e.getMessage()));
+      return " " + view.query() + ";";
+    }
+    return " " + SqlPrinter.print(replaceExtensionCalls(query)) + ";";
+  }
+
+  /**
+   * A dump has an empty search path and creates no extension, so it gets the name that PostgreSQL
+   * has built in. Other sessions see what was written, which schema tools compare.
+   */
+  private <T> T replaceExtensionCalls(T tree) {
+    if (!context.getSession().getSettings().getEnvironment().searchPath().stream()
+        .allMatch(String::isEmpty)) {
+      return tree;
+    }
+    T aliased =
+        Trees.rewrite(
+            tree,
+            node ->
+                node instanceof SelectItem item
+                        && item.alias() == null
+                        && isNamedAfterExtensionCall(item.expression())
+                    ? new SelectItem(item.expression(), EXTENSION_FUNCTION)
+                    : node);
+    return Trees.rewrite(
+        aliased,
+        node ->
+            node instanceof Expr.FunctionCall call && isNamedAfterExtensionCall(call)
+                ? Expr.FunctionCall.of(QualifiedName.of("gen_random_uuid"), List.of())
+                : node);
+  }
+
+  private static boolean isNamedAfterExtensionCall(Expr expression) {
+    return expression instanceof Expr.Cast cast
+        ? isNamedAfterExtensionCall(cast.operand())
+        : expression instanceof Expr.FunctionCall call
+            && call.name().name().equals(EXTENSION_FUNCTION);
   }
 
   private String printForeignKey(Table table, Constraint.ForeignKey key) {

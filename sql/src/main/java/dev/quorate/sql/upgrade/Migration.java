@@ -3,8 +3,10 @@ package dev.quorate.sql.upgrade;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
+import dev.quorate.sql.catalog.PortableExpressions;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.dml.GeneratedColumns;
@@ -14,6 +16,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,15 +48,24 @@ public final class Migration {
     indexes.stream()
         .filter(index -> !index.valid())
         .forEach(index -> setValid(editor, index, true));
+    Set<Integer> storageIds = indexes.stream().map(Index::storageId).collect(Collectors.toSet());
+    Map<Integer, String> defects = new HashMap<>(catalog.getUpgradeState().defectsByStorageId());
+    defects.keySet().removeAll(storageIds);
     editor.put(
         new UpgradeState(
             version.getNumber(),
-            indexes.stream().map(Index::storageId).collect(Collectors.toSet()),
-            Map.of(),
+            storageIds,
+            defects,
             catalog.list(Table.class).stream()
-                .filter(GeneratedColumns::existIn)
+                .filter(table -> GeneratedColumns.existIn(table) || mayViolateChecks(table))
                 .map(Table::oid)
                 .collect(Collectors.toSet())));
+  }
+
+  private static boolean mayViolateChecks(Table table) {
+    return table.getConstraints(Constraint.Check.class).stream()
+        .anyMatch(check ->
+            check.validated() && !PortableExpressions.isPortable(table, check.expression()));
   }
 
   /** Returns a line for each index that queries ignore, and each table that awaits migration. */
@@ -69,7 +81,7 @@ public final class Migration {
     }
     int tableCount = listUnverifiedTables(catalog).size();
     if (tableCount > 0) {
-      notices.add("the generated columns of " + tableCount + " tables await migration");
+      notices.add("the generated columns or checks of " + tableCount + " tables await migration");
     }
     return notices;
   }
@@ -89,6 +101,10 @@ public final class Migration {
   public void run(Set<Integer> verifiedStorageIds) {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
     boolean isEveryMemberUpgraded = catalog.getClusterVersion() == ClusterVersion.NEWEST;
+    if (!listExposedIndexes(catalog).isEmpty()) {
+      transactions.editCatalog(Migration::hideExposedIndexes);
+      catalog = transactions.read(ExecutionContext::getCatalog);
+    }
     listIndexes(catalog, IndexState.UNVERIFIED).stream()
         .filter(index -> index.isUnique() && !verifiedStorageIds.contains(index.storageId()))
         .forEach(this::findUnindexedRows);
@@ -100,7 +116,37 @@ public final class Migration {
       }
     }
     if (isEveryMemberUpgraded) {
-      listUnverifiedTables(catalog).forEach(this::repairGeneratedColumns);
+      listUnverifiedTables(catalog).forEach(this::repairTable);
+    }
+  }
+
+  /**
+   * Returns the indexes that older members trust, although this coordinator may write other entries
+   * than they look for. Release 0.1.0 could ignore a unique one only by failing its upserts.
+   */
+  private static List<Index> listExposedIndexes(Catalog catalog) {
+    if (catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+      return List.of();
+    }
+    return listIndexes(catalog, IndexState.UNVERIFIED).stream()
+        .filter(index ->
+            isUsedByOlderMembers(catalog, index) && !PortableExpressions.isPortable(catalog, index))
+        .filter(index -> catalog.getClusterVersion() != ClusterVersion.V1 || !index.isUnique())
+        .toList();
+  }
+
+  private static boolean isUsedByOlderMembers(Catalog catalog, Index index) {
+    return index.valid()
+        && !catalog.getUpgradeState().unverifiedStorageIds().contains(index.storageId());
+  }
+
+  private static void hideExposedIndexes(CatalogEditor editor) {
+    for (Index index : listExposedIndexes(editor.getCatalog())) {
+      if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
+        setValid(editor, index, false);
+      } else {
+        editor.put(editor.getCatalog().getUpgradeState().withUnverifiedIndex(index.storageId()));
+      }
     }
   }
 
@@ -170,10 +216,35 @@ public final class Migration {
     }
   }
 
-  private void repairGeneratedColumns(Table table) {
-    new GeneratedColumnRepair(transactions, table).run(log);
-    transactions.editCatalog(
-        editor -> editor.put(editor.getCatalog().getUpgradeState().withRepairedTable(table.oid())));
+  private void repairTable(Table table) {
+    if (GeneratedColumns.existIn(table)) {
+      new GeneratedColumnRepair(transactions, table).run(log);
+    }
+    Set<Constraint.Check> violated =
+        transactions.read(snapshot -> {
+          Table current = snapshot.getCatalog().find(Table.class, table.oid());
+          return current == null || !mayViolateChecks(current)
+              ? Set.of()
+              : new TableVerifier(snapshot, current).findViolatedChecks();
+        });
+    transactions.editCatalog(editor -> {
+      violated.forEach(check -> markNotValid(editor, table.oid(), check));
+      editor.put(editor.getCatalog().getUpgradeState().withRepairedTable(table.oid()));
+    });
+  }
+
+  /** A dump then adds the check after the rows, which it would otherwise refuse. */
+  private void markNotValid(CatalogEditor editor, int tableOid, Constraint.Check check) {
+    Table table = editor.getCatalog().find(Table.class, tableOid);
+    if (table != null && table.constraints().contains(check)) {
+      editor.put(
+          table.withConstraint(
+              new Constraint.Check(
+                  check.oid(), check.name(), check.columns(), check.expression(), false)));
+      log.accept(
+          "some rows of table %s violate the check constraint %s, which is now NOT VALID"
+              .formatted(TableVerifier.formatName(editor.getCatalog(), table), check.name()));
+    }
   }
 
   private static @Nullable Index findCurrent(Catalog catalog, Index index) {

@@ -1,6 +1,7 @@
 package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Relation;
@@ -11,18 +12,24 @@ import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the indexes and generated columns of a table with its rows, in one snapshot. */
+/** Compares the indexes, generated columns and checks of a table with its rows, in one snapshot. */
 public final class TableVerifier {
   private final ExecutionContext context;
   private final Table table;
@@ -62,7 +69,8 @@ public final class TableVerifier {
       }
       String problem = state.defectsByStorageId().get(index.storageId());
       if (problem == null
-          && (index.valid() || state.getIndexState(index) == IndexState.UNVERIFIED)) {
+          && (index.valid()
+              || context.getCatalog().getIndexState(index) == IndexState.UNVERIFIED)) {
         problem = findMismatch(index);
       }
       if (problem != null) {
@@ -75,7 +83,54 @@ public final class TableVerifier {
           "table %s: a generated column differs from its expression in %d rows"
               .formatted(formatName(context.getCatalog(), table), staleRowCount));
     }
+    for (Constraint.Check check : findViolatedChecks()) {
+      problems.add(
+          "table %s: some rows violate the check constraint %s"
+              .formatted(formatName(context.getCatalog(), table), Identifiers.quote(check.name())));
+    }
     return problems;
+  }
+
+  /** Omits a check that is not immutable, which a row may come to violate without any fault. */
+  Set<Constraint.Check> findViolatedChecks() {
+    Set<Constraint.Check> violated = new LinkedHashSet<>();
+    Map<Constraint.Check, Scalar> conditions = new LinkedHashMap<>();
+    TableExpressions expressions = new TableExpressions(context, table);
+    for (Constraint.Check check : table.getConstraints(Constraint.Check.class)) {
+      try {
+        if (check.validated()) {
+          conditions.put(check, expressions.compileCheck(check.expression()));
+        }
+      } catch (SqlException e) {
+        if (!e.getState().describesDefinition()) {
+          throw e;
+        }
+        violated.add(check);
+      }
+    }
+    conditions.values().removeIf(condition -> !Scalars.isImmutable(condition));
+    if (!conditions.isEmpty()) {
+      visitRows((_, value) -> {
+        Object[] row = layout.getRowCodec().decode(value);
+        conditions.forEach((check, condition) -> {
+          if (isViolated(condition, row)) {
+            violated.add(check);
+          }
+        });
+      });
+    }
+    return violated;
+  }
+
+  private boolean isViolated(Scalar condition, Object[] row) {
+    try {
+      return condition.evaluate(row, context) instanceof Boolean holds && !holds;
+    } catch (SqlException e) {
+      if (!e.getState().isCausedByValue()) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   static String describeProblem(Catalog catalog, Index index, String problem) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdempotencyKeysTest extends DatabaseTest {
   private static final String CLAIM = "SELECT quorate_set_idempotency_key('order-1')";
@@ -47,6 +48,20 @@ class IdempotencyKeysTest extends DatabaseTest {
     assertThat(other.getSqlState(CLAIM)).isEqualTo("23505");
     session.execute("RESET ROLE; ALTER ROLE shop RENAME TO store; SET ROLE store");
     assertThat(session.getSqlState(CLAIM)).isEqualTo("23505");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A key of cluster version 1 is stored without its role",
+      withExceptions = AssertionError.class)
+  void keyFromBeforeTheUpgradeIsHiddenFromOtherRoles(@TempDir Path oldDirectory) {
+    try (TestDatabase old = new TestDatabase(oldDirectory, ClusterVersion.V1);
+        TestSession client = old.connect()) {
+      client.execute("CREATE ROLE shop;" + CLAIM);
+      old.raiseClusterVersion();
+      client.execute("SET ROLE shop");
+      assertThat(client.query(STATUS)).containsExactly("not committed");
+    }
   }
 
   @Test

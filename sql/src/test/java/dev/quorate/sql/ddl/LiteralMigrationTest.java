@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier release is simulated by removing the text casts that kept the literals unresolved. */
 class LiteralMigrationTest {
@@ -90,6 +91,19 @@ class LiteralMigrationTest {
         .singleElement()
         .asString()
         .contains("'2026-06-01 00:00:00+00'", "'09:00:00+00'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.1.0 did not store the time zone of a definition's author",
+      withExceptions = AssertionError.class)
+  void literalKeepsTheTimeZoneOfItsAuthor() {
+    session.execute(
+        "SET timezone = 'Asia/Tokyo'; CREATE VIEW closing AS SELECT '2026-06-01'::text::timestamptz");
+    removeTextCasts("closing");
+    database.failOver();
+    database.raiseClusterVersion();
+    assertThat(session.query("TABLE closing")).containsExactly("2026-06-01 00:00:00+09");
   }
 
   private void removeTextCasts(String relationName) {

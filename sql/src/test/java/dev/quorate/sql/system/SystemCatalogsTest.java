@@ -136,6 +136,20 @@ class SystemCatalogsTest {
   }
 
   @Test
+  void dumpNamesTheUuidFunctionThatNeedsNoExtension() {
+    session.execute(
+        "CREATE TABLE ticket (id uuid DEFAULT uuid_generate_v4()); CREATE VIEW fresh AS SELECT uuid_generate_v4()");
+    String query =
+        "SELECT pg_get_expr(adbin, adrelid), pg_get_viewdef('public.fresh') FROM pg_attrdef WHERE adrelid = 'public.ticket'::regclass";
+    assertThat(session.query(query))
+        .containsExactly("uuid_generate_v4()| SELECT uuid_generate_v4();");
+    session.execute("SELECT set_config('search_path', '', false)");
+    assertThat(session.query(query))
+        .containsExactly("gen_random_uuid()| SELECT gen_random_uuid() AS uuid_generate_v4;");
+    session.execute("RESET search_path");
+  }
+
+  @Test
   void indexStatisticsListEachIndex() {
     session.execute(
         "CREATE TABLE token (id uuid PRIMARY KEY DEFAULT uuid_generate_v4(), code int UNIQUE)");

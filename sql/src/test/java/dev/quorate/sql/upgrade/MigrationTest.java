@@ -55,10 +55,12 @@ class MigrationTest {
     session = database.connect();
     session.execute(
         """
-        CREATE TABLE person (id int PRIMARY KEY, name text);
+        CREATE TABLE person (id int PRIMARY KEY, name %s);
         INSERT INTO person VALUES (1, 'Ann'), (2, ' bob');
         INSERT INTO person SELECT id, 'p' || id FROM generate_series(100, 600) id
-        """);
+        """
+            // From version 2 on, these functions of text are known to be unchanged.
+            .formatted(initialVersion == ClusterVersion.V1 ? "text" : "bpchar"));
   }
 
   @AfterEach
@@ -221,6 +223,31 @@ class MigrationTest {
   }
 
   @Test
+  void checkThatRowsNoLongerSatisfyIsReportedAndBecomesNotValid() {
+    session.execute(
+        "ALTER TABLE person ADD CONSTRAINT changed CHECK (btrim(name) !~ 'ann'), ADD CONSTRAINT kept CHECK (name !~ 'x')");
+    replaceInExpressions("btrim", "lower");
+    assertThat(findProblems()).singleElement().asString().contains("public.person", "changed");
+    database.raiseClusterVersion();
+    assertThat(database.migrate()).singleElement().asString().contains("changed", "NOT VALID");
+    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .containsExactly("changed");
+    assertThat(listNotices()).isEmpty();
+  }
+
+  @Test
+  void viewThatNoLongerBindsCanStillBeDumped() {
+    session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
+    replaceInRecord(
+        Integer.parseInt(session.query("SELECT 'period'::regclass::oid").getFirst()),
+        "1 day",
+        "1 2");
+    TestSession.Result result = session.execute("SELECT pg_get_viewdef('period')");
+    assertThat(result.formatRows()).singleElement().asString().contains("'1 2'");
+    assertThat(result.notices).singleElement().asString().contains("period", "no longer valid");
+  }
+
+  @Test
   void verifierFindsAMissingEntryOfAPlainIndex() {
     session.execute("CREATE INDEX plain ON person (name)");
     assertThat(findProblems()).isEmpty();
@@ -287,7 +314,11 @@ class MigrationTest {
   }
 
   private void replaceInExpressions(String oldText, String newText) {
-    byte[] key = KeySpace.CATALOG.getPrefix(read(context -> getTable(context.getCatalog()).oid()));
+    replaceInRecord(read(context -> getTable(context.getCatalog()).oid()), oldText, newText);
+  }
+
+  private void replaceInRecord(int oid, String oldText, String newText) {
+    byte[] key = KeySpace.CATALOG.getPrefix(oid);
     commitChange(transaction -> {
       transaction.lockSchema();
       String record =

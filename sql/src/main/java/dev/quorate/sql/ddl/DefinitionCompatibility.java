@@ -1,0 +1,84 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Resources;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Keeps names that release 0.1.0 cannot bind out of stored text, while a member may run it. */
+final class DefinitionCompatibility {
+  /** Each is NAME/ARGUMENT_COUNT, with a star for any count. */
+  private static final Set<String> FUNCTIONS =
+      Resources.readWords(DefinitionCompatibility.class, "version-1-functions.txt");
+
+  private static final Set<String> SYSTEM_RELATIONS =
+      Resources.readWords(DefinitionCompatibility.class, "version-1-relations.txt");
+
+  private DefinitionCompatibility() {}
+
+  /** Throws 0A000 if a text that the statement added needs a later cluster version. */
+  static void checkChanges(DdlContext context) {
+    Catalog catalog = context.getCatalog();
+    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
+      return;
+    }
+    for (int oid : context.editor.getEditedOids()) {
+      Relation relation = catalog.find(Relation.class, oid);
+      if (relation == null || relation.isTemporary()) {
+        continue;
+      }
+      Set<String> addedTexts = new HashSet<>(StoredExpressions.listTexts(relation));
+      Relation old = context.editor.getOriginal().find(Relation.class, oid);
+      if (old != null) {
+        StoredExpressions.listTexts(old).forEach(addedTexts::remove);
+      }
+      for (String text : addedTexts) {
+        if (relation instanceof ViewDefinition view) {
+          checkReferences(view, catalog);
+          checkNames(Parser.parseQuery(text), catalog);
+        } else {
+          checkNames(Parser.parseExpression(text), catalog);
+        }
+      }
+    }
+  }
+
+  private static void checkReferences(ViewDefinition view, Catalog catalog) {
+    for (ViewDefinition.Reference reference : view.references()) {
+      if (catalog.find(Relation.class, reference.oid()) instanceof VirtualTable used
+          && !SYSTEM_RELATIONS.contains(used.name())) {
+        catalog.requireClusterVersion(ClusterVersion.V2, "a view of " + used.name());
+      }
+    }
+  }
+
+  private static void checkNames(Object tree, Catalog catalog) {
+    for (Expr.FunctionCall call : Trees.findAll(tree, Expr.FunctionCall.class)) {
+      String name = call.name().name();
+      if (!FUNCTIONS.contains(name + "/" + call.arguments().size())
+          && !FUNCTIONS.contains(name + "/*")) {
+        catalog.requireClusterVersion(ClusterVersion.V2, "a definition with this call of " + name);
+      }
+    }
+    for (TypeName name : Trees.findAll(tree, TypeName.class)) {
+      DataType type = Types.findByName(name.name().name());
+      if (type != null
+          && (type.isArray() ? type.getElementType() : type).getCategory()
+              == TypeCategory.NETWORK) {
+        catalog.requireClusterVersion(
+            ClusterVersion.V2, "a definition with a network address type");
+      }
+    }
+  }
+}

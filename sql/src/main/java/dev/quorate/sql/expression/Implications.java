@@ -13,11 +13,16 @@ public final class Implications {
   /** A longer list is not split into comparisons, because a proof takes quadratic time. */
   private static final int MAX_LIST_LENGTH = 100;
 
+  /** Nested junctions on both sides make the search exponential, so it gives up after this. */
+  private static final int MAX_STEP_COUNT = 200_000;
+
+  private int stepCount;
+
   private Implications() {}
 
   /** Returns true only if {@code required} is true for every row for which {@code known} is. */
   public static boolean implies(Scalar known, Scalar required) {
-    return prove(normalize(known), normalize(required));
+    return new Implications().prove(normalize(known), normalize(required));
   }
 
   /** Splits lists, puts constants on the right, and reduces {@code b = true} to {@code b}. */
@@ -52,7 +57,14 @@ public final class Implications {
     return Junction.create(list.isAll(), tests);
   }
 
-  private static boolean prove(Scalar known, Scalar required) {
+  private boolean prove(Scalar known, Scalar required) {
+    if (known.equals(required)
+        || (known instanceof Junction all && all.isAnd() && all.operands().contains(required))) {
+      return true;
+    }
+    if (++stepCount > MAX_STEP_COUNT) {
+      return false;
+    }
     if (required instanceof Junction(boolean isAnd, List<Scalar> operands) && isAnd) {
       return operands.stream().allMatch(operand -> prove(known, operand));
     }
@@ -67,7 +79,7 @@ public final class Implications {
   }
 
   private static boolean proveAtom(Scalar known, Scalar required) {
-    if (known.equals(required) || required.equals(Constant.TRUE)) {
+    if (required.equals(Constant.TRUE)) {
       return true;
     }
     if (required instanceof NullTest test

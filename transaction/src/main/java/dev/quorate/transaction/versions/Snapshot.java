@@ -43,7 +43,7 @@ public final class Snapshot {
   /** Scans that need no validation while the transaction keeps its locks. */
   private @Nullable ReadSet lockedRanges;
 
-  private final PinnedView pinned;
+  private PinnedView pinned;
   private Commit position;
 
   /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
@@ -326,13 +326,22 @@ public final class Snapshot {
       return;
     }
     finishSkippingScans();
-    Commit target = history.getLast();
-    mayCatchUp =
-        earlierReads.holdsBetween(position, target, rows, history)
-            && attemptReads.holdsBetween(position, target, rows, history);
-    if (mayCatchUp) {
-      position = target;
-      requireView(0);
+    // The view is taken first: after the validation, none may be left that fits the position.
+    PinnedView unused = new PinnedView(history, control);
+    try {
+      Commit target = unused.pinNewest();
+      mayCatchUp =
+          earlierReads.holdsBetween(position, target, rows, history)
+              && attemptReads.holdsBetween(position, target, rows, history);
+      if (mayCatchUp) {
+        PinnedView newest = unused;
+        unused = pinned;
+        pinned = newest;
+        position = target;
+        requireView(0);
+      }
+    } finally {
+      unused.close();
     }
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException.Reason;
@@ -13,6 +15,7 @@ import dev.quorate.transaction.control.MemoryLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,40 @@ class LostHistoryTest extends TransactionFixture {
     writer.commit().join();
 
     assertThat(get(begin(), 10)).isEqualTo(10);
+  }
+
+  @Test
+  void readerThatCatchesUpDuringACommitKeepsItsSnapshot() {
+    commitValue(1, 1);
+    database.waitUntilApplied();
+    Transaction reader = begin();
+    assertThat(get(reader, 1)).isEqualTo(1);
+    AtomicBoolean isValidated = new AtomicBoolean();
+    RowPredicate commitOnce =
+        (_, _) -> {
+          if (!isValidated.getAndSet(true)) {
+            commitValue(1, 2);
+            database.waitUntilApplied();
+          }
+          return false;
+        };
+    run(reader, () -> reader.recordScan(encodeKey(5), encodeKey(6), ColumnMasks.ALL, commitOnce));
+    commitValue(7, 7);
+    database.waitUntilApplied();
+    // This is enough history for the reader to catch up, and too little for it to be pruned.
+    Transaction writer = begin();
+    run(writer, () -> writer.getForUpdate(encodeKey(5), LockMode.UPDATE, ColumnMasks.NONE));
+    run(writer, () -> writer.put(encodeKey(5), new byte[1_000], ColumnMasks.ALL));
+    writer.commit().join();
+    database.waitUntilApplied();
+    for (int count = 0; count < 1_024; count++) {
+      assertThat(get(reader, 1)).isEqualTo(1);
+    }
+    assertThat(isValidated).isTrue();
+
+    pruneHistory();
+
+    assertThat(get(reader, 1)).isEqualTo(1);
   }
 
   private void commitAlterations(LongStream objectIds) {

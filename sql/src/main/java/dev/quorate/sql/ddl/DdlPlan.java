@@ -2,16 +2,23 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.Objects;
 
@@ -36,6 +43,38 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     DdlContext context =
         new DdlContext(execution, execution.getTransaction(), store, isTemporaryOnly);
+    try {
+      CommandResult result = changeSchema(context, execution);
+      releaseUnusedLock(context, false);
+      return result;
+    } catch (SqlException e) {
+      releaseUnusedLock(context, e.getState() == SqlState.INSUFFICIENT_PRIVILEGE);
+      throw e;
+    }
+  }
+
+  /**
+   * A statement that changed nothing keeps the schema lock only for a role that can create objects,
+   * whose migrations rely on it after {@code IF NOT EXISTS}. No other role may block DDL that way.
+   */
+  private static void releaseUnusedLock(DdlContext context, boolean isRefused) {
+    Transaction transaction = context.transaction;
+    if (transaction.getSchemaVersion() >= 0
+        && (isRefused || !canCreateObjects(context.editor.getOriginal(), context.getCurrentRole()))
+        && transaction.unlockUnchangedSchema()) {
+      // The lock no longer protects what the statement has read.
+      CatalogReads.recordWholeCatalog(transaction);
+    }
+  }
+
+  private static boolean canCreateObjects(Catalog catalog, Role role) {
+    return catalog.hasPrivilege(role, catalog.getDatabase().acl(), Privilege.CREATE)
+        || catalog.getPermanent().list(Schema.class).stream()
+            .anyMatch(schema -> catalog.hasSchemaPrivilege(role, schema, Privilege.CREATE));
+  }
+
+  private CommandResult changeSchema(DdlContext context, ExecutionContext execution) {
+    String command = getCommand();
     CommandResult result = CommandResult.of(command);
     switch (statement) {
       case DdlStatement.CreateTable create -> TableCreation.create(context, create);

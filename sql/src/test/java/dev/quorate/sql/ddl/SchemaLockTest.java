@@ -7,6 +7,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.Transaction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -19,6 +20,28 @@ class SchemaLockTest extends DatabaseTest {
   void createObjects() {
     session.execute("CREATE USER guest; CREATE TABLE ledger (id int PRIMARY KEY)");
     other.execute("SET lock_timeout = 1");
+  }
+
+  @Test
+  void roleWithoutPrivilegesKeepsNoLock() {
+    session.execute("SET ROLE guest; BEGIN; SAVEPOINT attempt");
+    for (String statement :
+        List.of(
+            "ANALYZE",
+            "ANALYZE ledger",
+            "ALTER TABLE ledger ADD note text",
+            "CREATE TABLE refused (id int)",
+            "DROP TABLE missing",
+            "DROP VIEW IF EXISTS missing",
+            "ALTER TABLE IF EXISTS missing ADD note text",
+            "DROP OWNED BY guest")) {
+      var _ = session.getSqlState(statement);
+      assertThat(other.getSqlState("BEGIN; ALTER ROLE guest NOLOGIN"))
+          .as(statement)
+          .isEqualTo("00000");
+      other.execute("ROLLBACK");
+      session.execute("ROLLBACK TO attempt");
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement.Like;
 import dev.quorate.sql.ast.DdlStatement.LikeOption;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
 import dev.quorate.sql.catalog.Comment;
@@ -28,6 +29,7 @@ final class TableCopy {
     this.clause = clause;
     NameResolver resolver = context.createResolver();
     source = resolver.resolveReadableRelation(clause.source());
+    CatalogReads.record(context.transaction, resolver.getReadIds());
     if (source instanceof Sequence) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

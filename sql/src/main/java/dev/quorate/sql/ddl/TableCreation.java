@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
@@ -17,7 +18,6 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +90,7 @@ final class TableCreation {
     Binder binder = DmlPlanner.createBinder(execution, resolver, parameterTypes);
     binder.enableCustomPlans();
     DataPlan plan = new DataPlan(binder, statement.query());
+    CatalogReads.record(context.transaction, resolver.getReadIds());
     for (Column column :
         ColumnDefinitions.fromResult(plan.getQueryPlan().columns(), statement.columnNames())) {
       table = ColumnDefinitions.append(table, column);
@@ -98,9 +99,6 @@ final class TableCreation {
       context.editor.put(table);
       return withoutRows;
     }
-    resolver
-        .getUsedTableOids()
-        .forEach(oid -> context.transaction.lockTable(oid, TableLockMode.READ));
     BulkWriter output = BulkWriter.forTable(context, table);
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);

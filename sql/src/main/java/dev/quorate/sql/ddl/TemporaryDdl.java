@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.ast.DdlStatement.Persistence;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -78,9 +79,12 @@ public final class TemporaryDdl {
         // As taking the lock would, this reruns the statement if the schema has changed.
         context.getTransaction().refreshSnapshot();
         NameResolver resolver = context.createResolver();
-        yield drop.names().stream()
-            .map(resolver::findRelation)
-            .allMatch(relation -> relation == null ? drop.ifExists() : relation.isTemporary());
+        boolean isTemporaryOnly =
+            drop.names().stream()
+                .map(resolver::findRelation)
+                .allMatch(relation -> relation == null ? drop.ifExists() : relation.isTemporary());
+        CatalogReads.record(context.getTransaction(), resolver.getReadIds());
+        yield isTemporaryOnly;
       }
       default -> false;
     };

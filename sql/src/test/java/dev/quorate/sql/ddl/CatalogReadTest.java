@@ -63,6 +63,10 @@ class CatalogReadTest extends DatabaseTest {
           SELECT oid FROM pg_namespace WHERE nspname = 'red' | CREATE SCHEMA red
           SELECT oid FROM pg_namespace WHERE nspname = 'green' | ALTER SCHEMA green RENAME TO red
           SELECT count(*) FROM pg_roles | CREATE ROLE auditor
+          DROP TABLE IF EXISTS absent | CREATE TABLE absent (amount int)
+          CREATE TEMP TABLE copy AS TABLE constant | DROP VIEW constant
+          CREATE TEMP TABLE copy AS TABLE price WITH NO DATA | ALTER TABLE price ADD note text
+          CREATE TEMP TABLE copy (LIKE price) | ALTER TABLE price ADD note text
           SELECT has_table_privilege('clerk', 'price', 'SELECT') | GRANT SELECT ON price TO clerk
           """)
   void changeOfWhatWasReadFailsTheCommit(String read, String change) {

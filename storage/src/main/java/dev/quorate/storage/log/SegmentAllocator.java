@@ -1,5 +1,6 @@
 package dev.quorate.storage.log;
 
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -43,6 +44,9 @@ final class SegmentAllocator implements AutoCloseable {
   private final Thread thread;
   private final Deque<Spare> spares = new ArrayDeque<>();
   private final Deque<ObsoleteFile> obsoleteFiles = new ArrayDeque<>();
+  /** Obsolete files to delete, which stay here after a failure. Only {@link #thread} uses it. */
+  private final List<Path> undeletedFiles = new ArrayList<>();
+
   private long nextSequence;
   private boolean closed;
   private volatile boolean failing;
@@ -105,19 +109,33 @@ final class SegmentAllocator implements AutoCloseable {
             throw new IOException("the remaining disk space is reserved for the rows");
           }
           prepareSpare(directory.resolve("spare.tmp"));
-        } else if (obsoleteFile.reusable() && spareCount < maxSpareCount) {
-          prepareSpare(obsoleteFile.path());
+} else if (obsoleteFile.reusable() && spareCount < maxSpareCount) {
+// If the file cannot be reused, it stays under this name.
+          undeletedFiles.add(obsoleteFile.path());
+prepareSpare(obsoleteFile.path());
+          undeletedFiles.removeLast();
         } else {
-          Files.delete(obsoleteFile.path());
-        }
-        failing = false;
+          undeletedFiles.add(obsoleteFile.path());
+ }
+ failing = false;
       } catch (IOException e) {
         if (!failing) {
           LOGGER.error(
               "cannot allocate a log segment in {}; retrying: {}", directory, e.toString());
         }
         failing = true;
-      }
+ }
+ undeletedFiles.removeIf(SegmentAllocator::tryDeleteFile);
+    }
+  }
+
+  private static boolean tryDeleteFile(Path file) {
+    try {
+      Files.deleteIfExists(file);
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("cannot delete the obsolete log segment {}; retrying later: {}", file, e.toString());
+      return false;
     }
   }
 

@@ -43,7 +43,14 @@ final class OverloadResolver {
     List<DataType> exactTypes = isOperator ? assumeSingleKnownType() : argumentTypes;
     for (FunctionDefinition overload : overloads) {
       if (argumentNames.isEmpty() && isExactMatch(overload.signature(), exactTypes)) {
-        return bind(requireNonNull(createCandidate(overload)));
+        Candidate candidate = requireNonNull(createCandidate(overload));
+        if (!accepts(candidate, argumentTypes)) {
+          // The type of an argument is itself polymorphic, as that of NULL::anyarray is.
+          throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "cannot determine the actual type of a polymorphic argument of " + name);
+        }
+        return bind(candidate);
       }
     }
     List<Candidate> candidates = new ArrayList<>();

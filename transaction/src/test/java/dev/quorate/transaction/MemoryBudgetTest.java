@@ -58,6 +58,15 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void smallRequestsAreGrantedWhileShedConsumersFillTheReserve() {
+    reserve("update", MemoryUse.TRANSACTIONS, CAPACITY_BYTES);
+    reserve("report", MemoryUse.STATEMENTS, CAPACITY_BYTES / 5);
+    assertThat(reserve("batch", MemoryUse.TRANSACTIONS, SMALL_BYTES).getSizeBytes()).isPositive();
+    assertThat(reserve("portal", MemoryUse.SESSIONS, SMALL_BYTES).getSizeBytes()).isPositive();
+    assertRefused(MemoryUse.STATEMENTS, SMALL_BYTES + 1);
+  }
+
+  @Test
   void largestConsumerIsRefusedAndKeepsItsSize() {
     reserve("stalled", MemoryUse.STATEMENTS, 1_000);
     MemoryReservation growing = reserve("growing", MemoryUse.STATEMENTS, 2_000);

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.sql.ast.BlockStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.UtilityStatement;
@@ -34,12 +35,14 @@ final class BlockExecutor {
   private static final Set<String> UNHANDLED_CLASSES = Set.of("0A", "40", "57", "XX");
 
   private final SqlEngine engine;
+  private final ExecutionContext context;
   private final SessionState session;
   private final Transaction transaction;
   private final ResultSink clientSink;
 
   private BlockExecutor(SqlEngine engine, ExecutionContext context, ResultSink clientSink) {
     this.engine = engine;
+    this.context = context;
     this.clientSink = clientSink;
     session = context.getSession();
     transaction = context.getTransaction();
@@ -57,6 +60,7 @@ final class BlockExecutor {
     boolean wasInTransactionBlock = session.isInTransactionBlock();
     session.setInTransactionBlock(true);
     try {
+      new PlanSize(context).addText(body);
       executeBlock(Parser.parseBlock(body));
     } catch (SqlException e) {
       // It is an offset in a part of the body, not in the client's text.
@@ -103,7 +107,7 @@ final class BlockExecutor {
             throw new SqlException(
                 SqlState.NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
           }
-          engine.parse(command).forEach(this::executeSql);
+          parseSql(command).forEach(this::executeSql);
         }
       }
     }
@@ -120,7 +124,7 @@ final class BlockExecutor {
   }
 
   private void executeStaticSql(BlockStatement.StaticSql sql) {
-    SqlStatement statement = engine.parse(sql.text()).getFirst();
+    SqlStatement statement = parseSql(sql.text()).getFirst();
     // In PL/pgSQL, the target of SELECT INTO is a variable and not a new table.
     if (statement.getSyntaxTree() instanceof DdlStatement.CreateTableAs create
         && !sql.text().toLowerCase(Locale.ROOT).startsWith("create")) {
@@ -169,10 +173,16 @@ final class BlockExecutor {
   }
 
   private List<@Nullable String> evaluateRow(String query) {
-    return executeSql(engine.parse(query).getFirst()).formatOnlyRow();
+    return executeSql(parseSql(query).getFirst()).formatOnlyRow();
+  }
+
+  private List<SqlStatement> parseSql(String sql) {
+    new PlanSize(context).addText(sql);
+    return engine.parse(sql);
   }
 
   private SubstatementSink executeSql(SqlStatement statement) {
+    context.chargeWork(1);
     if (statement.getSyntaxTree() instanceof UtilityStatement.Do) {
       throw SqlException.unsupported("DO in DO");
     }

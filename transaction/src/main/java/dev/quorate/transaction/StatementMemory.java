@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import java.util.IdentityHashMap;
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +16,9 @@ public final class StatementMemory implements AutoCloseable {
   public static final int MIN_LARGE_BYTES = 128 << 10;
 
   private static final int COPY_COUNT = 4;
+  /** A scan holds a stored row on the heap, and its block in native memory. */
+  private static final int STORED_ROW_COPY_COUNT = 2;
+
   private static final int MIN_COUNTED_BYTES = 8 << 10;
   private static final int HEAP_CHECK_INTERVAL_BYTES = 1 << 20;
   private static final long NOT_LONG = -1;
@@ -33,6 +37,11 @@ public final class StatementMemory implements AutoCloseable {
   private @Nullable MemoryReservation values;
   private long uncheckedBytes;
   private long constantBytes;
+
+  /** The widest row of each scan, which its frame can keep until the statement ends. */
+  private final IdentityHashMap<Object, Integer> rowBytesByScan = new IdentityHashMap<>(1);
+
+  private long scannedRowBytes;
 
   /** What the thread had allocated when its long statement began. */
   private long startAllocatedBytes = NOT_LONG;
@@ -60,12 +69,43 @@ public final class StatementMemory implements AutoCloseable {
 
   /** Reserves memory for a value or row of {@code sizeBytes}, or throws 53200. */
   public static void reserveValue(long sizeBytes) {
+    if (growReservation(sizeBytes)) {
+      checkHeapUnlessSmall();
+    }
+  }
+
+  /** Returns false if the statement needs no more memory for a value of {@code sizeBytes}. */
+  private static boolean growReservation(long sizeBytes) {
     MemoryReservation reservation = findTooSmallReservation(sizeBytes);
     if (reservation != null) {
       // A growing value takes the budget's lock once for each step.
       reservation.resize(computeReservedBytes(sizeBytes + MIN_LARGE_BYTES));
-      checkHeapUnlessSmall();
     }
+    return reservation != null;
+  }
+
+  /** Reserves memory for stored rows of {@code sizeBytes}, or throws 53200. It never waits. */
+  public static void reserveStoredRows(long sizeBytes) {
+    growReservation(sizeBytes * STORED_ROW_COPY_COUNT / COPY_COUNT);
+  }
+
+  /** Reserves memory for a row that {@code scan} has read, beside the rows of all other scans. */
+  public static void reserveScannedRow(Object scan, int sizeBytes) {
+    if (sizeBytes < MIN_LARGE_BYTES) {
+      return;
+    }
+    StatementMemory memory = CURRENT.get();
+    int addedBytes = sizeBytes - memory.rowBytesByScan.getOrDefault(scan, 0);
+    if (memory.consumer != null && addedBytes > 0) {
+      reserveStoredRows(memory.scannedRowBytes + addedBytes);
+      memory.rowBytesByScan.put(scan, sizeBytes);
+      memory.scannedRowBytes += addedBytes;
+    }
+  }
+
+  /** Reserves memory for a plan or a list of {@code sizeBytes}, which is not copied. */
+  public static void reserveStructure(long sizeBytes) {
+    reserveValue(sizeBytes / COPY_COUNT);
   }
 
   /** Reserves memory for a value that the plan keeps, as well as for all earlier ones. */
@@ -138,6 +178,10 @@ public final class StatementMemory implements AutoCloseable {
     consumer = null;
     uncheckedBytes = 0;
     constantBytes = 0;
+    if (scannedRowBytes > 0) {
+      scannedRowBytes = 0;
+      rowBytesByScan.clear();
+    }
     if (values != null) {
       values.close();
       values = null;

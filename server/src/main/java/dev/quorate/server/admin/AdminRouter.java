@@ -1,5 +1,8 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.transaction.StatementMemory;
+import com.fasterxml.jackson.databind.JavaType;
+import java.io.FilterInputStream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,7 +23,24 @@ import org.jspecify.annotations.Nullable;
 final class AdminRouter {
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(5);
 
-  private record Response(@Nullable String error, @Nullable JsonNode result) {}
+  private record Response<T>(@Nullable String error, @Nullable T result) {}
+
+  /** Charges the running statement for a response, which takes about its own size once parsed. */
+  private static final class ReservingInput extends FilterInputStream {
+    private long totalBytes;
+
+    ReservingInput(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int readBytes = in.read(buffer, offset, length);
+      totalBytes += Math.max(0, readBytes);
+      StatementMemory.reserveStructure(totalBytes);
+      return readBytes;
+    }
+  }
 
   private final ObjectMapper mapper =
       new ObjectMapper()
@@ -58,7 +78,8 @@ final class AdminRouter {
           ? resultType.cast(result)
           : mapper.convertValue(result, resultType);
     }
-    AtomicReference<Response> received = new AtomicReference<>();
+    JavaType responseType = mapper.getTypeFactory().constructParametricType(Response.class, resultType);
+    AtomicReference<Response<T>> received = new AtomicReference<>();
     try {
       replica
           .getStreams()
@@ -67,13 +88,13 @@ final class AdminRouter {
               ChannelKind.ADMIN,
               (_, input, output) -> {
                 mapper.writeValue(output, request);
-                received.set(mapper.readValue(input, Response.class));
+                received.set(mapper.readValue(new ReservingInput(input), responseType));
               });
-      Response response = Objects.requireNonNull(received.get());
+      Response<T> response = Objects.requireNonNull(received.get());
       if (response.error() != null) {
         throw new AdminException(response.error());
       }
-      return mapper.treeToValue(response.result(), resultType);
+      return Objects.requireNonNull(response.result());
     } catch (IOException e) {
       throw new AdminException("no answer from node " + nodeId + ": " + e.getMessage());
     }
@@ -81,11 +102,11 @@ final class AdminRouter {
 
   private void answer(InputStream input, OutputStream output) throws IOException {
     AdminRequest request = mapper.readValue(input, AdminRequest.class);
-    Response response;
+    Response<Object> response;
     try {
-      response = new Response(null, mapper.valueToTree(handler.apply(request)));
+      response = new Response<>(null, handler.apply(request));
     } catch (AdminException e) {
-      response = new Response(e.getMessage(), null);
+      response = new Response<>(e.getMessage(), null);
     }
     mapper.writeValue(output, response);
   }

@@ -1,5 +1,8 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.transaction.StatementMemory;
+import dev.quorate.storage.rows.Keys;
+import java.util.ArrayList;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -26,10 +29,17 @@ final class LockView {
   /** The peer format of {@link ClusterVersion#V1}, whose readers reject any other field. */
   private record V1LockInfo(byte[] key, long transactionId, String mode, boolean granted) {}
 
+  /** Once the listed keys have this many bytes, a longer key is cut to its table prefix. */
+  private static final int MAX_TOTAL_KEY_BYTES = 8 << 20;
+
+  private static final int MAX_SHORT_KEY_BYTES = 64;
+  private static final int BYTES_PER_LOCK = 100;
+
   private LockView() {}
 
   /** Returns the answer to {@link AdminRequest.ListLocks}. */
-  static Object encodeLocks(List<LockInfo> locks, ClusterVersion version) {
+  static Object encodeLocks(List<LockInfo> allLocks, ClusterVersion version) {
+    List<LockInfo> locks = limitKeyBytes(allLocks);
     return version.isAtLeast(ClusterVersion.V2)
         ? locks.toArray(LockInfo[]::new)
         : locks.stream()
@@ -38,12 +48,25 @@ final class LockView {
             .toArray();
   }
 
-  static List<Object[]> listRows(ExecutionContext context, AdminRouter router) {
+  private static List<LockInfo> limitKeyBytes(List<LockInfo> locks) {
+    List<LockInfo> limited = new ArrayList<>(locks.size());
+    long totalKeyBytes = 0;
+    for (LockInfo lock : locks) {
+      totalKeyBytes += lock.key().length;
+      limited.add(
+          totalKeyBytes <= MAX_TOTAL_KEY_BYTES || lock.key().length <= MAX_SHORT_KEY_BYTES
+              ? lock
+              : new LockInfo(Arrays.copyOf(lock.key(), Keys.TABLE_PREFIX_BYTES), lock.transactionId(), lock.mode(), lock.granted(), lock.processId()));
+    }
+    return limited;
+  }
+
+  /** Creates each row as it is read, because the text of a key is larger than the key. */
+  static Iterable<Object[]> listRows(ExecutionContext context, AdminRouter router) {
     LockInfo[] locks = router.sendToCoordinator(new AdminRequest.ListLocks(), LockInfo[].class);
     LockTargets targets = new LockTargets(context);
-    return Arrays.stream(locks)
-        .map(lock -> createRow(lock, targets.describeKey(lock.key())))
-        .toList();
+    StatementMemory.reserveStructure((long) locks.length * BYTES_PER_LOCK);
+    return () -> Arrays.stream(locks).map(lock -> createRow(lock, targets.describeKey(lock.key()))).iterator();
   }
 
   private static Object[] createRow(LockInfo lock, LockTargets.Target target) {

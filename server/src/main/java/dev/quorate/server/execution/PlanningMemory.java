@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -14,8 +15,7 @@ import java.util.function.Supplier;
  * or run, which is up to 70 times the length of its text. It is thread-safe.
  */
 public final class PlanningMemory {
-  private static final int BYTES_PER_CHARACTER = 4;
-  private static final int BYTES_PER_DELIMITER = 100;
+  
 
   private final MemoryBudget budget;
 
@@ -25,24 +25,12 @@ public final class PlanningMemory {
 
   /** Runs {@code work} with the memory that {@code sql} may need, or throws if there is none. */
   public <T> T runWithin(String sql, Supplier<T> work) {
-    long sizeBytes = estimateBytes(sql);
-    long limitBytes = budget.getCapacityBytes() / 2;
-    if (sizeBytes > limitBytes) {
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the statement needs about %d MB to plan, and this node's limit is %d MB"
-                  .formatted(sizeBytes >> 20, limitBytes >> 20))
-          .with(SqlException.Field.HINT, "Split it, or load the rows with COPY.");
-    }
+    long sizeBytes = PlanSize.estimateBytes(sql);
+    PlanSize.checkLimit(sizeBytes, budget);
     try (MemoryReservation memory =
         budget.createReservation(MemoryUse.STATEMENTS, StatementMemory.getConsumer())) {
       memory.resize(sizeBytes);
       return work.get();
     }
-  }
-
-  public static long estimateBytes(String sql) {
-    return (long) sql.length() * BYTES_PER_CHARACTER
-        + Parser.countDelimiters(sql) * BYTES_PER_DELIMITER;
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.http;
 
+import dev.quorate.transaction.FileDescriptorBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 
 /** Serves {@code GET /status}, {@code /health} and {@code /metrics}. */
 public final class StatusServer implements AutoCloseable {
-  static final int MAX_CONNECTION_COUNT = 256;
+  static final int MAX_CONNECTION_COUNT = FileDescriptorBudget.PROCESS.getMaxHttpConnectionCount();
 
   private static final int REQUEST_TIMEOUT_SECONDS = 10;
   private static final String TEXT = "text/plain; charset=utf-8";

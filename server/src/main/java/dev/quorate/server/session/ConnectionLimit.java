@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.transaction.FileDescriptorBudget;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.sql.error.SqlException;
@@ -22,21 +23,18 @@ final class ConnectionLimit {
   /** Sockets beyond the limit, for cancel requests and for refusals that follow the handshake. */
   private static final int SPARE_SOCKET_COUNT = 128;
 
+  private static final FileDescriptorBudget DESCRIPTORS = FileDescriptorBudget.PROCESS;
+
   private final int maxSessionCount;
   private final AtomicInteger socketCount = new AtomicInteger();
 
   ConnectionLimit(int maxConnections) {
-    long fileLimit =
-        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getMaxFileDescriptorCount();
     // Half of the process IDs stay free, so that allocating one takes few attempts.
     int requestedCount = Math.min(maxConnections, SessionRegistry.IDS_PER_NODE / 2);
-    maxSessionCount = (int) Math.min(requestedCount, fileLimit - fileLimit / 4);
+    maxSessionCount = Math.min(requestedCount, DESCRIPTORS.getMaxSessionCount());
     if (maxSessionCount < requestedCount) {
       LOGGER.info(
-          "accepting at most {} connections, three quarters of the open file limit of {}",
-          maxSessionCount,
-          fileLimit);
+          "accepting at most {} connections, because the open file limit is {}", maxSessionCount, DESCRIPTORS.getFileLimit());
     }
   }
 
@@ -47,8 +45,9 @@ final class ConnectionLimit {
   /** Counts a new socket until it closes, or refuses and closes it and returns false. */
   boolean admitSocket(Channel channel) {
     var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
-    if (socketCount.incrementAndGet() <= maxSessionCount + SPARE_SOCKET_COUNT) {
-      return true;
+    if (socketCount.incrementAndGet() <= maxSessionCount + SPARE_SOCKET_COUNT && DESCRIPTORS.tryAcquireDescriptor()) {
+ var _ = channel.closeFuture().addListener(_ -> DESCRIPTORS.releaseDescriptor());
+ return true;
     }
     ByteBuf refusal = channel.alloc().buffer();
     Errors.writeError(refusal, "FATAL", createRefusal());

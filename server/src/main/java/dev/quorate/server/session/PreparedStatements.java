@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.session.SessionMemory.Reservation;
 import dev.quorate.sql.SqlStatement;
@@ -118,6 +119,6 @@ final class PreparedStatements {
     }
     SqlStatement statement = prepared.getStatement();
     return name.length()
-        + (statement == null ? 0 : PlanningMemory.estimateBytes(statement.getText()));
+        + (statement == null ? 0 : PlanSize.estimateBytes(statement.getText()));
   }
 }

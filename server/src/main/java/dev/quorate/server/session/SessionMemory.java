@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.transaction.MemoryBudget;
@@ -95,6 +96,6 @@ final class SessionMemory {
   private static long estimateBytes(@Nullable SqlStatement statement) {
     return statement == null
         ? 0
-        : MIN_STATEMENT_BYTES + PlanningMemory.estimateBytes(statement.getText());
+        : MIN_STATEMENT_BYTES + PlanSize.estimateBytes(statement.getText());
   }
 }

@@ -1,5 +1,11 @@
 package dev.quorate.server.session;
 
+import dev.quorate.transaction.FileDescriptorBudget;
+import java.nio.charset.StandardCharsets;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,7 +71,7 @@ class MemoryPressureTest {
     assertThat(other.query("INSERT INTO t VALUES (1)")).isEqualTo("C(INSERT 0 1) Z(I)");
     assertThat(client.query("INSERT INTO t VALUES (0)")).isEqualTo("E(53200) Z(E)");
     assertThat(client.query("ROLLBACK TO s")).isEqualTo("E(53200) Z(E)");
-    assertThat(client.query("COMMIT")).isEqualTo("C(ROLLBACK) Z(I)");
+    assertThat(client.query("COMMIT")).isEqualTo("E(53200) Z(I)");
     assertThat(client.query("UPDATE t SET note = ''")).isEqualTo("C(UPDATE 1) Z(I)");
   }
 
@@ -138,6 +144,55 @@ class MemoryPressureTest {
     assertThat(client.query("SELECT repeat('x', 50000) FROM t")).isEqualTo("T C(SELECT 0) Z(I)");
     assertThat(client.query("SELECT " + "repeat('x', 50000), ".repeat(20) + "1 FROM t"))
         .isEqualTo("E(53200) Z(I)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT id FROM t", "SELECT id FROM t WHERE id = 1", "SELECT count(*) FROM t"})
+  void wideRowIsReservedThoughItsWideColumnIsNotRead(String query) throws IOException {
+    client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
+    assertThat(client.query(query)).isEqualTo("T D(1) C(SELECT 1) Z(I)");
+    others.forceResize(BUDGET.getCapacityBytes());
+    assertThat(client.query(query)).isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void rowsOfAllScansAreReservedTogether() throws IOException {
+    client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
+    others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
+    String term = "(SELECT id FROM t WHERE id = 1) + ";
+    assertThat(client.query("SELECT " + term.repeat(2) + "0")).isEqualTo("T D(2) C(SELECT 1) Z(I)");
+    String query = IntStream.range(0, 30).mapToObj(index -> term.replace("FROM t", "FROM t t" + index)).collect(Collectors.joining("", "SELECT ", "0"));
+    assertThat(client.query(query)).isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void eachReferenceToAViewIsReserved() throws IOException {
+    client.query("CREATE VIEW v AS SELECT '" + "x".repeat(50_000) + "'::text AS body");
+    others.forceResize(BUDGET.getCapacityBytes());
+    assertThat(client.query("SELECT 1 FROM v")).isEqualTo("T D(1) C(SELECT 1) Z(I)");
+    assertThat(client.query("SELECT 1 FROM v a, v b, v c, v d")).isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void connectionsAndTemporaryFilesShareTheFileDescriptors() throws Exception {
+    String declare = "DECLARE %s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) FROM generate_series(1, 2000)";
+    FileDescriptorBudget descriptors = FileDescriptorBudget.PROCESS;
+    int heldCount = -1;
+    while (descriptors.tryAcquireDescriptor()) {
+      heldCount++;
+    }
+    try {
+      descriptors.releaseDescriptor();
+      assertThat(client.query(declare.formatted("c1"))).isEqualTo("C(DECLARE CURSOR) Z(I)");
+      assertThat(client.query(declare.formatted("c2"))).contains("E(53000)");
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(FOLLOWER))) {
+        socket.setSoTimeout(30_000);
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("53300");
+      }
+      assertThat(client.query("CLOSE c1; " + declare.formatted("c2"))).doesNotContain("E(");
+    } finally {
+      IntStream.range(0, heldCount).forEach(_ -> descriptors.releaseDescriptor());
+    }
   }
 
   @Test

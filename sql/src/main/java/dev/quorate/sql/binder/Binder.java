@@ -295,6 +295,17 @@ public final class Binder {
     return statement.locksRows;
   }
 
+  /** Parses the stored expression {@code text}, after reserving the memory of its plan. */
+  public Expr parseStoredExpression(String text) {
+    statement.planSize.addText(text);
+    return Parser.parseExpression(text);
+  }
+
+  /** Reserves the memory of a part of the plan that has a value for each of {@code columnCount}. */
+  public void reserveColumns(int columnCount) {
+    statement.planSize.addColumns(columnCount);
+  }
+
   /** Returns the definitions of the views that the statement reads, directly or not. */
   public List<Query> getViewQueries() {
     return statement.viewQueries;
@@ -359,6 +370,6 @@ public final class Binder {
         createScope().withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
     return Simplifier.simplify(
         statement.literals.bindStoredText(
-            () -> new ExpressionBinder(scope, Clause.INDEX).bind(Parser.parseExpression(text))));
+            () -> new ExpressionBinder(scope, Clause.INDEX).bind(parseStoredExpression(text))));
   }
 }

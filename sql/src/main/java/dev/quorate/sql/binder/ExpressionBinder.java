@@ -49,6 +49,7 @@ final class ExpressionBinder {
 
   /** Binds {@code expr}. A quoted literal, NULL or an untyped parameter has the unknown type. */
   Scalar bind(Expr expr) {
+    scope.statement.countExpression();
     try {
       recordNames(expr, false);
       Scalar value = bindNode(expr);

@@ -156,6 +156,7 @@ final class FromBinder {
   }
 
   private Result bindView(ViewDefinition view, String name) {
+    statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     statement.viewQueries.add(definition);

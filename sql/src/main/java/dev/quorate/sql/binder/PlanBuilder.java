@@ -246,10 +246,9 @@ final class PlanBuilder {
     pendingSetCalls.keySet().removeAll(calls.keySet());
     while (!calls.isEmpty()) {
       Map<SetCall, Slot> ready = new LinkedHashMap<>(calls);
-      ready
-          .keySet()
-          .removeIf(call ->
-              QueryLevel.readsAny(call.mapArguments(toGrouped).arguments(), calls.values()));
+      scope.statement.context.chargeWork(1);
+      BitSet pendingSlots = Scalars.getSlots(calls.values());
+      ready.keySet().removeIf(call -> Scalars.getSlots(call.mapArguments(toGrouped).arguments()).intersects(pendingSlots));
       calls.keySet().removeAll(ready.keySet());
       List<SetCall> mapped =
           ready.keySet().stream().map(call -> call.mapArguments(toGrouped)).toList();

@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.Trees;
+import java.util.IdentityHashMap;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Window;
@@ -72,6 +74,13 @@ final class QueryLevel {
 
   /** At the root level of a statement or a view, its syntax tree. */
   @Nullable DataStatement tree;
+
+  private final IdentityHashMap<DataStatement, Boolean> selectsFieldByTree = new IdentityHashMap<>(1);
+
+  /** Returns whether {@link #tree} selects a field of a row. Each whole-row reference asks. */
+  boolean selectsField() {
+    return tree != null && selectsFieldByTree.computeIfAbsent(tree, root -> !Trees.findAll(root, Expr.FieldSelect.class).isEmpty());
+  }
 
   static boolean readsAny(Collection<? extends Scalar> scalars, Collection<Slot> slots) {
     return !slots.isEmpty() && Scalars.getSlots(scalars).intersects(Scalars.getSlots(slots));

@@ -173,6 +173,7 @@ public final class Scope {
         }
       }
     }
+    statement.planSize.addColumns(columns.size());
     columns.forEach(this::recordUse);
     return columns;
   }
@@ -190,6 +191,7 @@ public final class Scope {
     if (source.isScalar()) {
       return values.getFirst();
     }
+    statement.planSize.addColumns(columns.size());
     Scalar row = Constructs.createRow(columns.stream().map(BoundColumn::name).toList(), values);
     return source.presence() == null
         ? row
@@ -206,7 +208,7 @@ public final class Scope {
       return parent.hasRelationRow(source);
     }
     return source.relation() != null
-        && (level.tree == null || Trees.findAll(level.tree, Expr.FieldSelect.class).isEmpty());
+        && !level.selectsField();
   }
 
   void recordUse(BoundColumn column) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import java.util.HashSet;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -347,10 +348,11 @@ final class SelectBinder {
   }
 
   private void addDistinctOn() {
-    Set<Scalar> unsortedKeys = new LinkedHashSet<>(distinctKeys);
+    Set<Scalar> allKeys = new HashSet<>(distinctKeys);
+ Set<Scalar> unsortedKeys = new LinkedHashSet<>(distinctKeys);
     for (OrderKey key : order) {
       unsortedKeys.remove(key.value());
-      if (!unsortedKeys.isEmpty() && !distinctKeys.contains(key.value())) {
+      if (!unsortedKeys.isEmpty() && !allKeys.contains(key.value())) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
             "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 /** What all the scopes of one statement share. */
 final class StatementState {
   private static final int MAX_PARAMETER_COUNT = 65535;
+  private static final int EXPRESSIONS_PER_WORK_UNIT = 64;
 
   final Binder binder;
   final ExecutionContext context;
   final NameResolver resolver;
   final FunctionRegistry functions;
   final ModificationPlanner modificationPlanner;
-  final SlotAllocator slots = new SlotAllocator();
+  final PlanSize planSize;
+  final SlotAllocator slots;
   final Coercions coercions = new Coercions(this);
   final LiteralInputs literals;
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
@@ -72,6 +74,8 @@ final class StatementState {
   /** Whether a parameter was bound in a way in which a quoted literal would not have been. */
   private boolean hasParameterUnlikeLiteral;
 
+  private int expressionCount;
+
   StatementState(
       Binder binder,
       ExecutionContext context,
@@ -81,10 +85,19 @@ final class StatementState {
     this.binder = binder;
     this.context = context;
     this.resolver = resolver;
+    this.planSize = new PlanSize(context);
+    this.slots = new SlotAllocator(() -> planSize.addColumns(1));
     this.literals = new LiteralInputs(context);
     this.functions = context.getEnvironment().functions();
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
+  }
+
+  /** Counts the binding of an expression as work, so that a long statement can be cancelled. */
+  void countExpression() {
+    if (++expressionCount % EXPRESSIONS_PER_WORK_UNIT == 0) {
+      context.chargeWork(1);
+    }
   }
 
   Scalar bindParameter(int index) {

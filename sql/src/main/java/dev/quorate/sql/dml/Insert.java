@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Inserts rows, and yields each one that was inserted or updated.
  *
  * @param source the query whose every row gives {@code rows[0]}; null if {@code rows} is VALUES
- * @param rows a value for every column of the table
+ * @param rows the values of each row, in the order of the statement's column list
+ * @param targetIndexes for each column of the table, its index in that list, or -1
+ * @param defaults for each column of the table, its value if a row has none
  * @param evaluationOrder the positions of all columns, in the order of their side effects
  * @param firstSlot where to put the row for RETURNING, or -1
  * @param xmaxSlot where to put 0 for an inserted row and 1 for an updated one, or -1
@@ -23,6 +25,8 @@ record Insert(
     Table table,
     @Nullable Operator source,
     Scalar[][] rows,
+    int[] targetIndexes,
+    Scalar[] defaults,
     int[] evaluationOrder,
     RowInserter inserter,
     @Nullable ConflictHandler conflictHandler,
@@ -67,9 +71,11 @@ record Insert(
   }
 
   private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
-    Object[] row = new Object[values.length];
+    Object[] row = new Object[defaults.length];
     for (int position : evaluationOrder) {
-      row[position] = values[position].evaluate(frame, context);
+      int index = targetIndexes[position];
+      Scalar value = index >= 0 && index < values.length ? values[index] : defaults[position];
+      row[position] = value.evaluate(frame, context);
     }
     inserter.prepare(context, row);
     if (conflictHandler != null) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import java.util.Arrays;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -94,7 +95,7 @@ final class InsertPlanner {
     Operator source = null;
     List<Scalar[]> rows = new ArrayList<>();
     if (query == null) {
-      rows.add(completeRow(new Scalar[defaults.length]));
+      rows.add(selectTargets(completeRow(new Scalar[defaults.length]), 0));
     } else if (query.body() instanceof Query.Values values
         && query.equals(Query.of(values))
         && !expandsSet(values)) {
@@ -106,7 +107,7 @@ final class InsertPlanner {
                   new SqlException(
                       SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length"));
         }
-        rows.add(bindRow(row));
+        rows.add(selectTargets(bindRow(row), row.size()));
       }
     } else {
       List<Column> columns = targetPositions.stream().map(table.columns()::get).toList();
@@ -116,7 +117,7 @@ final class InsertPlanner {
       for (int index = 0; index < plan.outputs().size(); index++) {
         setValue(row, targetPositions.get(index), plan.outputs().get(index));
       }
-      rows.add(completeRow(row));
+      rows.add(selectTargets(completeRow(row), plan.outputs().size()));
       source = plan.root();
     }
     Slot xmax = insert.returning().isEmpty() ? null : binder.allocateSlot(Types.XID, "xmax");
@@ -130,12 +131,30 @@ final class InsertPlanner {
             table,
             source,
             rows.toArray(Scalar[][]::new),
+ getTargetIndexes(),
+ defaults,
             getEvaluationOrder(query),
             new RowInserter(expressions),
             conflictHandler,
             firstSlot,
             xmax == null ? -1 : xmax.index());
     return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+  }
+
+  /** Returns the first {@code count} targets of {@code row}, so a plan grows only with its text. */
+  private Scalar[] selectTargets(Scalar[] row, int count) {
+    Scalar[] values = new Scalar[count];
+    Arrays.setAll(values, index -> row[targetPositions.get(index)]);
+    return values;
+  }
+
+  private int[] getTargetIndexes() {
+    int[] indexes = new int[defaults.length];
+    Arrays.fill(indexes, -1);
+    for (int index = 0; index < targetPositions.size(); index++) {
+      indexes[targetPositions.get(index)] = index;
+    }
+    return indexes;
   }
 
   /**
@@ -153,6 +172,7 @@ final class InsertPlanner {
 
   /** Binds the statement of a MERGE action, and returns a value for every column. */
   Scalar[] bindOnlyRow() {
+    binder.reserveColumns(defaults.length);
     Query query = insert.source();
     return query == null
         ? completeRow(new Scalar[defaults.length])

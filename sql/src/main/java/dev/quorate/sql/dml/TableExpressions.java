@@ -70,7 +70,7 @@ public final class TableExpressions {
   }
 
   public Scalar compileCheck(String text) {
-    return compileCondition(Parser.parseExpression(text));
+    return compileCondition(binder.parseStoredExpression(text));
   }
 
   public Scalar compileCondition(Expr condition) {
@@ -101,7 +101,7 @@ public final class TableExpressions {
     if (column.expression() == null || column.generation() == Column.Generation.STORED) {
       return new Constant(column.type(), null);
     }
-    return compileDefault(Parser.parseExpression(column.expression()), column);
+    return compileDefault(binder.parseStoredExpression(column.expression()), column);
   }
 
   public Scalar compileDefault(Expr expression, Column column) {

@@ -1,5 +1,8 @@
 package dev.quorate.sql.executor;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,9 +54,10 @@ public final class HelperThreads {
    */
   public static void runTogether(int maxHelperCount, Runnable task) {
     List<CompletableFuture<?>> helpers = new ArrayList<>();
+    MemoryConsumer consumer = StatementMemory.getConsumer();
     try {
       while (helpers.size() < maxHelperCount && PERMITS.tryAcquire()) {
-        helpers.add(CompletableFuture.runAsync(() -> runAndRelease(task), THREADS));
+        helpers.add(CompletableFuture.runAsync(() -> runAndRelease(task, consumer), THREADS));
       }
       task.run();
     } finally {
@@ -61,8 +65,8 @@ public final class HelperThreads {
     }
   }
 
-  private static void runAndRelease(Runnable task) {
-    try {
+  private static void runAndRelease(Runnable task, @Nullable MemoryConsumer consumer) {
+    try (var _ = consumer == null ? null : StatementMemory.openForLongStatement(consumer)) {
       QUEUED_NANOS.set(readQueuedNanos());
       task.run();
     } finally {

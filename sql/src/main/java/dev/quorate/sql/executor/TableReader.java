@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import java.util.Arrays;
@@ -31,11 +32,19 @@ public record TableReader(
       frame[keySlot] = rows.getKey();
     }
     if (readsValue) {
-      loadValue(rows.getValue(), frame);
+      byte[] value = rows.getValue();
+ StatementMemory.reserveScannedRow(this, value.length);
+ loadValue(value, frame);
     }
   }
 
   void loadRow(byte[] key, byte[] value, Object[] frame) {
+    StatementMemory.reserveScannedRow(this, value.length);
+    loadRowWithoutReserving(key, value, frame);
+  }
+
+  /** Is {@link #loadRow} for a frame that does not outlive the caller. */
+  void loadRowWithoutReserving(byte[] key, byte[] value, Object[] frame) {
     frame[keySlot] = key;
     loadValue(value, frame);
   }

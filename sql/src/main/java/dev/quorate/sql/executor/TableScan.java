@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.expression.Scalar;
@@ -105,7 +106,7 @@ public record TableScan(
     @Override
     public boolean matches(byte[] key, byte[] value) {
       Object[] privateFrame = outerValues.clone();
-      reader.loadRow(key, value, privateFrame);
+      reader.loadRowWithoutReserving(key, value, privateFrame);
       return condition.test(privateFrame, new DetachedContext(parameters));
     }
 

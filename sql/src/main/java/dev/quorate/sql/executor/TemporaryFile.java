@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.transaction.FileDescriptorBudget;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.IOException;
@@ -22,6 +23,7 @@ public final class TemporaryFile implements AutoCloseable {
   private static final long DISK_CHECK_INTERVAL_BYTES = 256 << 10;
   private static final int MAX_FILE_COUNT = 1_024;
   private static final Semaphore FILE_PERMITS = new Semaphore(MAX_FILE_COUNT);
+  private static final FileDescriptorBudget DESCRIPTORS = FileDescriptorBudget.PROCESS;
 
   /** The JDK copies each transfer through a direct buffer of its size, which the thread keeps. */
   private static final int MAX_TRANSFER_BYTES = 64 << 10;
@@ -43,6 +45,12 @@ public final class TemporaryFile implements AutoCloseable {
               + MAX_FILE_COUNT
               + " temporary files for sorts and cursors");
     }
+    if (!DESCRIPTORS.tryAcquireDescriptor()) {
+      FILE_PERMITS.release();
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "cannot create a temporary file: clients use their share of this node's open file limit of " + DESCRIPTORS.getFileLimit());
+    }
     try {
       channel =
           FileChannel.open(
@@ -51,7 +59,7 @@ public final class TemporaryFile implements AutoCloseable {
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);
     } catch (IOException e) {
-      FILE_PERMITS.release();
+ releasePermits();
       throw toSqlException(e);
     }
   }
@@ -124,7 +132,7 @@ public final class TemporaryFile implements AutoCloseable {
       return;
     }
     isClosed = true;
-    FILE_PERMITS.release();
+ releasePermits();
     if (mapping != null) {
       mapping.close();
       mapping = null;
@@ -134,6 +142,11 @@ public final class TemporaryFile implements AutoCloseable {
     } catch (IOException e) {
       throw toSqlException(e);
     }
+  }
+
+  private static void releasePermits() {
+    FILE_PERMITS.release();
+    DESCRIPTORS.releaseDescriptor();
   }
 
   private void checkDiskSpace(long addedBytes) {

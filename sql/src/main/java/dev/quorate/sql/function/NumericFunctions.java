@@ -21,6 +21,8 @@ final class NumericFunctions {
   /** The work charged for a function that sums a series, so that it soon leaves the event loop. */
   private static final int SERIES_WORK_UNITS = 100;
 
+  private static final int MAX_UNINTERRUPTED_GCD_BITS = 4_096;
+
   private NumericFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
@@ -48,7 +50,7 @@ final class NumericFunctions {
         .define("sign" + UNARY)
         .asUnary((_, value) ->
             NumericArithmetic.fromLimit(Math.signum(NumericArithmetic.getSign(value))));
-    registry.define("gcd" + BINARY).as(NumericFunctions::computeGcd);
+    registry.define("gcd" + BINARY).asBinary(NumericFunctions::computeGcd);
     registry
         .define("width_bucket(numeric, numeric, numeric, int4) int4")
         .asNary((_, arguments) ->
@@ -57,7 +59,7 @@ final class NumericFunctions {
         .define("width_bucket(anycompatible, anycompatiblearray) int4")
         .asTyped((_, types, arguments) ->
             searchThresholds(types.getFirst(), arguments[0], (ArrayValue) arguments[1]));
-    registry.define("lcm" + BINARY).as(NumericFunctions::computeLcm);
+    registry.define("lcm" + BINARY).asBinary(NumericFunctions::computeLcm);
     registerRounding(registry);
     registerPowers(registry);
   }
@@ -187,17 +189,30 @@ final class NumericFunctions {
     return Numerics.normalize(Numerics.stripZeros(number));
   }
 
-  private static Object computeGcd(Object left, Object right) {
+  private static Object computeGcd(FunctionContext context, Object left, Object right) {
     if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
       int scale = Math.max(first.scale(), second.scale());
       return new BigDecimal(
-          first.setScale(scale).unscaledValue().gcd(second.setScale(scale).unscaledValue()), scale);
+          computeIntegerGcd(context, first.setScale(scale).unscaledValue(), second.setScale(scale).unscaledValue()), scale);
     }
     return NonFiniteNumeric.NAN;
   }
 
-  private static Object computeLcm(Object left, Object right) {
-    Object gcd = computeGcd(left, right);
+  /** One call of {@link BigInteger#gcd} on the largest numbers cannot be cancelled for seconds. */
+  private static BigInteger computeIntegerGcd(FunctionContext context, BigInteger left, BigInteger right) {
+    BigInteger dividend = left;
+    BigInteger divisor = right;
+    while (divisor.bitLength() > MAX_UNINTERRUPTED_GCD_BITS) {
+      context.chargeWork(1);
+      BigInteger remainder = dividend.remainder(divisor);
+      dividend = divisor;
+      divisor = remainder;
+    }
+    return dividend.gcd(divisor);
+  }
+
+  private static Object computeLcm(FunctionContext context, Object left, Object right) {
+    Object gcd = computeGcd(context, left, right);
     return gcd instanceof BigDecimal divisor && divisor.signum() != 0
         ? Numerics.normalize(
             ((BigDecimal) left)

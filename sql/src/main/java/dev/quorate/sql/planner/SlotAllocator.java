@@ -18,7 +18,12 @@ public final class SlotAllocator {
   private static final int MAX_SLOT_COUNT = 1 << 18;
 
   private final List<Slot> slots = new ArrayList<>();
+  private final Runnable onAllocation;
   private int tableCount;
+
+  public SlotAllocator(Runnable onAllocation) {
+    this.onAllocation = onAllocation;
+  }
 
   public Slot allocate(DataType type, String name) {
     if (slots.size() == MAX_SLOT_COUNT) {
@@ -26,6 +31,7 @@ public final class SlotAllocator {
           SqlState.STATEMENT_TOO_COMPLEX,
           "the statement has more than " + MAX_SLOT_COUNT + " columns and intermediate values");
     }
+    onAllocation.run();
     Slot slot = new Slot(slots.size(), type, name);
     slots.add(slot);
     return slot;

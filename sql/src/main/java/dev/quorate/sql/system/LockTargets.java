@@ -89,8 +89,13 @@ public final class LockTargets {
     if (storage == null) {
       return new Target(Type.TUPLE, null, null, null);
     }
-    Object[] values = storage.codec().decode(key);
     Index index = storage.index();
+    Index secondaryIndex = index == null || index.isPrimary() ? null : index;
+    if (key.length == KeySpace.PREFIX_LENGTH) {
+      // The key was too long to be listed.
+      return new Target(Type.TUPLE, storage.table(), secondaryIndex, null);
+    }
+    Object[] values = storage.codec().decode(key);
     if (index == null) {
       return new Target(Type.TUPLE, storage.table(), null, "(row ID)=(" + values[0] + ")");
     }
@@ -111,7 +116,7 @@ public final class LockTargets {
           value != null ? part.type().formatText(value, context) : isDecodable ? "null" : "?");
     }
     return new Target(
-        Type.TUPLE, storage.table(), index.isPrimary() ? null : index, names + "=" + texts);
+        Type.TUPLE, storage.table(), secondaryIndex, names + "=" + texts);
   }
 
   /** Reads a value that its key does not retain. Returns null if the row is not committed. */

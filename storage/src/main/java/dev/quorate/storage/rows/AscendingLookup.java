@@ -37,6 +37,15 @@ public final class AscendingLookup implements AutoCloseable {
   }
 
   public byte @Nullable [] get(byte[] key) {
+    return get(key, DiskPolicy.ALWAYS);
+  }
+
+  /** {@code policy} must allow reads of the disk. */
+  public byte @Nullable [] get(byte[] key, DiskPolicy policy) {
+    if (snapshot.getWideRows().getWidth(key) > 0) {
+      // An iterator would keep the block of a wide row that nothing has reserved.
+      return snapshot.get(key, policy);
+    }
     RowSnapshot.Layers layers = snapshot.getLayers();
     if (layers.base() != base) {
       close();
@@ -44,7 +53,7 @@ public final class AscendingLookup implements AutoCloseable {
     }
     Position position = findPosition(key, layers);
     if (position == null || !position.tryMoveTo(key)) {
-      return snapshot.get(key);
+      return snapshot.get(key, policy);
     }
     SearchKey searchKey = new SearchKey(key);
     for (int number = layers.runs().length - 1; number >= 0; number--) {

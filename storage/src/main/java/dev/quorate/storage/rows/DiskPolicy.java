@@ -1,6 +1,6 @@
 package dev.quorate.storage.rows;
 
-/** Whether a reader's thread may wait for the disk. An event loop may not. */
+/** Whether a reader's thread may wait for the disk, as an event loop may not, and hold a row. */
 public interface DiskPolicy {
   /** For a thread that may always wait. */
   DiskPolicy ALWAYS =
@@ -20,4 +20,10 @@ public interface DiskPolicy {
 
   /** Throws the reader's own exception unless {@link #mayReadDisk}. */
   void requireDiskAccess();
+
+  /** Throws the reader's own exception if it is to stop waiting. */
+  default void checkInterrupt() {}
+
+  /** Throws the reader's own exception if it has no memory for a wide row. It must not wait. */
+  default void reserveRow(int sizeBytes) {}
 }

@@ -1,5 +1,8 @@
 package dev.quorate.storage.rows;
 
+import java.util.function.BiConsumer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,6 +49,9 @@ public final class RowBatch {
   final List<StagedWrites.Segment> stagedSegments;
 
   final boolean cachesStagedWrites;
+  /** The size of the widest row of each table that has a wide one in {@link #writes}. */
+  private final Map<Long, Integer> wideRowBytesByPrefix = new HashMap<>();
+
   private long sizeBytes;
 
   public RowBatch() {
@@ -68,6 +74,9 @@ public final class RowBatch {
   public void put(byte[] key, byte[] value) {
     writes.add(new Write(key, value));
     sizeBytes += key.length + value.length;
+    if (value.length >= WideRows.MIN_WIDE_BYTES) {
+      wideRowBytesByPrefix.merge(Keys.getTablePrefix(key), value.length, Math::max);
+    }
   }
 
   public void delete(byte[] key) {
@@ -126,6 +135,12 @@ public final class RowBatch {
         action.accept(write.bytes);
       }
     }
+  }
+
+  /** Passes the prefix of each table in which the batch puts wide rows, with the largest size. */
+  void forEachWideTable(BiConsumer<Long, Integer> action) {
+    stagedSegments.forEach(segment -> segment.wideRowBytesByPrefix.forEach(action));
+    wideRowBytesByPrefix.forEach(action);
   }
 
   /** Returns the lowest key at or above {@code from} that the batch puts or has staged, if any. */

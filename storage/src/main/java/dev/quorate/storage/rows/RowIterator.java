@@ -43,6 +43,9 @@ public final class RowIterator implements AutoCloseable {
   private final boolean fillCache;
   private final RangeSet emptyRanges;
 
+  /** The permits of {@link WideRows} that a step needs. */
+  private final int width;
+
   /** The part of the range that {@link #buffered} and {@link #stored} were opened for. */
   private KeyRange segment;
 
@@ -79,6 +82,7 @@ public final class RowIterator implements AutoCloseable {
     this.reverse = reverse;
     this.policy = policy;
     this.fillCache = fillCache;
+    width = snapshot.getWideRows().getWidth(from);
     emptyRanges = snapshot.getEmptyRanges(from);
     segment = emptyRanges.findFirstUncovered(from, to, reverse);
     openCursors(snapshot.getLayers(), segment.from(), segment.to());
@@ -87,6 +91,30 @@ public final class RowIterator implements AutoCloseable {
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   public boolean next() {
+    return width == 0 ? moveToNextRow() : moveToNextWideRow();
+  }
+
+  private boolean moveToNextWideRow() {
+    WideRows wideRows = snapshot.getWideRows();
+    wideRows.acquirePermits(width, policy);
+    try {
+      boolean hasRow = moveToNextRow();
+      if (hasRow) {
+        int sizeBytes = isOnStoredRow() ? stored.getValueLength() : Objects.requireNonNull(bufferedValue).length;
+        wideRows.reserveRow(from, sizeBytes, policy);
+      }
+      return hasRow;
+    } catch (RuntimeException e) {
+      // The block of a refused row must be freed before the next reader gets the permits.
+      position = Position.FAILED;
+      stored.close();
+      throw e;
+    } finally {
+      wideRows.releasePermits(width);
+    }
+  }
+
+  private boolean moveToNextRow() {
     return switch (position) {
       case BEFORE_FIRST -> findRowAndReport(null);
       case BUFFERED, STORED -> {
@@ -219,7 +247,11 @@ public final class RowIterator implements AutoCloseable {
   }
 
   public byte[] getValue() {
-    return isOnStoredRow() ? stored.getValue() : Objects.requireNonNull(bufferedValue);
+    byte[] value = isOnStoredRow() ? stored.getValue() : Objects.requireNonNull(bufferedValue);
+    if (width == 0) {
+      snapshot.getWideRows().reserveRow(from, value.length, policy);
+    }
+    return value;
   }
 
   private boolean isOnStoredRow() {

@@ -27,7 +27,8 @@ public final class RowSnapshot extends ReferenceCounted {
   private static final int TYPICAL_STORED_ROW_BYTES = 24;
   private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
-  private static final byte[] KEY_LIMIT = {-1, -1, -1, -1, -1, -1, -1, -1};
+  /** Every replicated key is below it. */
+  static final byte[] KEY_LIMIT = {-1, -1, -1, -1, -1, -1, -1, -1};
 
   /** The snapshot's rows: {@code runs}, oldest first, over {@code base}. */
   record Layers(SortedRun[] runs, StoredSnapshot base) {}
@@ -70,9 +71,17 @@ public final class RowSnapshot extends ReferenceCounted {
     long hash = RowCache.hashKey(key);
     byte[] value = cache.get(hash, key, batchNumber);
     if (value == null && !store.keyCeilings.isAboveCeiling(key, batchNumber)) {
-      value = readLayers(key, cache.getLastWrite(hash), policy);
-      if (value != null) {
-        cache.offer(hash, key, value, batchNumber);
+      WideRows wideRows = store.wideRows;
+      int width = wideRows.getWidth(key);
+      wideRows.acquirePermits(width, policy);
+      try {
+        value = readLayers(key, cache.getLastWrite(hash), policy);
+        if (value != null) {
+          wideRows.reserveRow(key, value.length, policy);
+          cache.offer(hash, key, value, batchNumber);
+        }
+      } finally {
+        wideRows.releasePermits(width);
       }
     }
     return value;
@@ -96,6 +105,10 @@ public final class RowSnapshot extends ReferenceCounted {
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }
+  }
+
+  WideRows getWideRows() {
+    return store.wideRows;
   }
 
   /** Returns the ranges that are known to be empty in the table of {@code key}. */

@@ -20,11 +20,15 @@ public final class RowStore extends ReferenceCounted {
     RocksDB.loadLibrary();
   }
 
+  /** The process's open file limit, divided by this, is that of a store. */
+  public static final int FILE_LIMIT_DIVISOR = 6;
+
   private static final long MIN_BUFFER_BYTES = 1 << 20;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
   final EmptyRanges emptyRanges;
   final KeyCeilings keyCeilings;
+  final WideRows wideRows;
   final WritePipeline pipeline;
 
   private final RowStoreOptions options;
@@ -49,6 +53,7 @@ public final class RowStore extends ReferenceCounted {
     pipeline = new WritePipeline(rocksDb, ingester, bufferBytes, maxSealedBytes);
     keyCeilings = new KeyCeilings(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
+    wideRows = new WideRows(rocksDb, cacheBytes);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -80,6 +85,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */
   public void write(RowBatch batch) {
+    wideRows.update(batch);
     batch.sort();
     cache.update(batch, ++lastBatchNumber);
     keyCeilings.update(batch, lastBatchNumber);

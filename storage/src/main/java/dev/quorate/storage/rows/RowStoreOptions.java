@@ -114,7 +114,7 @@ final class RowStoreOptions implements AutoCloseable {
     long processLimit =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    return Math.clamp(processLimit / 6, 64, 1 << 16);
+    return Math.clamp(processLimit / RowStore.FILE_LIMIT_DIVISOR, 64, 1 << 16);
   }
 
   Options get() {

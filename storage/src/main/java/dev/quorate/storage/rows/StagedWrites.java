@@ -1,5 +1,7 @@
 package dev.quorate.storage.rows;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +22,8 @@ public final class StagedWrites {
   static final class Segment {
     /** The highest key that each batch put in each table or index. */
     final List<byte[]> lastPuts = new ArrayList<>();
+
+    final Map<Long, Integer> wideRowBytesByPrefix = new HashMap<>();
 
     /** The {@link RowCache#getTableSlot} of every key. */
     final BitSet tableSlots = new BitSet();
@@ -85,6 +89,7 @@ public final class StagedWrites {
     batch.sort();
     segment.run = segment.run.merge(SortedRun.createIndex(batch.writes, pages, 0));
     batch.forEachLastPutOfTable(segment.lastPuts::add);
+    batch.forEachWideTable((prefix, sizeBytes) -> segment.wideRowBytesByPrefix.merge(prefix, sizeBytes, Math::max));
   }
 
   /** Drops all but the first {@code keptCount} writes that were added. */

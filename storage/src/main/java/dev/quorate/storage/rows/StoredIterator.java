@@ -80,6 +80,10 @@ final class StoredIterator implements AutoCloseable {
     return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
   }
 
+  int getValueLength() {
+    return iterator.value(copyBuffer);
+  }
+
   byte[] getValue() {
     int length = iterator.value(copyBuffer);
     return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.control;
 
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.transaction.WouldBlockException;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,13 @@ public final class StatementControl implements DiskPolicy {
     }
   }
 
-  private void checkInterrupt() {
+  @Override
+  public void reserveRow(int sizeBytes) {
+    StatementMemory.reserveStoredRows(sizeBytes);
+  }
+
+  @Override
+  public void checkInterrupt() {
     RuntimeException reason = interruptReason;
     if (reason != null) {
       throw reason;

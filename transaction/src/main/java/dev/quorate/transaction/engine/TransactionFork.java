@@ -19,7 +19,7 @@ final class TransactionFork implements ForkedReader {
   private static final int REPORT_INTERVAL_ROWS = 2_000;
 
   private final BaseTransaction transaction;
-  private final OpenCursors cursors = new OpenCursors(this, DiskPolicy.ALWAYS);
+  private final OpenCursors cursors;
 
   /** All that a read-only transaction sees; null for a read-write one. */
   private final @Nullable RowSnapshot rows;
@@ -31,6 +31,8 @@ final class TransactionFork implements ForkedReader {
   TransactionFork(BaseTransaction transaction, @Nullable RowSnapshot rows) {
     this.transaction = transaction;
     this.rows = rows;
+    // A statement forks only in blocking mode, so its policy allows reads of the disk.
+    cursors = new OpenCursors(this, transaction.control);
   }
 
   @Override
@@ -40,7 +42,7 @@ final class TransactionFork implements ForkedReader {
       if (lookup == null) {
         lookup = new AscendingLookup(rows);
       }
-      return lookup.get(key);
+      return lookup.get(key, transaction.control);
     }
     synchronized (transaction) {
       return transaction.get(key, columnMask);

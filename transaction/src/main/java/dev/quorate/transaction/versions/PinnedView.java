@@ -42,7 +42,7 @@ final class PinnedView {
     if (lookup == null && control.mayReadDisk() && ++storedReadCount > LOOKUP_THRESHOLD_READS) {
       lookup = new AscendingLookup(view.rows);
     }
-    return lookup == null ? view.rows.get(key, control) : lookup.get(key);
+    return lookup == null ? view.rows.get(key, control) : lookup.get(key, control);
   }
 
   void closeLookup() {

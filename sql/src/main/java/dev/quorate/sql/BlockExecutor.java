@@ -1,9 +1,9 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.sql.ast.BlockStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;

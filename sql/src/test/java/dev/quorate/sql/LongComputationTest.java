@@ -48,31 +48,38 @@ class LongComputationTest {
           """)
   void statementChecksForACancelAsItWorks(String statement, String item) {
     session.setTransactionDecorator(LongComputationTest::addLateCancel);
-    String items = IntStream.range(0, 5_000).mapToObj(item::formatted).collect(Collectors.joining(","));
+    String items =
+        IntStream.range(0, 5_000).mapToObj(item::formatted).collect(Collectors.joining(","));
     assertThat(session.getSqlState(statement.formatted(items))).isEqualTo("57014");
   }
 
   @Test
   void gcdOfLargeNumbersIsExact() {
-    assertThat(session.query("""
-        SELECT gcd(-(n * 3 ^ e), n * 7 ^ e) = n, gcd(11 * 3 ^ e, -11 * 7 ^ e) = 11, gcd(0, -n) = n
-        FROM (VALUES (factorial(1000), 3000::numeric)) v (n, e)""")).containsExactly("t|t|t");
+    assertThat(
+            session.query(
+                """
+                SELECT gcd(-(n * 3 ^ e), n * 7 ^ e) = n, gcd(11 * 3 ^ e, -11 * 7 ^ e) = 11, gcd(0, -n) = n
+                FROM (VALUES (factorial(1000), 3000::numeric)) v (n, e)\
+                """))
+        .containsExactly("t|t|t");
   }
 
   private static Transaction addLateCancel(Transaction transaction) {
     AtomicInteger checkCount = new AtomicInteger();
-    return (Transaction) Proxy.newProxyInstance(
-        Transaction.class.getClassLoader(),
-        new Class<?>[] {Transaction.class},
-        (_, method, arguments) -> {
-          if (method.getName().equals("countWork") && checkCount.incrementAndGet() == CHECKS_BEFORE_CANCEL) {
-            transaction.interrupt(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
-          }
-          try {
-            return method.invoke(transaction, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
-        });
+    return (Transaction)
+        Proxy.newProxyInstance(
+            Transaction.class.getClassLoader(),
+            new Class<?>[] {Transaction.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("countWork")
+                  && checkCount.incrementAndGet() == CHECKS_BEFORE_CANCEL) {
+                transaction.interrupt(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
+              }
+              try {
+                return method.invoke(transaction, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
   }
 }

@@ -1,17 +1,17 @@
 package dev.quorate.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
 import java.lang.ref.Reference;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.quorate.transaction.MemoryBudget;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -44,7 +44,8 @@ class PlanSizeTest {
   @Test
   void manyWholeRowsOfAWideTableAreRefused() {
     String conditions = formatList("w IS NULL", LIMIT_BYTES / (64 * 1_600) + 1);
-    assertThat(session.getSqlState("SELECT ARRAY[" + conditions + "] FROM wide w")).isEqualTo("54000");
+    assertThat(session.getSqlState("SELECT ARRAY[" + conditions + "] FROM wide w"))
+        .isEqualTo("54000");
   }
 
   @Test
@@ -56,16 +57,26 @@ class PlanSizeTest {
   @Test
   void planOfAnInsertDoesNotGrowWithTheColumnsThatItOmits() {
     int rowCount = 30_000;
-    SqlStatement insert = database.getEngine().parse("INSERT INTO wide (c0) VALUES " + formatList("(%d)", rowCount)).getFirst();
+    SqlStatement insert =
+        database
+            .getEngine()
+            .parse("INSERT INTO wide (c0) VALUES " + formatList("(%d)", rowCount))
+            .getFirst();
     long usedBytesBefore = measureLiveBytes();
     Transaction transaction = database.getStorage().begin(Isolation.SERIALIZABLE);
-    long usedBytes = transaction.runStatement(() -> {
-      ExecutionContext context = database.getEngine().createContext(session.getState(), transaction);
-      Object plan = DmlPlanner.createBinder(context, context.createResolver(), List.of()).planStatement((DataStatement) insert.getSyntaxTree());
-      long liveBytes = measureLiveBytes();
-      Reference.reachabilityFence(plan);
-      return liveBytes;
-    });
+    long usedBytes =
+        transaction.runStatement(() -> {
+          ExecutionContext context =
+              database.getEngine().createContext(session.getState(), transaction);
+          Object plan =
+              DmlPlanner.createBinder(context, context.createResolver(), List.of())
+                  .planStatement((DataStatement) insert.getSyntaxTree());
+          try {
+            return measureLiveBytes();
+          } finally {
+            Reference.reachabilityFence(plan);
+          }
+        });
     transaction.rollback().join();
     assertThat((usedBytes - usedBytesBefore) / rowCount).isLessThan(2_000);
   }
@@ -76,6 +87,8 @@ class PlanSizeTest {
   }
 
   private static String formatList(String format, long count) {
-    return IntStream.range(0, (int) count).mapToObj(format::formatted).collect(Collectors.joining(","));
+    return IntStream.range(0, (int) count)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(","));
   }
 }

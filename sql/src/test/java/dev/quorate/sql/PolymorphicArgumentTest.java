@@ -12,7 +12,10 @@ class PolymorphicArgumentTest {
   void argumentWithoutAnActualTypeIsATypeError(@TempDir Path directory) {
     try (TestDatabase database = new TestDatabase(directory);
         TestSession session = database.connect()) {
-      for (String sql : List.of("CREATE VIEW v AS SELECT array_agg(NULL::anyarray)", "SELECT unnest(NULL::anyarray)")) {
+      for (String sql :
+          List.of(
+              "CREATE VIEW v AS SELECT array_agg(NULL::anyarray)",
+              "SELECT unnest(NULL::anyarray)")) {
         assertThat(session.getSqlState(sql)).as(sql).isEqualTo("42804");
       }
     }

@@ -12,7 +12,8 @@ import java.util.concurrent.Semaphore;
 public final class FileDescriptorBudget {
   public static final FileDescriptorBudget PROCESS =
       new FileDescriptorBudget(
-          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount(),
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount(),
           Runtime.getRuntime().availableProcessors());
 
   /** For the JVM's files, the log, snapshots and the peers' sockets. */

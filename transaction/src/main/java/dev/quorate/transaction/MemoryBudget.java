@@ -154,7 +154,10 @@ public final class MemoryBudget {
       long addedBytes = newSizeBytes - requester.sizeBytes;
       long reserveBytes = total.limitBytes / RESERVE_DIVISOR;
       // Large requests can take all of the reserve while the consumers that they shed still run.
-      long maxBytes = total.limitBytes + reserveBytes + (isSmall ? Math.min(total.shedBytes, reserveBytes / 2) : 0);
+      long maxBytes =
+          total.limitBytes
+              + reserveBytes
+              + (isSmall ? Math.min(total.shedBytes, reserveBytes / 2) : 0);
       Usage share = getUsage(requester.use);
       isGranted =
           total.usedBytes + addedBytes <= maxBytes

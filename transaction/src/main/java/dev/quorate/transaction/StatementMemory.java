@@ -1,7 +1,7 @@
 package dev.quorate.transaction;
 
-import java.util.IdentityHashMap;
 import dev.quorate.transaction.TransactionException.Reason;
+import java.util.IdentityHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +16,7 @@ public final class StatementMemory implements AutoCloseable {
   public static final int MIN_LARGE_BYTES = 128 << 10;
 
   private static final int COPY_COUNT = 4;
+
   /** A scan holds a stored row on the heap, and its block in native memory. */
   private static final int STORED_ROW_COPY_COUNT = 2;
 

@@ -17,7 +17,8 @@ class FileDescriptorBudgetTest {
       poolSize++;
     }
     assertThat(poolSize).isGreaterThan(budget.getMaxSessionCount());
-    assertThat(poolSize + budget.getMaxHttpConnectionCount() + fileLimit / RowStore.FILE_LIMIT_DIVISOR)
+    assertThat(
+            poolSize + budget.getMaxHttpConnectionCount() + fileLimit / RowStore.FILE_LIMIT_DIVISOR)
         .isLessThan(fileLimit - 200);
   }
 

@@ -1,15 +1,14 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.transaction.StatementMemory;
-import com.fasterxml.jackson.databind.JavaType;
-import java.io.FilterInputStream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.transaction.StatementMemory;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,7 +77,8 @@ final class AdminRouter {
           ? resultType.cast(result)
           : mapper.convertValue(result, resultType);
     }
-    JavaType responseType = mapper.getTypeFactory().constructParametricType(Response.class, resultType);
+    JavaType responseType =
+        mapper.getTypeFactory().constructParametricType(Response.class, resultType);
     AtomicReference<Response<T>> received = new AtomicReference<>();
     try {
       replica

@@ -1,14 +1,14 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.transaction.StatementMemory;
-import dev.quorate.storage.rows.Keys;
-import java.util.ArrayList;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.system.LockTargets;
 import dev.quorate.sql.type.Types;
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.StatementMemory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -56,7 +56,12 @@ final class LockView {
       limited.add(
           totalKeyBytes <= MAX_TOTAL_KEY_BYTES || lock.key().length <= MAX_SHORT_KEY_BYTES
               ? lock
-              : new LockInfo(Arrays.copyOf(lock.key(), Keys.TABLE_PREFIX_BYTES), lock.transactionId(), lock.mode(), lock.granted(), lock.processId()));
+              : new LockInfo(
+                  Arrays.copyOf(lock.key(), Keys.TABLE_PREFIX_BYTES),
+                  lock.transactionId(),
+                  lock.mode(),
+                  lock.granted(),
+                  lock.processId()));
     }
     return limited;
   }
@@ -66,7 +71,10 @@ final class LockView {
     LockInfo[] locks = router.sendToCoordinator(new AdminRequest.ListLocks(), LockInfo[].class);
     LockTargets targets = new LockTargets(context);
     StatementMemory.reserveStructure((long) locks.length * BYTES_PER_LOCK);
-    return () -> Arrays.stream(locks).map(lock -> createRow(lock, targets.describeKey(lock.key()))).iterator();
+    return () ->
+        Arrays.stream(locks)
+            .map(lock -> createRow(lock, targets.describeKey(lock.key())))
+            .iterator();
   }
 
   private static Object[] createRow(LockInfo lock, LockTargets.Target target) {

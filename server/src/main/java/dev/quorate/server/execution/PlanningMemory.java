@@ -1,9 +1,6 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.sql.binder.PlanSize;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
@@ -15,7 +12,6 @@ import java.util.function.Supplier;
  * or run, which is up to 70 times the length of its text. It is thread-safe.
  */
 public final class PlanningMemory {
-  
 
   private final MemoryBudget budget;
 

@@ -1,12 +1,12 @@
 package dev.quorate.server.http;
 
-import dev.quorate.transaction.FileDescriptorBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.quorate.server.Json;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.transaction.FileDescriptorBudget;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.HttpURLConnection;

@@ -1,14 +1,12 @@
 package dev.quorate.server.session;
 
-import dev.quorate.transaction.FileDescriptorBudget;
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.FileDescriptorBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +32,9 @@ final class ConnectionLimit {
     maxSessionCount = Math.min(requestedCount, DESCRIPTORS.getMaxSessionCount());
     if (maxSessionCount < requestedCount) {
       LOGGER.info(
-          "accepting at most {} connections, because the open file limit is {}", maxSessionCount, DESCRIPTORS.getFileLimit());
+          "accepting at most {} connections, because the open file limit is {}",
+          maxSessionCount,
+          DESCRIPTORS.getFileLimit());
     }
   }
 
@@ -45,9 +45,10 @@ final class ConnectionLimit {
   /** Counts a new socket until it closes, or refuses and closes it and returns false. */
   boolean admitSocket(Channel channel) {
     var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
-    if (socketCount.incrementAndGet() <= maxSessionCount + SPARE_SOCKET_COUNT && DESCRIPTORS.tryAcquireDescriptor()) {
- var _ = channel.closeFuture().addListener(_ -> DESCRIPTORS.releaseDescriptor());
- return true;
+    if (socketCount.incrementAndGet() <= maxSessionCount + SPARE_SOCKET_COUNT
+        && DESCRIPTORS.tryAcquireDescriptor()) {
+      var _ = channel.closeFuture().addListener(_ -> DESCRIPTORS.releaseDescriptor());
+      return true;
     }
     ByteBuf refusal = channel.alloc().buffer();
     Errors.writeError(refusal, "FATAL", createRefusal());

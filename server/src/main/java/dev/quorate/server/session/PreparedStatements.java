@@ -1,9 +1,8 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.binder.PlanSize;
-import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.session.SessionMemory.Reservation;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
@@ -118,7 +117,6 @@ final class PreparedStatements {
       return 0;
     }
     SqlStatement statement = prepared.getStatement();
-    return name.length()
-        + (statement == null ? 0 : PlanSize.estimateBytes(statement.getText()));
+    return name.length() + (statement == null ? 0 : PlanSize.estimateBytes(statement.getText()));
   }
 }

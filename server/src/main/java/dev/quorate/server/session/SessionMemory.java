@@ -1,8 +1,7 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.binder.PlanSize;
-import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.binder.PlanSize;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;

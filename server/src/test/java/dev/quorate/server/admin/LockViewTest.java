@@ -1,8 +1,8 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.LockInfo;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,10 +12,12 @@ import org.junit.jupiter.api.Test;
 class LockViewTest {
   @Test
   void allLocksAreListedButTheBytesOfTheirKeysAreLimited() {
-    List<LockInfo> locks = Collections.nCopies(100_000, new LockInfo(new byte[2_000], 1, "exclusive", true, 1));
+    List<LockInfo> locks =
+        Collections.nCopies(100_000, new LockInfo(new byte[2_000], 1, "exclusive", true, 1));
     LockInfo[] listed = (LockInfo[]) LockView.encodeLocks(locks, ClusterVersion.NEWEST);
     assertThat(listed).hasSameSizeAs(locks);
     assertThat(listed[0].key()).hasSize(2_000);
-    assertThat(Arrays.stream(listed).mapToLong(lock -> lock.key().length).sum()).isLessThan(9 << 20);
+    assertThat(Arrays.stream(listed).mapToLong(lock -> lock.key().length).sum())
+        .isLessThan(9 << 20);
   }
 }

@@ -1,23 +1,23 @@
 package dev.quorate.server.session;
 
-import dev.quorate.transaction.FileDescriptorBudget;
-import java.nio.charset.StandardCharsets;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.transaction.FileDescriptorBudget;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +147,8 @@ class MemoryPressureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT id FROM t", "SELECT id FROM t WHERE id = 1", "SELECT count(*) FROM t"})
+  @ValueSource(
+      strings = {"SELECT id FROM t", "SELECT id FROM t WHERE id = 1", "SELECT count(*) FROM t"})
   void wideRowIsReservedThoughItsWideColumnIsNotRead(String query) throws IOException {
     client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
     assertThat(client.query(query)).isEqualTo("T D(1) C(SELECT 1) Z(I)");
@@ -161,7 +162,10 @@ class MemoryPressureTest {
     others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
     String term = "(SELECT id FROM t WHERE id = 1) + ";
     assertThat(client.query("SELECT " + term.repeat(2) + "0")).isEqualTo("T D(2) C(SELECT 1) Z(I)");
-    String query = IntStream.range(0, 30).mapToObj(index -> term.replace("FROM t", "FROM t t" + index)).collect(Collectors.joining("", "SELECT ", "0"));
+    String query =
+        IntStream.range(0, 30)
+            .mapToObj(index -> term.replace("FROM t", "FROM t t" + index))
+            .collect(Collectors.joining("", "SELECT ", "0"));
     assertThat(client.query(query)).isEqualTo("E(53200) Z(I)");
   }
 
@@ -175,7 +179,8 @@ class MemoryPressureTest {
 
   @Test
   void connectionsAndTemporaryFilesShareTheFileDescriptors() throws Exception {
-    String declare = "DECLARE %s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) FROM generate_series(1, 2000)";
+    String declare =
+        "DECLARE %s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) FROM generate_series(1, 2000)";
     FileDescriptorBudget descriptors = FileDescriptorBudget.PROCESS;
     int heldCount = -1;
     while (descriptors.tryAcquireDescriptor()) {
@@ -185,9 +190,11 @@ class MemoryPressureTest {
       descriptors.releaseDescriptor();
       assertThat(client.query(declare.formatted("c1"))).isEqualTo("C(DECLARE CURSOR) Z(I)");
       assertThat(client.query(declare.formatted("c2"))).contains("E(53000)");
-      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(FOLLOWER))) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(FOLLOWER))) {
         socket.setSoTimeout(30_000);
-        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains("53300");
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains("53300");
       }
       assertThat(client.query("CLOSE c1; " + declare.formatted("c2"))).doesNotContain("E(");
     } finally {

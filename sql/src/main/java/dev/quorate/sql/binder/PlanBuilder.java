@@ -248,7 +248,10 @@ final class PlanBuilder {
       Map<SetCall, Slot> ready = new LinkedHashMap<>(calls);
       scope.statement.context.chargeWork(1);
       BitSet pendingSlots = Scalars.getSlots(calls.values());
-      ready.keySet().removeIf(call -> Scalars.getSlots(call.mapArguments(toGrouped).arguments()).intersects(pendingSlots));
+      ready
+          .keySet()
+          .removeIf(call ->
+              Scalars.getSlots(call.mapArguments(toGrouped).arguments()).intersects(pendingSlots));
       calls.keySet().removeAll(ready.keySet());
       List<SetCall> mapped =
           ready.keySet().stream().map(call -> call.mapArguments(toGrouped)).toList();

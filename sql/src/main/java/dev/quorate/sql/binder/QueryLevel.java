@@ -1,9 +1,8 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.ast.Trees;
-import java.util.IdentityHashMap;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.executor.AggregateCall;
 import dev.quorate.sql.executor.SetCall;
@@ -17,6 +16,7 @@ import dev.quorate.sql.planner.SlotAllocator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +75,14 @@ final class QueryLevel {
   /** At the root level of a statement or a view, its syntax tree. */
   @Nullable DataStatement tree;
 
-  private final IdentityHashMap<DataStatement, Boolean> selectsFieldByTree = new IdentityHashMap<>(1);
+  private final IdentityHashMap<DataStatement, Boolean> selectsFieldByTree =
+      new IdentityHashMap<>(1);
 
   /** Returns whether {@link #tree} selects a field of a row. Each whole-row reference asks. */
   boolean selectsField() {
-    return tree != null && selectsFieldByTree.computeIfAbsent(tree, root -> !Trees.findAll(root, Expr.FieldSelect.class).isEmpty());
+    return tree != null
+        && selectsFieldByTree.computeIfAbsent(
+            tree, root -> !Trees.findAll(root, Expr.FieldSelect.class).isEmpty());
   }
 
   static boolean readsAny(Collection<? extends Scalar> scalars, Collection<Slot> slots) {

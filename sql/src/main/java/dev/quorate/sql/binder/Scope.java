@@ -1,8 +1,6 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -207,8 +205,7 @@ public final class Scope {
     if (parent != null) {
       return parent.hasRelationRow(source);
     }
-    return source.relation() != null
-        && !level.selectsField();
+    return source.relation() != null && !level.selectsField();
   }
 
   void recordUse(BoundColumn column) {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import java.util.HashSet;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -19,6 +18,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -349,7 +349,7 @@ final class SelectBinder {
 
   private void addDistinctOn() {
     Set<Scalar> allKeys = new HashSet<>(distinctKeys);
- Set<Scalar> unsortedKeys = new LinkedHashSet<>(distinctKeys);
+    Set<Scalar> unsortedKeys = new LinkedHashSet<>(distinctKeys);
     for (OrderKey key : order) {
       unsortedKeys.remove(key.value());
       if (!unsortedKeys.isEmpty() && !allKeys.contains(key.value())) {

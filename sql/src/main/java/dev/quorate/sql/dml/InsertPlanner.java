@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import java.util.Arrays;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -32,6 +31,7 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -131,8 +131,8 @@ final class InsertPlanner {
             table,
             source,
             rows.toArray(Scalar[][]::new),
- getTargetIndexes(),
- defaults,
+            getTargetIndexes(),
+            defaults,
             getEvaluationOrder(query),
             new RowInserter(expressions),
             conflictHandler,

@@ -1,6 +1,5 @@
 package dev.quorate.sql.executor;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that help statements to run parallel plans. They number half of the cores, and pause

@@ -1,8 +1,8 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.StatementMemory;
 import java.util.Arrays;
 
 /**
@@ -33,8 +33,8 @@ public record TableReader(
     }
     if (readsValue) {
       byte[] value = rows.getValue();
- StatementMemory.reserveScannedRow(this, value.length);
- loadValue(value, frame);
+      StatementMemory.reserveScannedRow(this, value.length);
+      loadValue(value, frame);
     }
   }
 

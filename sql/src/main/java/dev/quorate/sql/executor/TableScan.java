@@ -1,6 +1,5 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.expression.Scalar;

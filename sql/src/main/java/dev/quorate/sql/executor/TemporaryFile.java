@@ -1,8 +1,8 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.transaction.FileDescriptorBudget;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.FileDescriptorBudget;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -49,7 +49,8 @@ public final class TemporaryFile implements AutoCloseable {
       FILE_PERMITS.release();
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "cannot create a temporary file: clients use their share of this node's open file limit of " + DESCRIPTORS.getFileLimit());
+          "cannot create a temporary file: clients use their share of this node's open file limit of "
+              + DESCRIPTORS.getFileLimit());
     }
     try {
       channel =
@@ -59,7 +60,7 @@ public final class TemporaryFile implements AutoCloseable {
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);
     } catch (IOException e) {
- releasePermits();
+      releasePermits();
       throw toSqlException(e);
     }
   }
@@ -132,7 +133,7 @@ public final class TemporaryFile implements AutoCloseable {
       return;
     }
     isClosed = true;
- releasePermits();
+    releasePermits();
     if (mapping != null) {
       mapping.close();
       mapping = null;

@@ -193,13 +193,18 @@ final class NumericFunctions {
     if (left instanceof BigDecimal first && right instanceof BigDecimal second) {
       int scale = Math.max(first.scale(), second.scale());
       return new BigDecimal(
-          computeIntegerGcd(context, first.setScale(scale).unscaledValue(), second.setScale(scale).unscaledValue()), scale);
+          computeIntegerGcd(
+              context,
+              first.setScale(scale).unscaledValue(),
+              second.setScale(scale).unscaledValue()),
+          scale);
     }
     return NonFiniteNumeric.NAN;
   }
 
   /** One call of {@link BigInteger#gcd} on the largest numbers cannot be cancelled for seconds. */
-  private static BigInteger computeIntegerGcd(FunctionContext context, BigInteger left, BigInteger right) {
+  private static BigInteger computeIntegerGcd(
+      FunctionContext context, BigInteger left, BigInteger right) {
     BigInteger dividend = left;
     BigInteger divisor = right;
     while (divisor.bitLength() > MAX_UNINTERRUPTED_GCD_BITS) {

@@ -115,8 +115,7 @@ public final class LockTargets {
       texts.add(
           value != null ? part.type().formatText(value, context) : isDecodable ? "null" : "?");
     }
-    return new Target(
-        Type.TUPLE, storage.table(), secondaryIndex, names + "=" + texts);
+    return new Target(Type.TUPLE, storage.table(), secondaryIndex, names + "=" + texts);
   }
 
   /** Reads a value that its key does not retain. Returns null if the row is not committed. */

@@ -1,6 +1,5 @@
 package dev.quorate.storage.log;
 
-import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
@@ -44,6 +44,7 @@ final class SegmentAllocator implements AutoCloseable {
   private final Thread thread;
   private final Deque<Spare> spares = new ArrayDeque<>();
   private final Deque<ObsoleteFile> obsoleteFiles = new ArrayDeque<>();
+
   /** Obsolete files to delete, which stay here after a failure. Only {@link #thread} uses it. */
   private final List<Path> undeletedFiles = new ArrayList<>();
 
@@ -109,23 +110,23 @@ final class SegmentAllocator implements AutoCloseable {
             throw new IOException("the remaining disk space is reserved for the rows");
           }
           prepareSpare(directory.resolve("spare.tmp"));
-} else if (obsoleteFile.reusable() && spareCount < maxSpareCount) {
-// If the file cannot be reused, it stays under this name.
+        } else if (obsoleteFile.reusable() && spareCount < maxSpareCount) {
+          // If the file cannot be reused, it stays under this name.
           undeletedFiles.add(obsoleteFile.path());
-prepareSpare(obsoleteFile.path());
+          prepareSpare(obsoleteFile.path());
           undeletedFiles.removeLast();
         } else {
           undeletedFiles.add(obsoleteFile.path());
- }
- failing = false;
+        }
+        failing = false;
       } catch (IOException e) {
         if (!failing) {
           LOGGER.error(
               "cannot allocate a log segment in {}; retrying: {}", directory, e.toString());
         }
         failing = true;
- }
- undeletedFiles.removeIf(SegmentAllocator::tryDeleteFile);
+      }
+      undeletedFiles.removeIf(SegmentAllocator::tryDeleteFile);
     }
   }
 
@@ -134,7 +135,8 @@ prepareSpare(obsoleteFile.path());
       Files.deleteIfExists(file);
       return true;
     } catch (IOException e) {
-      LOGGER.warn("cannot delete the obsolete log segment {}; retrying later: {}", file, e.toString());
+      LOGGER.warn(
+          "cannot delete the obsolete log segment {}; retrying later: {}", file, e.toString());
       return false;
     }
   }

@@ -1,12 +1,12 @@
 package dev.quorate.storage.rows;
 
-import java.util.function.BiConsumer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +49,7 @@ public final class RowBatch {
   final List<StagedWrites.Segment> stagedSegments;
 
   final boolean cachesStagedWrites;
+
   /** The size of the widest row of each table that has a wide one in {@link #writes}. */
   private final Map<Long, Integer> wideRowBytesByPrefix = new HashMap<>();
 

@@ -100,7 +100,10 @@ public final class RowIterator implements AutoCloseable {
     try {
       boolean hasRow = moveToNextRow();
       if (hasRow) {
-        int sizeBytes = isOnStoredRow() ? stored.getValueLength() : Objects.requireNonNull(bufferedValue).length;
+        int sizeBytes =
+            isOnStoredRow()
+                ? stored.getValueLength()
+                : Objects.requireNonNull(bufferedValue).length;
         wideRows.reserveRow(from, sizeBytes, policy);
       }
       return hasRow;

@@ -27,6 +27,7 @@ public final class RowSnapshot extends ReferenceCounted {
   private static final int TYPICAL_STORED_ROW_BYTES = 24;
   private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
+
   /** Every replicated key is below it. */
   static final byte[] KEY_LIMIT = {-1, -1, -1, -1, -1, -1, -1, -1};
 

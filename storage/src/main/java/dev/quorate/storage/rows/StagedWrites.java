@@ -1,10 +1,10 @@
 package dev.quorate.storage.rows;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -89,7 +89,8 @@ public final class StagedWrites {
     batch.sort();
     segment.run = segment.run.merge(SortedRun.createIndex(batch.writes, pages, 0));
     batch.forEachLastPutOfTable(segment.lastPuts::add);
-    batch.forEachWideTable((prefix, sizeBytes) -> segment.wideRowBytesByPrefix.merge(prefix, sizeBytes, Math::max));
+    batch.forEachWideTable(
+        (prefix, sizeBytes) -> segment.wideRowBytesByPrefix.merge(prefix, sizeBytes, Math::max));
   }
 
   /** Drops all but the first {@code keptCount} writes that were added. */

@@ -1,11 +1,11 @@
 package dev.quorate.storage.log;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +17,8 @@ class SegmentAllocatorTest {
     // A directory cannot be reused as a segment, or deleted while it has an entry.
     Path obsolete = directory.resolve("obsolete");
     Path entry = Files.createDirectories(obsolete.resolve("entry"));
-    try (SegmentAllocator allocator = new SegmentAllocator(directory, 64 << 10, 1, List.of(obsolete))) {
+    try (SegmentAllocator allocator =
+        new SegmentAllocator(directory, 64 << 10, 1, List.of(obsolete))) {
       allocator.start();
       allocator.takeSpare();
       Files.delete(entry);

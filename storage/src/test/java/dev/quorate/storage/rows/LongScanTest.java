@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -21,11 +23,23 @@ class LongScanTest {
       try (RowSnapshot rows = store.createSnapshot()) {
         long expected = rows.computeChecksum(_ -> {});
         AtomicInteger rowCount = new AtomicInteger();
+        List<File> secondFiles = new ArrayList<>();
 
         long actual =
             rows.computeChecksum(_ -> {
               if (rowCount.incrementAndGet() <= 4) {
                 writeTableFile(store, rowCount.get());
+                if (rowCount.get() == 1) {
+                  secondFiles.addAll(
+                      List.of(
+                          directory
+                              .toFile()
+                              .listFiles(file ->
+                                  file.getName().endsWith(".sst") && !file.equals(firstFile))));
+                }
+              } else if (rowCount.get() == 5) {
+                // The next iterator must be opened after the compaction, or it keeps firstFile.
+                secondFiles.forEach(LongScanTest::waitForDeletion);
               } else if (rowCount.get() == ROW_COUNT) {
                 waitForDeletion(firstFile);
               }

@@ -67,9 +67,10 @@ class WideRowsTest {
 
   @Test
   void refusedReadsReleaseTheirPermits() {
-    Reader refused = new Reader(_ -> {
-      throw new IllegalStateException("refused");
-    });
+    Reader refused =
+        new Reader(_ -> {
+          throw new IllegalStateException("refused");
+        });
     try (RowStore store = RowStore.open(directory, MEMORY_BYTES)) {
       store.write(createBatch());
       store.flush();
@@ -114,12 +115,13 @@ class WideRowsTest {
     try (RowSnapshot rows = store.createSnapshot()) {
       List<Integer> reservedSizes = new ArrayList<>();
       Reader second = new Reader(reservedSizes::add);
-      Reader first = new Reader(sizeBytes -> {
-        reservedSizes.add(sizeBytes);
-        assertThatThrownBy(() -> rows.get(WIDE_KEY, second)).hasMessage("interrupted");
-        assertThatThrownBy(() -> scanWideTable(rows, second)).hasMessage("interrupted");
-        assertThat(rows.get(NARROW_KEY, second)).hasSize(1);
-      });
+      Reader first =
+          new Reader(sizeBytes -> {
+            reservedSizes.add(sizeBytes);
+            assertThatThrownBy(() -> rows.get(WIDE_KEY, second)).hasMessage("interrupted");
+            assertThatThrownBy(() -> scanWideTable(rows, second)).hasMessage("interrupted");
+            assertThat(rows.get(NARROW_KEY, second)).hasSize(1);
+          });
       assertThat(rows.get(WIDE_KEY, first)).hasSize(ROW_BYTES);
       scanWideTable(rows, first);
       assertThat(reservedSizes).containsExactly(ROW_BYTES, ROW_BYTES);

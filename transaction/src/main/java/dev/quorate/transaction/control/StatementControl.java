@@ -1,7 +1,7 @@
 package dev.quorate.transaction.control;
 
-import dev.quorate.transaction.StatementMemory;
 import dev.quorate.storage.rows.DiskPolicy;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.WouldBlockException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.storage.rows.AscendingLookup;
-import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.KeyCursor;

@@ -290,7 +290,7 @@ public final class Catalog {
   }
 
   /** Returns the enums of the columns and index keys of {@code relation}, and of their arrays. */
-  static List<DataType> listEnumTypes(Relation relation) {
+  public static List<DataType> listEnumTypes(Relation relation) {
     List<Index> indexes = relation instanceof Table table ? table.indexes() : List.of();
     return Stream.concat(Stream.of(relation), indexes.stream())
         .flatMap(part -> part.columns().stream())

@@ -78,6 +78,10 @@ public final class CatalogEditor {
     return catalog;
   }
 
+  public boolean hasTemporaryChanges() {
+    return hasTemporaryChanges;
+  }
+
   /** Returns the catalog without the changes. */
   public Catalog getOriginal() {
     return original;

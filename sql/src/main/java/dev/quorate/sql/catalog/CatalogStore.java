@@ -211,7 +211,8 @@ public final class CatalogStore {
   private @Nullable CatalogDifference tryReadDifference(
       Transaction transaction, String stamp, long maxBytes) {
     Versioned cached = newest;
-    if (cached == null) {
+    // The initial catalog is no base: its objects have no records whose absence would remove them.
+    if (cached == null || cached.stamp().equals(NO_STAMP)) {
       return tryReadAll(transaction, emptyCatalog, maxBytes);
     }
     Set<ByteBuffer> changedKeys = new TreeSet<>();

@@ -4,13 +4,17 @@ import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
-import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored claims of sessions on the storage of their temporary objects. A session's definitions
@@ -20,7 +24,7 @@ import java.util.Map;
 public final class TemporaryStorage {
   /**
    * The session {@code processId} owns the key range or sequence state {@code id}, or uses that
-   * enum.
+   * object.
    */
   public record Claim(int processId, int id) {
     private byte[] toKey() {
@@ -31,15 +35,29 @@ public final class TemporaryStorage {
     }
   }
 
+  /** How a temporary table uses a permanent object. */
+  public enum Use {
+    COLUMN_TYPE(3),
+    /** Its name, or one of its labels, is in the text of an expression. */
+    EXPRESSION(4);
+
+    private final byte kind;
+
+    Use(int kind) {
+      this.kind = (byte) kind;
+    }
+
+    private static @Nullable Use find(byte kind) {
+      return Arrays.stream(values()).filter(use -> use.kind == kind).findFirst().orElse(null);
+    }
+  }
+
   // The stored values.
   private static final byte[] KEY_RANGE = {0};
   private static final byte[] SEQUENCE = {1};
 
   /** A key range that a loader writes, so that a scan may not see its keys yet. */
   private static final byte[] LOADED_KEY_RANGE = {2};
-
-  /** An enum that a temporary table uses, so that no other session drops it unknowingly. */
-  private static final byte[] TYPE = {3};
 
   /** Frequent range deletions slow every read of the row store, so small tables avoid them. */
   private static final int MAX_DELETED_KEY_COUNT = 1_000;
@@ -49,7 +67,12 @@ public final class TemporaryStorage {
   /** Returns the claims of the process IDs in [{@code fromProcessId}, {@code toProcessId}). */
   public static List<Claim> listClaims(
       Transaction transaction, int fromProcessId, int toProcessId) {
-    List<Claim> claims = new ArrayList<>();
+    return List.copyOf(readKinds(transaction, fromProcessId, toProcessId).keySet());
+  }
+
+  private static Map<Claim, Byte> readKinds(
+      Transaction transaction, int fromProcessId, int toProcessId) {
+    Map<Claim, Byte> claims = new LinkedHashMap<>();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(
             KeySpace.TEMPORARY_STORAGE.getPrefix(fromProcessId),
@@ -57,8 +80,9 @@ public final class TemporaryStorage {
             false)) {
       while (cursor.next()) {
         byte[] key = cursor.getKey();
-        claims.add(
-            new Claim(KeySpace.getId(key), ByteBuffer.wrap(key).getInt(KeySpace.PREFIX_LENGTH)));
+        claims.put(
+            new Claim(KeySpace.getId(key), ByteBuffer.wrap(key).getInt(KeySpace.PREFIX_LENGTH)),
+            cursor.getValue()[0]);
       }
     }
     return claims;
@@ -115,24 +139,46 @@ public final class TemporaryStorage {
         table.getStorageIds().forEach(id -> kindsById.put(id, KEY_RANGE));
         // The source of row IDs.
         kindsById.put(table.oid(), SEQUENCE);
-        if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-          Catalog.listEnumTypes(table).forEach(type -> kindsById.put(type.getOid(), TYPE));
-        }
       } else {
         kindsById.put(((Sequence) relation).storageId(), SEQUENCE);
       }
     }
-    for (Claim claim : listClaims(transaction, processId, processId + 1)) {
-      if (kindsById.remove(claim.id()) == null) {
-        free(transaction, claim);
-      }
-    }
-    kindsById.forEach((id, kind) -> {
-      if (kind[0] == TYPE[0]) {
-        // DROP TYPE waits for this lock, and then sees the claim.
-        transaction.lockTable(id, TableLockMode.WRITE);
-      }
-      transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL);
+    readKinds(transaction, processId, processId + 1)
+        .forEach((claim, kind) -> {
+          if (Use.find(kind) == null && kindsById.remove(claim.id()) == null) {
+            free(transaction, claim);
+          }
+        });
+    kindsById.forEach(
+        (id, kind) -> transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL));
+  }
+
+  /** Replaces the claims of a session on permanent objects. It needs {@link ClusterVersion#V3}. */
+  public static void updateUses(
+      Transaction transaction, int processId, Map<Integer, Use> usesByOid) {
+    Map<Integer, Use> added = new TreeMap<>(usesByOid);
+    readKinds(transaction, processId, processId + 1)
+        .forEach((claim, kind) -> {
+          if (Use.find(kind) != null && !added.remove(claim.id(), Use.find(kind))) {
+            free(transaction, claim);
+          }
+        });
+    added.forEach((oid, use) -> {
+      transaction.getForUpdate(
+          KeySpace.CATALOG.getPrefix(oid), LockMode.KEY_SHARE, ColumnMasks.ALL);
+      transaction.put(new Claim(processId, oid).toKey(), new byte[] {use.kind}, ColumnMasks.ALL);
     });
+  }
+
+  /**
+   * Waits for uncommitted claims on {@code oid}, and returns the processes with such {@code uses}.
+   */
+  public static List<Integer> lockAndListUsers(Transaction transaction, int oid, Set<Use> uses) {
+    transaction.getForUpdate(KeySpace.CATALOG.getPrefix(oid), LockMode.EXCLUSIVE, ColumnMasks.ALL);
+    transaction.refreshSnapshot();
+    return readKinds(transaction, 0, Integer.MAX_VALUE).entrySet().stream()
+        .filter(entry -> entry.getKey().id() == oid && uses.contains(Use.find(entry.getValue())))
+        .map(entry -> entry.getKey().processId())
+        .toList();
   }
 }

@@ -107,13 +107,23 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     DefinitionCheck.checkChanges(context);
+    TemporaryDependencies.checkRenames(context);
+    if (context.editor.hasTemporaryChanges()) {
+      TemporaryDependencies.updateClaims(context.createExecutionContext());
+    }
     IndexDdl.rebuildWholeRowIndexes(context);
     context.editor.publish();
-    // New storage IDs can have more digits, which must not stop a TRUNCATE.
-    if (!(statement instanceof DdlStatement.Truncate)) {
+    if (isLimitedBySize()) {
       context.editor.checkGrowth();
     }
     return result;
+  }
+
+  /** A full catalog must not keep anyone from freeing storage or withdrawing access. */
+  private boolean isLimitedBySize() {
+    return !(statement instanceof DdlStatement.Truncate
+        || statement instanceof DdlStatement.AlterRole
+        || (statement instanceof DdlStatement.Grant grant && grant.revoke()));
   }
 
   private static void setComment(DdlContext context, DdlStatement.Comment comment) {

@@ -6,14 +6,12 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
@@ -65,7 +63,13 @@ final class Dropper {
     Dropper dropper = new Dropper(context);
     targets.forEach(dropper::addWithOwnedItems);
     dropper.addDependents(targets, cascade);
-    dropper.checkTemporaryUsers(cascade);
+    for (Item item : dropper.items) {
+      CatalogObject object =
+          context.editor.getOriginal().getPermanent().find(CatalogObject.class, item.oid());
+      if (!cascade && item.part() == Part.WHOLE && object != null) {
+        TemporaryDependencies.checkDrop(context, object);
+      }
+    }
     dropper.apply();
   }
 
@@ -147,31 +151,6 @@ final class Dropper {
         SqlState.SUCCESSFUL_COMPLETION,
         "drop cascades to "
             + (details.size() == 1 ? details.getFirst() : details.size() + " other objects"));
-  }
-
-  /** The temporary tables of other sessions are in no catalog here, but they claim their enums. */
-  private void checkTemporaryUsers(boolean cascade) {
-    int ownProcessId = context.createExecutionContext().getSession().getProcessId();
-    for (Item item : items) {
-      if (context.getCatalog().find(EnumType.class, item.oid()) == null) {
-        continue;
-      }
-      context.lockTable(item.oid(), TableLockMode.EXCLUSIVE);
-      for (TemporaryStorage.Claim claim :
-          TemporaryStorage.listClaims(context.transaction, 0, Integer.MAX_VALUE)) {
-        if (!cascade && claim.id() == item.oid() && claim.processId() != ownProcessId) {
-          throw new SqlException(
-                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                  "cannot drop "
-                      + dependencies.describe(item)
-                      + " because other objects depend on it")
-              .with(
-                  SqlException.Field.DETAIL,
-                  "a temporary table of process " + claim.processId() + " depends on it")
-              .with(SqlException.Field.HINT, CASCADE_HINT);
-        }
-      }
-    }
   }
 
   private boolean isDroppedWhole(int oid) {

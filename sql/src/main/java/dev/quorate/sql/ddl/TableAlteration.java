@@ -103,11 +103,15 @@ final class TableAlteration {
       context.skipOrThrow(action.ifNotExists(), createDuplicateColumnError(table, name));
       return;
     }
+    // Text from before cluster version 3 can have a star, or a row that the new name would hide.
+    Table pinned =
+        StoredExpressions.rewriteAll(
+            table, expression -> RowReferences.renameTable(table, expression, table.name()));
     int position = table.columns().size();
     Table changed =
         ColumnDefinitions.addValueSource(
             context,
-            ColumnDefinitions.append(context, table, action.column()),
+            ColumnDefinitions.append(context, pinned, action.column()),
             position,
             action.column());
     Column column = changed.columns().get(position);

@@ -53,6 +53,7 @@ public final class TemporaryDdl {
       Catalog afterCommit =
           store.getCatalog(transaction, session.getSessionSettings().dropLocalValues());
       TemporaryStorage.updateClaims(transaction, session.getProcessId(), afterCommit);
+      TemporaryDependencies.updateClaims(context.withTransaction(transaction, afterCommit));
     }
   }
 

@@ -3,11 +3,16 @@ package dev.quorate.sql.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +34,19 @@ class CatalogStoreTest extends DatabaseTest {
     int expectedOid = listTables(new CatalogStore(List.of()), second).getFirst().oid();
     assertThat(listTables(store, second)).extracting(Table::oid).containsExactly(expectedOid);
     List.of(first, second, third).forEach(Transaction::rollback);
+  }
+
+  @Test
+  void storeThatSawTheInitialCatalogForgetsADroppedBuiltInObject(@TempDir Path directory) {
+    try (TestDatabase fresh = new TestDatabase(directory, ClusterVersion.V1);
+        TestSession client = fresh.connect()) {
+      client.execute("SELECT 1");
+      fresh.switchEngine();
+      client.execute("DROP SCHEMA public");
+      fresh.switchEngine();
+
+      assertThat(client.getSqlState("CREATE TABLE public.ledger ()")).isEqualTo("3F000");
+    }
   }
 
   private static List<Table> listTables(CatalogStore store, Transaction reader) {

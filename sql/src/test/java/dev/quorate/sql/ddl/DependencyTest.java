@@ -3,6 +3,13 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.table.KeySpace;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,5 +156,26 @@ class DependencyTest extends DatabaseTest {
       }
     }
     assertThat(successCount).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROW(parcel.*) IS NOT NULL", "parcel IS NOT NULL"})
+  void addedColumnLeavesNoStaleEntryInAnIndexOfVersion2(String predicate) {
+    session.execute("CREATE UNIQUE INDEX ON parcel (state) WHERE " + predicate);
+    Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
+    transaction.runStatement(() -> {
+      CatalogEditor editor =
+          new CatalogStore(List.of()).startEditing(transaction, session.getState());
+      Table table = editor.getCatalog().list(Table.class).getFirst();
+      Index index = table.indexes().getLast();
+      editor.put(table.withIndex(index.withDefinition(index.keys(), predicate)));
+      editor.publish();
+      return null;
+    });
+    transaction.commit().join();
+    session.execute("ALTER TABLE parcel ADD parcel text; DELETE FROM parcel");
+
+    int storageId = readCatalog().list(Table.class).getFirst().indexes().getLast().storageId();
+    assertThat(countKeys(KeySpace.DATA, storageId, storageId + 1)).isZero();
   }
 }

@@ -7,6 +7,8 @@ import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.table.KeySpace;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What one session's script cannot show: privacy, concurrency, failover and freed storage. */
 class TemporaryTableTest extends DatabaseTest {
@@ -124,5 +126,40 @@ class TemporaryTableTest extends DatabaseTest {
 
     assertThat(session.query("SELECT count(*), to_regclass('unrelated') FROM scratch"))
         .containsExactly("40000|unrelated");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          value app.mood CHECK (value = 'sad')      | ALTER TYPE app.mood RENAME VALUE 'sad' TO 'blue' | 55006
+          value text DEFAULT 'sad'::app.mood        | ALTER TYPE app.mood RENAME TO feeling            | 55006
+          id int DEFAULT nextval('app.counter')     | ALTER SEQUENCE app.counter RENAME TO old         | 55006
+          id int DEFAULT nextval('app.counter')     | ALTER SCHEMA app RENAME TO old                   | 55006
+          id int DEFAULT nextval('app.counter')     | DROP SEQUENCE app.counter                        | 2BP01
+          value app.mood                            | ALTER TYPE app.mood RENAME VALUE 'sad' TO 'blue' | 00000
+          """)
+  void anotherSessionCannotChangeWhatAnExpressionNames(
+      String column, String change, String expectedState) {
+    other.execute(
+        "CREATE SCHEMA app; CREATE TYPE app.mood AS ENUM ('sad'); CREATE SEQUENCE app.counter");
+    session.execute("CREATE TEMP TABLE scratch (" + column + ")");
+
+    assertThat(other.getSqlState(change)).isEqualTo(expectedState);
+    assertThat(session.getSqlState("INSERT INTO scratch DEFAULT VALUES")).isEqualTo("00000");
+  }
+
+  @Test
+  void largeBuildWithAnEnumSurvivesAnUnrelatedSchemaChange() {
+    session.execute("CREATE TYPE mood AS ENUM ('sad')");
+    database.setSideTransactionListener(
+        () -> other.execute("CREATE TABLE unrelated (id int); DROP TABLE unrelated"));
+
+    assertThat(
+            session.getSqlState(
+                "BEGIN; CREATE TEMP TABLE scratch AS SELECT generate_series(1, 40000), 'sad'::mood; COMMIT"))
+        .isEqualTo("00000");
   }
 }

@@ -117,6 +117,22 @@ class DiagnosticsIT {
   }
 
   @Test
+  void logsTheChosenKindsOfStatement() throws Exception {
+    int nodeId = followerIds.getFirst();
+    runSql(
+        cluster,
+        nodeId,
+        "SET log_statement = ddl; CREATE TABLE audited (id int); INSERT INTO audited VALUES (1);"
+            + " SET log_statement = mod; TABLE audited; INSERT INTO audited VALUES (2);"
+            + " SET log_statement = 'all'; SELECT max(id) FROM audited");
+
+    waitUntil(() -> readLog(cluster, nodeId).contains("SELECT max(id) FROM audited"));
+    assertThat(readLog(cluster, nodeId))
+        .contains("CREATE TABLE audited", "audited VALUES (2)")
+        .doesNotContain("audited VALUES (1)", "\"TABLE audited");
+  }
+
+  @Test
   void statisticsCoverTheNodesThatAnswer() throws Exception {
     for (int nodeId : cluster.getNodeIds()) {
       runSql(cluster, nodeId, "SELECT " + nodeId + " AS marker");

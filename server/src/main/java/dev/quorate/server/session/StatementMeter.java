@@ -38,10 +38,11 @@ final class StatementMeter {
   private String lastQuery = "";
   private long lastQueryId;
 
-  /** The settings from which {@link #logThresholdNanos} was parsed. */
+  /** The settings from which the next two were parsed. */
   private @Nullable Settings parsedSettings;
 
   private long logThresholdNanos;
+  private String loggedKinds = "none";
 
   StatementMeter(Session session) {
     this.session = session;
@@ -100,7 +101,7 @@ final class StatementMeter {
         recorder.recordCommit(nanos);
       }
     }
-    if (nanos >= getLogThresholdNanos()) {
+    if (nanos >= getLogThresholdNanos() || isLoggedKind(getStatement(finished))) {
       logStatement(nanos, error);
     }
   }
@@ -119,10 +120,20 @@ final class StatementMeter {
     Settings settings = session.state.getSettings();
     if (settings != parsedSettings) {
       parsedSettings = settings;
+      loggedKinds = settings.get("log_statement");
       long millis = settings.getLogThresholdMillis();
       logThresholdNanos = millis < 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(millis);
     }
     return logThresholdNanos;
+  }
+
+  private boolean isLoggedKind(SqlStatement statement) {
+    return switch (loggedKinds) {
+      case "all" -> true;
+      case "mod" -> statement.getKind() == StatementKind.WRITE;
+      case "ddl" -> statement.mayChangeSchema();
+      default -> false;
+    };
   }
 
   private void logStatement(long nanos, @Nullable SqlException error) {

@@ -1,10 +1,12 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A plan with what it was made for.
@@ -24,6 +26,8 @@ record CompiledStatement(
     StatementDescription description,
     long expiryTimestamp,
     long[] readIds,
+    Set<Integer> tableOids,
+    List<Query> viewQueries,
     boolean hasScans,
     boolean needsCoordinator,
     boolean dependsOnConstants,

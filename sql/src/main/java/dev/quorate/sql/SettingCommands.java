@@ -45,6 +45,35 @@ final class SettingCommands {
         ResultColumn.of(definition == null ? show.name() : definition.name(), Types.TEXT));
   }
 
+  static TransactionStatement.@Nullable Modes findTransactionModes(
+      Statement statement, SessionSettings settings) {
+    if (!(statement instanceof SessionStatement.SetVariable set) || set.values().isEmpty()) {
+      return null;
+    }
+    return switch (set.name().toLowerCase(Locale.ROOT)) {
+      case "transaction_isolation" ->
+          new TransactionStatement.Modes(
+              TransactionStatement.IsolationLevel.valueOf(
+                  normalizeMode(set, settings).replace(' ', '_').toUpperCase(Locale.ROOT)),
+              null,
+              null);
+      case "transaction_read_only" ->
+          new TransactionStatement.Modes(null, normalizeMode(set, settings).equals("on"), null);
+      case "transaction_deferrable" ->
+          new TransactionStatement.Modes(null, null, normalizeMode(set, settings).equals("on"));
+      default -> null;
+    };
+  }
+
+  /** A mode accepts the values of its default's setting. */
+  private static String normalizeMode(SessionStatement.SetVariable set, SessionSettings settings) {
+    String defaultName = "default_" + set.name().toLowerCase(Locale.ROOT);
+    return settings
+        .set(defaultName, Settings.joinValues(set.name(), set.values()), true)
+        .current()
+        .get(defaultName);
+  }
+
   static CommandResult execute(Statement statement, SessionState session, ResultSink sink) {
     SessionSettings settings = session.getSessionSettings();
     switch (statement) {

@@ -1,12 +1,14 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.LiteralMigration;
 import dev.quorate.sql.ddl.TemporaryDdl;
@@ -89,7 +91,7 @@ public final class SqlEngine {
             context -> readNewestCatalog(context, readerFactory),
             new VerifiedIndexes());
     catalogStore = new CatalogStore(relations);
-    classifier = new StatementClassifier(writingFunctionNames);
+    classifier = new StatementClassifier(writingFunctionNames, environment.functions());
   }
 
   /** Parses the text of a simple query into zero or more statements without parameters. */
@@ -157,9 +159,15 @@ public final class SqlEngine {
         NO_PARAMETERS);
   }
 
-  /** Plans a {@code READ} or {@code WRITE} statement, which a read-only transaction can do. */
+  /**
+   * Plans a {@code READ} or {@code WRITE} statement, which a read-only transaction can do. It
+   * precedes each execution of a client's statement.
+   */
   public StatementDescription describe(
       SqlStatement statement, SessionState session, Transaction transaction) {
+    if (!statement.needsSnapshot()) {
+      transaction.postponeSnapshot();
+    }
     return getPlan(statement, createContext(session, transaction)).description();
   }
 
@@ -188,6 +196,56 @@ public final class SqlEngine {
     return valuesByOffset.isEmpty()
         ? ""
         : Parser.replaceStrings(statement.getText(), valuesByOffset);
+  }
+
+  /**
+   * Returns a value that changes with the definitions of the tables that {@code statement} uses.
+   */
+  public long digestTables(SqlStatement statement, SessionState session, Transaction transaction) {
+    ExecutionContext context = createContext(session, transaction);
+    long digest = 1;
+    for (int oid : getPlan(statement, context).tableOids()) {
+      Table table = context.getCatalog().get(Table.class, oid);
+      // Every node computes the same hash of a list of strings and numbers.
+      digest +=
+          List.of(
+                  table.name(),
+                  table.storageId(),
+                  table.getStorageIds().stream().sorted().toList(),
+                  table.constraints().stream().map(constraint -> constraint.oid()).toList(),
+                  table.columns().stream()
+                      .map(column ->
+                          List.of(
+                              column.name(),
+                              column.type().getOid(),
+                              column.type().getTypmod(),
+                              column.notNull(),
+                              column.dropped(),
+                              String.valueOf(column.expression())))
+                      .toList())
+              .hashCode();
+    }
+    return digest;
+  }
+
+  /** Returns whether {@code statement} is a query whose execution has no effect but its rows. */
+  public boolean isPureQuery(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    return statement.getSyntaxTree() instanceof Query query
+        && statement.getKind() == StatementKind.READ
+        && classifier.isPure(query)
+        && getPlan(statement, createContext(session, transaction)).viewQueries().stream()
+            .allMatch(view -> !isWriting(view) && classifier.isPure(view));
+  }
+
+  /**
+   * Returns what a {@link StatementKind#SETTING} statement sets if that is a mode of the running
+   * transaction, which the caller then applies, and otherwise null.
+   */
+  public TransactionStatement.@Nullable Modes findTransactionModes(
+      SqlStatement statement, SessionState session) {
+    return SettingCommands.findTransactionModes(
+        statement.getSyntaxTree(), session.getSessionSettings());
   }
 
   /** Describes a {@link StatementKind#SETTING} statement. */

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
@@ -90,6 +91,26 @@ public final class SqlStatement {
       queryId = id;
     }
     return id;
+  }
+
+  /**
+   * Returns false for the commands that, as in PostgreSQL, may precede a transaction's snapshot.
+   */
+  public boolean needsSnapshot() {
+    return switch (getSyntaxTree()) {
+      case SessionStatement _, UtilityStatement.SetConstraints _, UtilityStatement.LockTables _ ->
+          false;
+      default -> true;
+    };
+  }
+
+  /**
+   * Returns whether this is a query that names no table or view, so that any snapshot serves it.
+   */
+  public boolean isQueryWithoutTables() {
+    return getSyntaxTree() instanceof Query query
+        && Trees.findAll(query, FromItem.Relation.class).isEmpty()
+        && !getLockDeferral().hasNestedWrite();
   }
 
   public boolean mayChangeSchema() {

@@ -9,13 +9,27 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.function.Volatility;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the {@link StatementKind} of a syntax tree. */
 final class StatementClassifier {
-  private final Set<String> writingFunctionNames;
+  /** These volatile functions only generate a value. */
+  private static final Set<String> GENERATOR_NAMES =
+      Set.of("random", "gen_random_uuid", "uuid_generate_v4", "clock_timestamp");
 
-  StatementClassifier(Set<String> writingFunctionNames) {
+  private final Set<String> writingFunctionNames;
+  private final Set<String> impureFunctionNames;
+
+  StatementClassifier(Set<String> writingFunctionNames, FunctionRegistry functions) {
+    impureFunctionNames =
+        functions.listDefinitions().stream()
+            .filter(function -> function.volatility() == Volatility.VOLATILE)
+            .map(function -> function.signature().name())
+            .filter(name -> !GENERATOR_NAMES.contains(name))
+            .collect(Collectors.toUnmodifiableSet());
     this.writingFunctionNames = Set.copyOf(writingFunctionNames);
   }
 
@@ -45,6 +59,12 @@ final class StatementClassifier {
           StatementKind.READ;
       case UtilityStatement _ -> StatementKind.WRITE;
     };
+  }
+
+  /** Returns whether {@code query} calls no function that may have, or observe, a side effect. */
+  boolean isPure(Query query) {
+    return Trees.findAll(query, Expr.FunctionCall.class).stream()
+        .noneMatch(call -> impureFunctionNames.contains(call.name().name()));
   }
 
   private boolean isWriting(Query query) {

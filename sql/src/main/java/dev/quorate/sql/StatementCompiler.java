@@ -28,6 +28,7 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.HeapMonitor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** Plans one statement. A plan keeps no reference to the context that it was made in. */
 final class StatementCompiler {
@@ -79,6 +80,8 @@ final class StatementCompiler {
             ? context.getStatementTimestamp() + lifetimeMicros
             : Long.MAX_VALUE,
         resolver.getReadIds(),
+        Set.copyOf(resolver.getUsedTableOids()),
+        List.copyOf(binder.getViewQueries()),
         binder.hasScans() && !(plan instanceof ExplainPlan || plan instanceof DdlPlan),
         binder.readsSequence() || binder.getViewQueries().stream().anyMatch(engine::isWriting),
         !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),

@@ -57,6 +57,21 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   void rollbackToSavepoint(int savepoint);
 
   /**
+   * Is {@link #rollbackToSavepoint}, on another thread if it has much to undo. The transaction must
+   * not be used until the result has completed.
+   */
+  default CompletableFuture<?> startRollbackToSavepoint(int savepoint) {
+    rollbackToSavepoint(savepoint);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Declares that the running statement reads no rows. If no earlier one has, the next statement
+   * takes a new snapshot.
+   */
+  default void postponeSnapshot() {}
+
+  /**
    * Ends the transaction without blocking. The result completes when the commit is durable on a
    * quorum, or fails with {@link TransactionException}. Callbacks run on the protocol thread, so
    * they must only hand work over.

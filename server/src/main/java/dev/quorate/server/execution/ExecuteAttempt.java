@@ -73,6 +73,9 @@ final class ExecuteAttempt extends ResultEncoder {
     this.statement = statement;
     this.transaction = transaction;
     this.running = running;
+    if (request.hasFlag(Execute.BOTH_FORMATS)) {
+      includeOtherFormat();
+    }
     mayBufferMore = statement.getKind() == StatementKind.WRITE;
   }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
-import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -272,9 +271,15 @@ public final class LocalBackend implements Backend {
         case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(createSavepoint(open)));
         case Request.RollbackToSavepoint(int handle) -> {
           int savepoint = handle < 0 ? replayedSavepoints.get(-handle - 1) : handle;
-          open.rollbackToSavepoint(savepoint);
-          session.rollBackToSavepoint(savepoint);
-          yield COMPLETED;
+          yield handleOnEventLoop(
+              open.startRollbackToSavepoint(savepoint),
+              (_, failure) -> {
+                if (failure != null) {
+                  return Errors.toReply(failure);
+                }
+                session.rollBackToSavepoint(savepoint);
+                return Reply.COMPLETE;
+              });
         }
         default -> trackStatement(open, 0, requireNonNull(running, "running").resume(request));
       };
@@ -328,13 +333,8 @@ public final class LocalBackend implements Backend {
         open,
         source,
         false,
-        _ -> {
-          SqlStatement statement = source.resolve(engine);
-          Description description =
-              ResultEncoder.toDescription(engine.describe(statement, session, open));
-          String resolvedSql = engine.resolveLiterals(statement, session, open);
-          return Reply.createComplete(new Reply.Analysis(description, resolvedSql));
-        });
+        _ ->
+            Reply.createComplete(Reply.Analysis.of(engine, source.resolve(engine), session, open)));
   }
 
   CompletableFuture<Reply> startStatement(

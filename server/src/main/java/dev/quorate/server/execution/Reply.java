@@ -3,8 +3,12 @@ package dev.quorate.server.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +51,29 @@ public record Reply(
   /**
    * The result of {@link Request.Describe}.
    *
-   * @param resolvedSql the result of {@link dev.quorate.sql.SqlEngine#resolveLiterals}
+   * @param resolvedSql the result of {@link SqlEngine#resolveLiterals}
+   * @param tableDigest that of {@link SqlEngine#digestTables} if there are such literals; 0 if
+   *     there are none, or an earlier release answered
    */
-  public record Analysis(Description description, String resolvedSql) implements Detail {}
+  public record Analysis(
+      Description description, String resolvedSql, long tableDigest, boolean isPureQuery)
+      implements Detail {
+    public static Analysis of(Description description) {
+      return new Analysis(description, "", 0, false);
+    }
+
+    public static Analysis of(
+        SqlEngine engine, SqlStatement statement, SessionState session, Transaction transaction) {
+      Description description =
+          ResultEncoder.toDescription(engine.describe(statement, session, transaction));
+      String resolvedSql = engine.resolveLiterals(statement, session, transaction);
+      return new Analysis(
+          description,
+          resolvedSql,
+          resolvedSql.isEmpty() ? 0 : engine.digestTables(statement, session, transaction),
+          engine.isPureQuery(statement, session, transaction));
+    }
+  }
 
   /** The statement can be replayed with {@code volatileValues}. */
   public record Recording(long[] volatileValues) implements Detail {}

@@ -96,6 +96,12 @@ public sealed interface Request {
      */
     public static final int PAUSE_AT_ROW_LIMIT = 64;
 
+    /**
+     * The rows are a cursor's; see {@link ResultEncoder#includeOtherFormat}. Earlier releases
+     * ignore it.
+     */
+    public static final int BOTH_FORMATS = 128;
+
     public Execute withFlag(int flag) {
       return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag);
     }

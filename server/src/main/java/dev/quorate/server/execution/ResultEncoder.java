@@ -13,10 +13,12 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ public class ResultEncoder implements ResultSink {
   private final Formats formats;
   private List<ResultColumn> columns = List.of();
   private TypeContext context = TypeContext.DEFAULT;
+  private boolean includesOtherFormat;
+
+  /** The columns whose values are also written in the other format. */
+  private @Nullable BitSet repeatedColumns;
 
   public ResultEncoder(ByteBuf output, Formats formats) {
     this.output = output;
@@ -92,27 +98,58 @@ public class ResultEncoder implements ResultSink {
   public final void startRows(List<ResultColumn> newColumns, TypeContext newContext) {
     columns = newColumns;
     context = newContext;
+    if (includesOtherFormat) {
+      BitSet lossyColumns = new BitSet();
+      for (int index = 0; index < columns.size(); index++) {
+        lossyColumns.set(index, !isConvertible(columns.get(index).type()));
+      }
+      repeatedColumns = lossyColumns.isEmpty() ? null : lossyColumns;
+    }
+  }
+
+  /**
+   * If a column cannot be converted between text and binary later, makes each row have a second
+   * list of values: the other format of such columns, and NULL for the rest.
+   */
+  final void includeOtherFormat() {
+    includesOtherFormat = true;
+  }
+
+  private boolean isConvertible(DataType type) {
+    DataType scalarType = type.isArray() ? type.getElementType() : type;
+    return Types.findByOid(type.getOid()) != null
+        && !scalarType.is(Types.RECORD)
+        && !Types.isOidAlias(scalarType)
+        && !(type.hasFloats() && context.getExtraFloatDigits() <= 0);
   }
 
   @Override
   public void addRow(Object[] values) {
     int lengthIndex = BackendEncoder.beginMessage(output, BackendEncoder.DATA_ROW);
-    output.writeShort(columns.size());
+    output.writeShort(repeatedColumns == null ? columns.size() : 2 * columns.size());
     for (int index = 0; index < columns.size(); index++) {
-      Object value = values[index];
-      if (value == null) {
-        output.writeInt(-1);
-        continue;
+      writeValue(values[index], index, formats.isBinary(index), lengthIndex);
+    }
+    if (repeatedColumns != null) {
+      for (int index = 0; index < columns.size(); index++) {
+        Object value = repeatedColumns.get(index) ? values[index] : null;
+        writeValue(value, index, !formats.isBinary(index), lengthIndex);
       }
-      DataType type = columns.get(index).type();
-      byte[] bytes =
-          formats.isBinary(index)
-              ? type.formatBinary(value)
-              : type.formatText(value, context).getBytes(UTF_8);
-      checkRowSize((long) output.writerIndex() - lengthIndex + bytes.length);
-      output.writeInt(bytes.length).writeBytes(bytes);
     }
     BackendEncoder.endMessage(output, lengthIndex);
+  }
+
+  private void writeValue(
+      @Nullable Object value, int columnIndex, boolean isBinary, int rowStartIndex) {
+    if (value == null) {
+      output.writeInt(-1);
+      return;
+    }
+    DataType type = columns.get(columnIndex).type();
+    byte[] bytes =
+        isBinary ? type.formatBinary(value) : type.formatText(value, context).getBytes(UTF_8);
+    checkRowSize((long) output.writerIndex() - rowStartIndex + bytes.length);
+    output.writeInt(bytes.length).writeBytes(bytes);
   }
 
   @Override

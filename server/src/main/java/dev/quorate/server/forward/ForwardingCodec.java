@@ -16,7 +16,9 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,8 +92,12 @@ final class ForwardingCodec {
 
   static void writeReply(ByteBuf output, Reply reply) {
     output.writeByte(reply.status().ordinal());
-    writeBytes(output, reply.output());
-    // A description has no tag, and earlier releases can read no other field.
+    // A description has no output and no tag, and earlier releases can read no other field.
+    writeBytes(
+        output,
+        reply.detail() instanceof Reply.Analysis analysis
+            ? encodeTraits(analysis)
+            : reply.output());
     writeString(
         output,
         reply.detail() instanceof Reply.Analysis analysis ? analysis.resolvedSql() : reply.tag());
@@ -117,7 +123,7 @@ final class ForwardingCodec {
     byte[] output = readBytes(input);
     String tagOrSql = readString(input);
     long value = input.readLong();
-    Reply.Detail detail = readDetail(input, tagOrSql);
+    Reply.Detail detail = readDetail(input, output, tagOrSql);
     return new Reply(
         status,
         output,
@@ -127,17 +133,32 @@ final class ForwardingCodec {
         input.readBoolean() ? readError(input) : null);
   }
 
-  private static Reply.@Nullable Detail readDetail(ByteBuf input, String resolvedSql) {
+  private static Reply.@Nullable Detail readDetail(
+      ByteBuf input, byte[] traits, String resolvedSql) {
     int type = input.readByte();
     return switch (type) {
       case NO_DETAIL -> null;
-      case DESCRIPTION -> new Reply.Analysis(readDescription(input), resolvedSql);
+      case DESCRIPTION -> readAnalysis(input, traits, resolvedSql);
       case RECORDING -> new Reply.Recording(readLongs(input));
       case CONFIRMATION -> new Reply.Confirmation(input.readBoolean());
       case MISMATCH -> new Reply.Mismatch(input.readInt());
       case DRAWN_VALUES -> new Reply.DrawnValues(readLongs(input));
       default -> throw new CorruptedFrameException("invalid reply detail type " + type);
     };
+  }
+
+  private static byte[] encodeTraits(Reply.Analysis analysis) {
+    return ByteBuffer.allocate(Long.BYTES + 1)
+        .putLong(analysis.tableDigest())
+        .put((byte) (analysis.isPureQuery() ? 1 : 0))
+        .array();
+  }
+
+  /** An earlier release sends no {@code traits}, which reads as zeros. */
+  private static Reply.Analysis readAnalysis(ByteBuf input, byte[] traits, String resolvedSql) {
+    ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(traits, Long.BYTES + 1));
+    return new Reply.Analysis(
+        readDescription(input), resolvedSql, fields.getLong(), fields.get() != 0);
   }
 
   static void writeLongs(ByteBuf output, long[] values) {

@@ -175,6 +175,9 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       wasRecovering = recovering;
       diskStallDetector.update(status.durableLsn(), status.commitLsn(), nowNanos);
       isolated = replica.isIsolated();
+      if (coordinator != null) {
+        coordinator.advanceUptime(nowNanos, task -> applyThread.submitTask(task::run));
+      }
       tracker.updateView(
           status.term(),
           recovering ? Member.NO_NODE : status.coordinatorId(),

@@ -131,6 +131,12 @@ final class CoordinatorLink {
     return !Objects.equals(route, routes.getRoute()) && holdsSessionLocks();
   }
 
+  /** Returns whether the transaction has ended with its coordinator or channel. */
+  boolean hasLostTransaction() {
+    return state == State.ABORTED
+        || (state == State.OPEN && !Objects.equals(route, routes.getRoute()));
+  }
+
   boolean mayRepeatStatement() {
     return crashes.allowsRepetition();
   }

@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 public final class RoutedTransaction {
   private enum State {
     IDLE,
-    /** Requests run on this node's replica, and cannot write. */
+    /**
+     * Requests run on this node's replica, and cannot write. The coordinator has only the
+     * transaction's ID and advisory locks, if it asks for any.
+     */
     READ_ONLY,
     /** Statements run on this node's replica, and reach the coordinator later, by replay. */
     LOCAL,
@@ -77,6 +80,9 @@ public final class RoutedTransaction {
 
   /** Whether the last reply was intermediate, and no request has followed it yet. */
   private boolean isStatementSuspended;
+
+  /** Whether the coordinator got the last statement of state {@code READ_ONLY}. */
+  private boolean isReadForwarded;
 
   private boolean isFirstTransaction = true;
   private boolean isClosed;
@@ -161,7 +167,7 @@ public final class RoutedTransaction {
     }
     return switch (state) {
       case IDLE, COMMITTING -> completedFuture(Reply.createLost());
-      case READ_ONLY -> replicaBackend.submit(request);
+      case READ_ONLY -> submitReadOnly(request);
       case LOCAL ->
           mayRunLocally
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
@@ -265,6 +271,9 @@ public final class RoutedTransaction {
       }
       record.discardUnsentSteps();
     }
+    if (state == State.READ_ONLY) {
+      var _ = replicaBackend.submit(Step.ROLLBACK);
+    }
     leaveLocalState(State.COMMITTING);
     return link.send(ReplayStep.of(Step.COMMIT, session))
         .thenApply(reply -> {
@@ -282,7 +291,11 @@ public final class RoutedTransaction {
     isStatementSuspended = false;
     if (state == State.READ_ONLY) {
       state = State.IDLE;
-      return isClosed ? COMPLETED : replicaBackend.submit(Step.ROLLBACK);
+      CompletableFuture<?> ended = isClosed ? COMPLETED : replicaBackend.submit(Step.ROLLBACK);
+      // The record is unused unless a request was forwarded.
+      return link.getRecord().isReplayable()
+          ? ended
+          : CompletableFuture.allOf(ended, link.rollback());
     }
     leaveLocalState(State.IDLE);
     return link.rollback();
@@ -350,6 +363,31 @@ public final class RoutedTransaction {
             isRefusedWrite(reply)
                 ? rollback().thenCompose(_ -> submitOrStart(request, false))
                 : completedFuture(reply));
+  }
+
+  private CompletableFuture<Reply> submitReadOnly(Request request) {
+    if (request != Step.CONTINUE && request != Step.STOP) {
+      if (link.hasLostTransaction()) {
+        return completedFuture(Reply.createLost());
+      }
+      isReadForwarded = session.isReadOnly() && needsCoordinator(request);
+    }
+    return isReadForwarded
+        ? link.send(ReplayStep.of(request, session))
+            .whenComplete((_, _) -> link.getRecord().forbidReplay())
+        : replicaBackend.submit(request);
+  }
+
+  /** A query that needs the transaction's snapshot stays here, where it cannot lock. */
+  private boolean needsCoordinator(Request request) {
+    if (request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint) {
+      return !link.isUnopened();
+    }
+    SqlStatement statement = request.findStatement();
+    return statement != null
+        && statement.getKind() == StatementKind.WRITE
+        && statement.isDataStatement()
+        && (!session.isSerializable() || statement.isQueryWithoutTables());
   }
 
   private CompletableFuture<Reply> startReadWrite(Request request) {

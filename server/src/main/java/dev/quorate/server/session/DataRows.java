@@ -13,6 +13,7 @@ import dev.quorate.sql.type.Types;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +35,21 @@ final class DataRows {
       Formats stored,
       Formats requested,
       TypeContext context) {
-    if (stored == requested) {
+    boolean hasBothFormats = row.getShort(row.position() + HEADER_BYTES) > columns.size();
+    if (stored == requested && !hasBothFormats) {
       output.writeBytes(row);
       return;
     }
-    var values = readValues(row);
+    var storedValues = readValues(row);
+    var values = Arrays.copyOf(storedValues, columns.size());
     for (int index = 0; index < values.length; index++) {
       if (values[index] != null && stored.isBinary(index) != requested.isBinary(index)) {
+        byte[] otherFormat = hasBothFormats ? storedValues[values.length + index] : null;
         values[index] =
-            convertValue(values[index], columns.get(index), requested.isBinary(index), context);
+            otherFormat != null
+                ? otherFormat
+                : convertValue(
+                    values[index], columns.get(index), requested.isBinary(index), context);
       }
     }
     int lengthIndex = BackendEncoder.beginMessage(output, BackendEncoder.DATA_ROW);

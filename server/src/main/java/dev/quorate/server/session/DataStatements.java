@@ -16,13 +16,17 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.Settings;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that need a transaction, and relays their output and COPY input. */
 final class DataStatements {
+  static final String SEARCH_PATH = "search_path";
+
   /** Each attempt that fails validation does so because another transaction committed. */
   private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
 
@@ -43,6 +47,44 @@ final class DataStatements {
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
+    // Prefetched statements would run with the portal's search path too.
+    boolean mayPrefetch = findEarlierSearchPath(portal) == null;
+    return runWithBoundSearchPath(portal, () -> execute(portal, options, mayPrefetch));
+  }
+
+  /**
+   * Runs {@code action}, which starts {@code portal}, with the search path of its Bind or DECLARE.
+   */
+  CompletableFuture<?> runWithBoundSearchPath(
+      Portal portal, Supplier<CompletableFuture<?>> action) {
+    String boundPath = findEarlierSearchPath(portal);
+    if (boundPath == null) {
+      return action.get();
+    }
+    String currentPath = session.state.getSettings().get(SEARCH_PATH);
+    setLocalSearchPath(boundPath);
+    // After an error or a commit, the end of the transaction or savepoint restores the path.
+    return Steps.runAfter(action.get(), session.portals::drainRunning)
+        .thenRun(() -> {
+          if (session.block.isOpen() && findEarlierSearchPath(portal) == null) {
+            setLocalSearchPath(currentPath);
+          }
+        });
+  }
+
+  private @Nullable String findEarlierSearchPath(Portal portal) {
+    Settings bound = portal.boundSettings;
+    String path =
+        bound == null || !getStatement(portal).isDataStatement() ? null : bound.get(SEARCH_PATH);
+    return path == null || path.equals(session.state.getSettings().get(SEARCH_PATH)) ? null : path;
+  }
+
+  private void setLocalSearchPath(String path) {
+    session.state.setSessionSettings(
+        session.state.getSessionSettings().set(SEARCH_PATH, path, true));
+  }
+
+  private CompletableFuture<?> execute(Portal portal, ExecuteOptions options, boolean mayPrefetch) {
     int rowLimit = portal.prepared.isCopy() ? 0 : options.rowLimit();
     Statement tree = getStatement(portal).getSyntaxTree();
     if (!options.isLast() && !portal.prepared.commitsAtOnce() && mayDeferChecks(portal)) {
@@ -58,7 +100,8 @@ final class DataStatements {
     }
     // A first request may have to be repeated on another coordinator, so nothing follows it early.
     boolean canPrefetch =
-        session.transaction.isStarted()
+        mayPrefetch
+            && session.transaction.isStarted()
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
     boolean pauses =
@@ -146,7 +189,14 @@ final class DataStatements {
   }
 
   private CompletableFuture<Reply> submit(Portal portal, int flags, int rowLimit, boolean isAlone) {
-    boolean isRead = getStatement(portal).getKind() == StatementKind.READ;
+    SqlStatement statement = getStatement(portal);
+    if (!session.transaction.isStarted()
+        && !statement.needsSnapshot()
+        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)) {
+      // It only checks a setting against the catalog, which must fix no snapshot and no mode.
+      return session.transaction.submitOutsideTransaction(portal.createRequest(flags, rowLimit));
+    }
+    boolean isRead = statement.getKind() == StatementKind.READ;
     return session.transaction.submitOrStart(
         portal.createRequest(flags, rowLimit), isRead && (isAlone || session.state.isReadOnly()));
   }

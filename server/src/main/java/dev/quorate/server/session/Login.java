@@ -73,7 +73,12 @@ final class Login implements HandshakeListener {
     }
     ExecutionServices execution = services.execution();
     return execution
-        .readCurrentData(channel.eventLoop(), reader -> execution.engine().getCatalog(reader))
+        .readCurrentData(
+            channel.eventLoop(),
+            reader -> {
+              services.registry().excludeInheritedIds(reader);
+              return execution.engine().getCatalog(reader);
+            })
         .thenCompose(
             found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()))
         .handle((found, failure) -> {

@@ -73,6 +73,10 @@ final class MessageHandler {
       session.meter.startImplicitCommit();
       return Steps.runAfter(session.block.finishImplicit(), this::writeReadyForQuery);
     }
+    CompletableFuture<?> earlyStart = dispatcher.boundQueries.startIfDue();
+    if (earlyStart != null) {
+      return earlyStart;
+    }
     FrontendMessage message = input.poll();
     if (message == null) {
       return null;
@@ -205,9 +209,15 @@ final class MessageHandler {
   private CompletableFuture<?> bind(FrontendMessage.Bind bind) {
     PreparedStatement prepared = session.statements.get(bind.statementName());
     session.block.checkAllowed(prepared.getStatement());
-    if (prepared.getDescription() == null && !bind.statementName().isEmpty()) {
-      return dispatcher.getAnalyzed(bind.statementName()).thenCompose(_ -> bind(bind));
+    if (prepared.needsAnalysis(bind) || prepared.getLiteralSource() != null) {
+      return dispatcher
+          .getCurrent(bind.statementName())
+          .thenCompose(current -> addPortal(bind, current));
     }
+    return addPortal(bind, prepared);
+  }
+
+  private CompletableFuture<?> addPortal(FrontendMessage.Bind bind, PreparedStatement prepared) {
     Parameters parameters = new Parameters(bind.parameterFormats(), bind.parameterValues());
     int valueCount = parameters.values().length;
     if (!parameters.formats().covers(valueCount)) {
@@ -225,8 +235,10 @@ final class MessageHandler {
     return Steps.runAfter(
         bind.portalName().isEmpty() ? session.portals.close("") : Steps.DONE,
         () -> {
-          session.portals.add(
-              bind.portalName(), new Portal(prepared, parameters, bind.resultFormats()));
+          Portal portal = new Portal(prepared, parameters, bind.resultFormats());
+          portal.boundSettings = session.state.getSettings();
+          session.portals.add(bind.portalName(), portal);
+          dispatcher.boundQueries.addPortal(bind.portalName(), portal);
           output.writeSignal(BackendEncoder.Signal.BIND_COMPLETE);
           return Steps.DONE;
         });

@@ -106,7 +106,7 @@ final class PipelineLookahead {
     if (prepared == null
         || prepared.commitsAtOnce()
         || !bind.portalName().isEmpty()
-        || (prepared.getDescription() == null && !bind.statementName().isEmpty())) {
+        || prepared.needsAnalysis(bind)) {
       return null;
     }
     SqlStatement statement = prepared.getStatement();

@@ -3,13 +3,15 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.settings.Settings;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to its parameters, by Bind or DECLARE, and how far it has run. */
 final class Portal {
-  final PreparedStatement prepared;
+  PreparedStatement prepared;
   final Formats resultFormats;
   Parameters parameters;
 
@@ -33,6 +35,15 @@ final class Portal {
 
   /** Null until the statement starts. Without a {@link #result}, it decides a repeated Execute. */
   @Nullable String completedTag;
+
+  /** The error of a query that started before its Execute. */
+  @Nullable SqlException startError;
+
+  /** Starts a cursor that waits for its first FETCH. */
+  @Nullable Supplier<CompletableFuture<?>> postponedStart;
+
+  /** The settings at Bind or DECLARE, whose search path resolves the statement's names. */
+  @Nullable Settings boundSettings;
 
   /** The time of its Execute messages so far. */
   long elapsedNanos;

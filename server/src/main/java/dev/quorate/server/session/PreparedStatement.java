@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
@@ -20,6 +21,8 @@ final class PreparedStatement {
   private final @Nullable StatementSource source;
   private final @Nullable Description description;
   private final @Nullable ResultSignature resultSignature;
+  private final boolean isPureQuery;
+  private final @Nullable LiteralSource literalSource;
 
   /**
    * @param statement null for an empty query
@@ -27,6 +30,16 @@ final class PreparedStatement {
    *     by its execution, and a named one before its first use.
    */
   PreparedStatement(@Nullable SqlStatement statement, @Nullable Description description) {
+    this(statement, description, false, null);
+  }
+
+  PreparedStatement(
+      @Nullable SqlStatement statement,
+      @Nullable Description description,
+      boolean isPureQuery,
+      @Nullable LiteralSource literalSource) {
+    this.isPureQuery = isPureQuery;
+    this.literalSource = literalSource;
     this.statement = statement;
     this.description = description;
     source = statement == null ? null : StatementSource.of(statement);
@@ -48,6 +61,36 @@ final class PreparedStatement {
 
   @Nullable ResultSignature getResultSignature() {
     return resultSignature;
+  }
+
+  /** Returns whether the analysis has shown a query that has no side effect. */
+  boolean isPureQuery() {
+    return isPureQuery;
+  }
+
+  @Nullable LiteralSource getLiteralSource() {
+    return literalSource;
+  }
+
+  /**
+   * Returns whether {@code bind} must wait for the analysis. Each execution of an unnamed statement
+   * infers the types anew, which would let a schema change give a binary value another meaning.
+   */
+  boolean needsAnalysis(FrontendMessage.Bind bind) {
+    if (description != null || statement == null) {
+      return false;
+    }
+    int[] typeOids = statement.getDeclaredTypeOids();
+    var values = bind.parameterValues();
+    for (int index = 0;
+        index < values.length && bind.parameterFormats().covers(values.length);
+        index++) {
+      boolean isInferred = index >= typeOids.length || typeOids[index] == 0;
+      if (isInferred && values[index] != null && bind.parameterFormats().isBinary(index)) {
+        return true;
+      }
+    }
+    return !bind.statementName().isEmpty();
   }
 
   /** Returns whether the statement cannot share its transaction, so that it commits before Sync. */

@@ -59,6 +59,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final ConnectionMemory memory =
       new ConnectionMemory(reason -> requestTermination(Errors.toSqlException(reason)));
   private final MessageHandler messages;
+  private final TemporaryStorageCheck storageCheck;
   private final int secretKey;
 
   private final long startTimestamp = DateTimes.readClock();
@@ -106,6 +107,12 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);
     messages = new MessageHandler(this, isSuperuser);
+    storageCheck = new TemporaryStorageCheck(this, router);
+  }
+
+  /** Completes when the transaction can start another data statement. */
+  CompletableFuture<?> prepareForStatement() {
+    return Steps.runAfter(storageCheck.runIfDue(), portals::drainRunning);
   }
 
   int getSecretKey() {

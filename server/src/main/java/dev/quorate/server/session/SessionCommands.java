@@ -6,7 +6,9 @@ import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +62,7 @@ final class SessionCommands {
   CompletableFuture<?> execute(SessionStatement statement, Portal portal, ExecuteOptions options) {
     if (statement instanceof SessionStatement.Execute execute) {
       return dispatcher
-          .getAnalyzed(execute.name())
+          .getCurrent(execute.name())
           .thenCompose(
               prepared -> executePrepared(execute, prepared, portal, options).thenAccept(_ -> {}));
     }
@@ -126,8 +129,7 @@ final class SessionCommands {
             evaluateArguments(execute.arguments(), typeOids)
                 .thenAccept(parameters -> target.parameters = parameters);
     return session
-        .portals
-        .drainRunning()
+        .prepareForStatement()
         .thenCompose(_ -> target.bindArguments())
         .thenCompose(_ -> {
           return dispatcher
@@ -236,27 +238,57 @@ final class SessionCommands {
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     return session
-        .portals
-        .drainRunning()
+        .prepareForStatement()
         .thenCompose(
             _ -> prepare(declare.queryText(), portal.prepared.getSource().parameterTypeOids()))
         .thenCompose(query -> {
+          SqlStatement statement = Objects.requireNonNull(query.getStatement());
+          checkCursorQuery(declare, statement);
           Portal cursor =
               new Portal(
                   query, portal.parameters, declare.binary() ? Formats.BINARY : Formats.TEXT);
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
-          return dataStatements
-              .start(cursor, 0, 0, isAlone)
-              .thenApply(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
+          if (declare.hold() || query.isPureQuery() || !statement.isQueryWithoutTables()) {
+            return startCursor(cursor, declare, isAlone);
+          }
+          // It needs no snapshot, so its side effects can wait for a FETCH.
+          cursor.boundSettings = session.state.getSettings();
+          cursor.postponedStart = () -> startCursor(cursor, declare, false);
+          return completedFuture(null);
         })
         .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));
+  }
+
+  private static void checkCursorQuery(SessionStatement.DeclareCursor declare, SqlStatement query) {
+    if (query.getLockDeferral().hasNestedWrite()) {
+      throw SqlException.unsupported("DECLARE CURSOR with a data-modifying statement in WITH");
+    }
+    if ((declare.hold() || declare.scroll()) && !declare.query().locking().isEmpty()) {
+      throw SqlException.unsupported("a locking clause in a SCROLL or WITH HOLD cursor");
+    }
+  }
+
+  private CompletableFuture<Void> startCursor(
+      Portal cursor, SessionStatement.DeclareCursor declare, boolean isAlone) {
+    return dataStatements
+        .start(cursor, Request.Execute.BOTH_FORMATS, 0, isAlone)
+        .thenAccept(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
   }
 
   private CompletableFuture<?> fetch(
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
     Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
+    Supplier<CompletableFuture<?>> start = cursor.postponedStart;
+    if (start != null) {
+      cursor.postponedStart = null;
+      return Steps.runAfter(
+          Steps.runAfter(
+              session.prepareForStatement(),
+              () -> dataStatements.runWithBoundSearchPath(cursor, start)),
+          () -> fetch(fetch, portal, options));
+    }
     BufferedResult result = cursor.result;
     List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());
     if (result == null || (columns == null && !fetch.isMove())) {

@@ -2,11 +2,17 @@ package dev.quorate.server.session;
 
 import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.diagnostics.SessionDirectory;
+import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.transaction.Transaction;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of this node by process ID. It is thread-safe. */
@@ -20,6 +26,9 @@ final class SessionRegistry implements SessionDirectory {
   private final int firstProcessId;
   private final AtomicInteger counter = new AtomicInteger();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+
+  /** The process IDs that had temporary storage before the first login, or null until then. */
+  private final AtomicReference<@Nullable Set<Integer>> inheritedIds = new AtomicReference<>();
 
   SessionRegistry(int nodeId) {
     firstProcessId = Math.multiplyExact(nodeId, IDS_PER_NODE);
@@ -35,11 +44,26 @@ final class SessionRegistry implements SessionDirectory {
     return firstProcessId + IDS_PER_NODE;
   }
 
+  /**
+   * Precedes each login. The storage of an earlier process would count as in use if a new session
+   * got its process ID.
+   */
+  void excludeInheritedIds(Transaction reader) {
+    if (inheritedIds.get() == null) {
+      inheritedIds.compareAndSet(
+          null,
+          TemporaryStorage.listClaims(reader, firstProcessId, getProcessIdLimit()).stream()
+              .map(TemporaryStorage.Claim::processId)
+              .collect(Collectors.toUnmodifiableSet()));
+    }
+  }
+
   int allocateProcessId() {
+    Set<Integer> excludedIds = Objects.requireNonNullElse(inheritedIds.get(), Set.of());
     int processId;
     do {
       processId = firstProcessId + 1 + Math.floorMod(counter.getAndIncrement(), IDS_PER_NODE - 1);
-    } while (sessions.containsKey(processId));
+    } while (sessions.containsKey(processId) || excludedIds.contains(processId));
     return processId;
   }
 

@@ -87,7 +87,7 @@ public final class SqlServer implements AutoCloseable {
     credentials = new ClientCredentials(node.getConfig().secrets());
     listener = bindListener(node);
     temporaryStorageCollector =
-        new TemporaryStorageCollector(services, getRouter(listener), listener.eventLoop());
+        new TemporaryStorageCollector(node, services, getRouter(listener), listener.eventLoop());
     Gauge.builder(
             "quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
         .description("Read-write transactions that wait for admission on this node")

@@ -12,6 +12,7 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.routing.RoutedTransaction;
+import dev.quorate.server.session.LiteralSource.SchemaState;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
@@ -19,7 +20,6 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementDispatcher {
   private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
+  final BoundQueries boundQueries;
   private final Session session;
   private final SqlEngine engine;
   private final DataStatements dataStatements;
@@ -40,11 +41,14 @@ final class StatementDispatcher {
   /** Whether this node may not have applied a schema change of this session. */
   private boolean hasUnconfirmedSchemaChange;
 
+  private int schemaChangeCount;
+
   StatementDispatcher(Session session) {
     this.session = session;
     engine = session.services.execution().engine();
     dataStatements = new DataStatements(session);
     sessionCommands = new SessionCommands(session, this, dataStatements);
+    boundQueries = new BoundQueries(session, this, dataStatements);
   }
 
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
@@ -79,7 +83,9 @@ final class StatementDispatcher {
     if (statement == null || prepared.getDescription() != null) {
       return completedFuture(prepared);
     }
-    return analyzeStatement(statement).thenCompose(analysis -> applyAnalysis(statement, analysis));
+    return analyzeStatement(statement)
+        .thenCompose(analysis ->
+            applyAnalysis(statement, analysis, analysis.description(), getSearchPath()));
   }
 
   /** Returns the session's statement {@code name}, after analyzing it if that is still due. */
@@ -90,6 +96,49 @@ final class StatementDispatcher {
           session.statements.replace(name, prepared, analyzed);
           return session.statements.get(name);
         });
+  }
+
+  /** Is {@link #getAnalyzed}, with the values that the statement's literals have now. */
+  CompletableFuture<PreparedStatement> getCurrent(String name) {
+    PreparedStatement prepared = session.statements.get(name);
+    LiteralSource source = prepared.getLiteralSource();
+    // A request that has been prefetched keeps its text.
+    if (source == null || session.transaction.hasPrefetched()) {
+      return getAnalyzed(name);
+    }
+    SchemaState state = SchemaState.read(session, getSearchPath(), schemaChangeCount);
+    if (state.equals(source.verifiedState())) {
+      return completedFuture(prepared);
+    }
+    return refreshLiterals(prepared, source, state)
+        .thenApply(current -> {
+          session.statements.replace(name, prepared, current);
+          return current;
+        });
+  }
+
+  /** The description stays the one that the client knows. */
+  private CompletableFuture<PreparedStatement> refreshLiterals(
+      PreparedStatement prepared, LiteralSource source, SchemaState state) {
+    Description description = Objects.requireNonNull(prepared.getDescription());
+    return parseStatement(source.sql(), description.parameterTypeOids())
+        .thenCompose(parsed -> {
+          SqlStatement original = Objects.requireNonNull(parsed.getStatement());
+          return analyzeStatement(original)
+              .thenCompose(analysis ->
+                  source.isOutdated(analysis.tableDigest(), state)
+                      ? applyAnalysis(original, analysis, description, state.searchPath())
+                      : completedFuture(
+                          new PreparedStatement(
+                              prepared.getStatement(),
+                              description,
+                              analysis.isPureQuery(),
+                              new LiteralSource(source.sql(), analysis.tableDigest(), state))));
+        });
+  }
+
+  private String getSearchPath() {
+    return session.state.getSettings().get(DataStatements.SEARCH_PATH);
   }
 
   /**
@@ -106,18 +155,16 @@ final class StatementDispatcher {
         || hasUnconfirmedSchemaChange) {
       return false;
     }
-    startAnalysis();
+    session.block.startAnalysis();
     ExecutionServices services = session.services.execution();
     LocalAnalysis analysis =
         services.tryReadAppliedData(reader ->
             new LocalAnalysis(
-                reader.getSchemaVersion(),
-                new Analysis(
-                    ResultEncoder.toDescription(engine.describe(statement, session.state, reader)),
-                    engine.resolveLiterals(statement, session.state, reader))));
+                reader.getSchemaVersion(), Analysis.of(engine, statement, session.state, reader)));
     if (analysis == null) {
       return false;
     }
+    String searchPath = getSearchPath();
     // The statement is stored by the current step, so the confirmation must be a later task.
     var _ =
         services
@@ -125,34 +172,39 @@ final class StatementDispatcher {
             .thenComposeAsync(
                 version ->
                     version == analysis.schemaVersion()
-                        ? applyAnalysis(statement, analysis.result())
+                        ? applyAnalysis(
+                            statement,
+                            analysis.result(),
+                            analysis.result().description(),
+                            searchPath)
                         : completedFuture(parsed),
                 session.eventLoop)
             .thenAccept(analyzed -> session.statements.replace(name, parsed, analyzed));
     return true;
   }
 
-  /** Outside a transaction, the literal {@code 'now'} is the time of the analysis. */
-  private void startAnalysis() {
-    if (!session.block.isOpen()) {
-      session.state.beginTransaction(DateTimes.readClock());
-    }
-  }
-
   private CompletableFuture<PreparedStatement> applyAnalysis(
-      SqlStatement statement, Analysis analysis) {
-    Description description = analysis.description();
+      SqlStatement statement, Analysis analysis, Description description, String searchPath) {
     boolean keepsText = analysis.resolvedSql().isEmpty();
     if (keepsText
         && Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
-      return completedFuture(new PreparedStatement(statement, description));
+      return completedFuture(
+          new PreparedStatement(statement, description, analysis.isPureQuery(), null));
     }
     // The padding keeps error positions relative to the client's text.
-    String sql =
-        " ".repeat(statement.getOffset())
-            + (keepsText ? statement.getText() : analysis.resolvedSql());
+    String padding = " ".repeat(statement.getOffset());
+    String sql = padding + (keepsText ? statement.getText() : analysis.resolvedSql());
+    LiteralSource source =
+        keepsText
+            ? null
+            : new LiteralSource(
+                padding + statement.getText(),
+                analysis.tableDigest(),
+                SchemaState.read(session, searchPath, schemaChangeCount));
     return parseStatement(sql, description.parameterTypeOids())
-        .thenApply(typed -> new PreparedStatement(typed.getStatement(), description));
+        .thenApply(typed ->
+            new PreparedStatement(
+                typed.getStatement(), description, analysis.isPureQuery(), source));
   }
 
   /** Writes the RowDescription or NoData of {@code portal}. */
@@ -178,6 +230,9 @@ final class StatementDispatcher {
     if (statement.getKind() != StatementKind.TRANSACTION_CONTROL) {
       session.transaction.checkNotInterrupted();
     }
+    if (portal.startError != null) {
+      throw portal.startError;
+    }
     if (portal.result != null || portal.completedTag != null) {
       CompletableFuture<?> described =
           options.describeFlags() == 0
@@ -186,11 +241,14 @@ final class StatementDispatcher {
       return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
     }
     portal.completedTag = getInitialTag(statement);
-    hasUnconfirmedSchemaChange |= statement.mayChangeSchema();
+    if (statement.mayChangeSchema()) {
+      hasUnconfirmedSchemaChange = true;
+      schemaChangeCount++;
+    }
     return switch (statement.getKind()) {
       case READ, WRITE ->
           Steps.runAfter(
-              session.portals.drainRunning(),
+              session.prepareForStatement(),
               () -> {
                 // EXECUTE and its target are one statement, so they form no transaction block.
                 if (portal.argumentBinder == null) {
@@ -245,6 +303,11 @@ final class StatementDispatcher {
     session.block.startStatement(options.isInScript());
     List<Column> columns = describeSetting(statement).columns();
     writeDescription(portal, columns, options.describeFlags());
+    TransactionStatement.Modes modes = engine.findTransactionModes(statement, session.state);
+    if (modes != null) {
+      session.block.applyModes(modes);
+      return session.output.complete("SET");
+    }
     RowDestination destination =
         dataStatements.openDestination(portal, columns == null ? 0 : options.rowLimit());
     ResultEncoder encoder = new ResultEncoder(destination.getBuffer(), portal.resultFormats);
@@ -260,21 +323,20 @@ final class StatementDispatcher {
     return switch (statement.getKind()) {
       case READ, WRITE -> describeInTransaction(statement).thenApply(Reply::getAnalysis);
       case TRANSACTION_CONTROL ->
-          completedFuture(new Analysis(new Description(declaredTypeOids, null), ""));
+          completedFuture(Analysis.of(new Description(declaredTypeOids, null)));
       case SETTING ->
           completedFuture(
-              new Analysis(
-                  new Description(declaredTypeOids, describeSetting(statement).columns()), ""));
+              Analysis.of(new Description(declaredTypeOids, describeSetting(statement).columns())));
       case SESSION_CONTROL ->
           sessionCommands
               .describe((SessionStatement) statement.getSyntaxTree(), declaredTypeOids)
-              .thenApply(description -> new Analysis(description, ""));
+              .thenApply(Analysis::of);
     };
   }
 
   /** A transaction that has started may have changed the schema; otherwise this node's will do. */
   private CompletableFuture<Reply> describeInTransaction(SqlStatement statement) {
-    startAnalysis();
+    session.block.startAnalysis();
     RoutedTransaction transaction = session.transaction;
     Request request = new Request.Describe(StatementSource.of(statement));
     if (transaction.isStarted()) {

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
+import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
@@ -15,8 +16,10 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frees the temporary tables of this node's sessions that have ended, those of an earlier process
- * included. It is confined to one event loop.
+ * included, and on the coordinator those of removed members. It is confined to one event loop.
  */
 final class TemporaryStorageCollector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TemporaryStorageCollector.class);
@@ -38,9 +41,16 @@ final class TemporaryStorageCollector implements AutoCloseable {
   private final Router router;
   private final EventLoop eventLoop;
   private final Future<?> timer;
+  private final NodeContext node;
+
+  /** The nodes that had claims, and were no members, in the last run. */
+  private Set<Integer> removedNodeIds = Set.of();
+
   private CompletableFuture<?> collection = Steps.DONE;
 
-  TemporaryStorageCollector(SessionServices services, Router router, EventLoop eventLoop) {
+  TemporaryStorageCollector(
+      NodeContext node, SessionServices services, Router router, EventLoop eventLoop) {
+    this.node = node;
     execution = services.execution();
     registry = services.registry();
     this.router = router;
@@ -67,22 +77,57 @@ final class TemporaryStorageCollector implements AutoCloseable {
   }
 
   private CompletableFuture<Void> collect() {
+    boolean isCoordinator = node.getCoordinatorView().localCoordinator() != null;
+    int fromProcessId = isCoordinator ? 0 : registry.getFirstProcessId();
+    int toProcessId = isCoordinator ? Integer.MAX_VALUE : registry.getProcessIdLimit();
     return execution
         .readCurrentData(
-            eventLoop,
-            reader ->
-                TemporaryStorage.listClaims(
-                    reader, registry.getFirstProcessId(), registry.getProcessIdLimit()))
-        .thenCompose(claims -> {
-          List<Claim> orphans =
-              claims.stream()
-                  .filter(claim -> registry.find(claim.processId()) == null)
-                  .limit(MAX_CLAIMS_PER_TRANSACTION)
-                  .toList();
-          return orphans.isEmpty() || timer.isCancelled()
-              ? CompletableFuture.completedFuture(null)
-              : free(orphans).thenCompose(_ -> collect());
+            eventLoop, reader -> TemporaryStorage.listClaims(reader, fromProcessId, toProcessId))
+        .thenCompose(claims ->
+            findRemovedNodes(claims)
+                .thenCompose(removedIds -> {
+                  // A removal that is not committed yet can be undone, so it counts only in its
+                  // second run.
+                  Set<Integer> confirmedIds = new HashSet<>(removedIds);
+                  confirmedIds.retainAll(removedNodeIds);
+                  removedNodeIds = removedIds;
+                  return freeInBatches(
+                      claims.stream().filter(claim -> isOrphan(claim, confirmedIds)).toList());
+                }));
+  }
+
+  private boolean isOrphan(Claim claim, Set<Integer> removedIds) {
+    int nodeId = registry.getNodeId(claim.processId());
+    return nodeId == node.getConfig().nodeId()
+        ? registry.find(claim.processId()) == null
+        : removedIds.contains(nodeId);
+  }
+
+  /** The members are read after {@code claims}, so they include a node that has just been added. */
+  private CompletableFuture<Set<Integer>> findRemovedNodes(List<Claim> claims) {
+    int ownId = node.getConfig().nodeId();
+    Set<Integer> nodeIds = new HashSet<>();
+    claims.forEach(claim -> nodeIds.add(registry.getNodeId(claim.processId())));
+    nodeIds.remove(ownId);
+    if (nodeIds.isEmpty()) {
+      return CompletableFuture.completedFuture(nodeIds);
+    }
+    return execution
+        .workers()
+        .supply(node.getDiagnosticTransport()::listNodeIds, eventLoop)
+        .thenApply(memberIds -> {
+          nodeIds.removeIf(memberIds::contains);
+          // A node whose replica has stopped knows no members.
+          return memberIds.contains(ownId) ? nodeIds : Set.of();
         });
+  }
+
+  private CompletableFuture<Void> freeInBatches(List<Claim> claims) {
+    int count = Math.min(claims.size(), MAX_CLAIMS_PER_TRANSACTION);
+    return count == 0 || timer.isCancelled()
+        ? CompletableFuture.completedFuture(null)
+        : free(claims.subList(0, count))
+            .thenCompose(_ -> freeInBatches(claims.subList(count, claims.size())));
   }
 
   private CompletableFuture<Reply> free(List<Claim> claims) {

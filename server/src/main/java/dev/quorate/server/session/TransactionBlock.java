@@ -52,6 +52,10 @@ final class TransactionBlock {
   private SessionSettings settingsAtStart;
   private String isolationName = "";
   private long scriptTimestamp;
+
+  /** When an analysis began the transaction that the next statement opens, or 0. */
+  private long analysisTimestamp;
+
   private boolean areTemporaryObjectsInDoubt;
 
   /**
@@ -105,6 +109,14 @@ final class TransactionBlock {
     scriptTimestamp = DateTimes.readClock();
   }
 
+  /** As in PostgreSQL, an analysis outside a transaction fixes {@code now()} until Sync. */
+  void startAnalysis() {
+    if (state == State.NONE && analysisTimestamp == 0) {
+      analysisTimestamp = DateTimes.readClock();
+      session.beginTransaction(analysisTimestamp);
+    }
+  }
+
   /** Opens an implicit transaction if none is open; {@code isInScript} makes it a block at once. */
   void startStatement(boolean isInScript) {
     session.setStatementTimestamp(isInScript ? scriptTimestamp : DateTimes.readClock());
@@ -122,7 +134,7 @@ final class TransactionBlock {
   /** Commits the implicit transaction, if there is one, at Sync or the end of a simple query. */
   CompletableFuture<?> finishImplicit() {
     if (state == State.NONE) {
-      portals.endTransaction(true);
+      close(true);
     }
     return state == State.IMPLICIT ? commit().thenApply(Reply::requireSuccess) : Steps.DONE;
   }
@@ -324,7 +336,7 @@ final class TransactionBlock {
     }
   }
 
-  private void applyModes(Modes modes) {
+  void applyModes(Modes modes) {
     String newIsolationName =
         modes.isolation() == null
             ? isolationName
@@ -347,7 +359,9 @@ final class TransactionBlock {
   private void open(String newIsolationName, boolean isReadOnly, boolean isBlock) {
     isolationName = newIsolationName;
     settingsAtStart = session.getSessionSettings();
-    session.beginTransaction(session.getStatementTimestamp());
+    long statementTimestamp = session.getStatementTimestamp();
+    session.beginTransaction(analysisTimestamp == 0 ? statementTimestamp : analysisTimestamp);
+    session.setStatementTimestamp(statementTimestamp);
     session.setTransactionModes(isolationName, isReadOnly, isBlock);
   }
 
@@ -358,6 +372,7 @@ final class TransactionBlock {
           isCommitted ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
     }
     state = State.NONE;
+    analysisTimestamp = 0;
     savepointRollbackError = null;
     savepoints.clear();
     portals.endTransaction(isCommitted);

@@ -28,4 +28,39 @@ class PreparedStatementChangeTest extends WireSessionTest {
     client.query("ALTER TABLE note ALTER body TYPE varchar(9)");
     assertThat(client.query("EXECUTE s")).isEqualTo("T D(a) C(DELETE 1) Z(I)");
   }
+
+  @Test
+  void unnamedStatementKeepsTheTypeOfABinaryParameter() throws IOException {
+    client.query("CREATE TABLE weight (value int)");
+    Object[] bindOne = {"", "", (short) 1, (short) 1, (short) 1, Integer.BYTES, 1, (short) 0};
+    client.parse("", "INSERT INTO weight VALUES ($1)").add('B', bindOne).execute("", 0).sync();
+    queryInOtherSession("ALTER TABLE weight ALTER value TYPE real");
+    client.add('B', bindOne).execute("", 0).sync();
+    assertThat(client.query("TABLE weight")).contains("D(1) D(1)");
+  }
+
+  @Test
+  void literalIsReadAgainAfterItsTableOrTheSearchPathChanged() throws IOException {
+    client.query(
+        "PREPARE s AS SELECT extract(epoch FROM '1970-01-01'::timestamptz)::int FROM item");
+    client.query("SET TIME ZONE -1; CREATE TABLE unrelated (id int)");
+    assertThat(client.query("EXECUTE s")).contains("D(0)");
+    queryInOtherSession("ALTER TABLE item ADD note text");
+    assertThat(client.bind("", "s").execute("", 0).sync()).contains("D(3600)");
+    assertThat(client.query("SET TIME ZONE -2; EXECUTE s")).contains("D(3600)");
+    assertThat(client.query("SET search_path = pg_catalog, public; EXECUTE s")).contains("D(7200)");
+    assertThat(client.query("SET TIME ZONE -3; CREATE INDEX ON item (note); EXECUTE s"))
+        .contains("D(10800)");
+  }
+
+  @Test
+  void literalNowIsTheStartOfItsPipeline() throws IOException {
+    assertThat(
+            client
+                .parse("s", "SELECT 'now'::timestamptz = now()")
+                .bind("", "s")
+                .execute("", 0)
+                .sync())
+        .contains("D(t)");
+  }
 }

@@ -35,6 +35,7 @@ import dev.quorate.transaction.versions.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -254,11 +255,23 @@ public final class Coordinator implements AutoCloseable {
           pruneRetry.thenRunAsync(
               () -> commitInternal(Payload.COMMIT, List.of()), Cleanup.EXECUTOR);
     }
-    if (System.nanoTime() - lastRetentionMarkNanos >= OutcomeRetention.MARK_INTERVAL.toNanos()) {
-      lastRetentionMarkNanos = System.nanoTime();
-      addRetentionMark();
-    }
     return true;
+  }
+
+  /**
+   * Logs each hour of uptime, with or without writes. One thread calls it periodically, and it
+   * never blocks. A pause of several hours counts as one, so that nothing written after it expires
+   * early.
+   */
+  public void advanceUptime(long nowNanos, Executor applier) {
+    if (nowNanos - lastRetentionMarkNanos >= OutcomeRetention.MARK_INTERVAL.toNanos()) {
+      lastRetentionMarkNanos = nowNanos;
+      applier.execute(() -> {
+        if (!closed && !areRowsReleased) {
+          addRetentionMark();
+        }
+      });
+    }
   }
 
   void addRetentionMark() {

@@ -121,6 +121,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void postponeSnapshot() {
+    statements.postponeSnapshot();
+  }
+
+  @Override
   public void refreshSnapshot() {
     statements.getSnapshot().advance();
     statements.getSnapshot().catchUpIfLagging();
@@ -316,10 +321,30 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     return savepoints.size();
   }
 
+  private Savepoint getSavepoint(int savepoint) {
+    return savepoint == 0
+        ? new Savepoint(0, HeldLocks.Position.START)
+        : savepoints.get(savepoint - 1);
+  }
+
+  @Override
+  public CompletableFuture<?> startRollbackToSavepoint(int savepoint) {
+    Savepoint target = getSavepoint(savepoint);
+    HeldLocks.Position position = locks.held.getPosition();
+    int releaseCount =
+        position.lockCount()
+            - target.lockPosition().lockCount()
+            + (position.upgradeCount() - target.lockPosition().upgradeCount());
+    if (Math.max(releaseCount, writes.size() - target.writeCount()) > MAX_INLINE_RELEASE_COUNT) {
+      return CompletableFuture.runAsync(() -> rollbackToSavepoint(savepoint), Cleanup.EXECUTOR);
+    }
+    rollbackToSavepoint(savepoint);
+    return COMPLETED;
+  }
+
   @Override
   public void rollbackToSavepoint(int savepoint) {
-    Savepoint target =
-        savepoint == 0 ? new Savepoint(0, HeldLocks.Position.START) : savepoints.get(savepoint - 1);
+    Savepoint target = getSavepoint(savepoint);
     savepoints.subList(savepoint, savepoints.size()).clear();
     undoTo(target.writeCount());
     // What was read under a lock needs validation once the lock is gone.

@@ -68,6 +68,10 @@ final class StatementRunner {
 
   private int substatementStart;
   private int statementCount;
+
+  /** How many statements at the start of the transaction have read no rows. */
+  private int postponingStatementCount;
+
   private int operationCount;
   private boolean rerunForbidden;
   private int rerunsWithoutNewLocks;
@@ -146,8 +150,23 @@ final class StatementRunner {
     }
   }
 
+  void postponeSnapshot() {
+    if (statementCount == postponingStatementCount) {
+      postponingStatementCount++;
+    }
+  }
+
   private void startAttempt() {
     if (snapshot != null) {
+      if (isolation == Isolation.SERIALIZABLE
+          && statementCount > 0
+          && statementCount == postponingStatementCount
+          && !isSuspended) {
+        coordinator.checkOpen();
+        // It stays where it is if a definition that those statements used has changed.
+        snapshot.tryCommitAfter(coordinator.history.getLast());
+        confirmation = null;
+      }
       snapshot.startAttempt(!cursors.isEmpty(), isSuspended);
     }
     control.startAttempt();

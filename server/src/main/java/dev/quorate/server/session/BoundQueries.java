@@ -1,0 +1,93 @@
+package dev.quorate.server.session;
+
+import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.pgwire.FrontendMessage.Signal;
+import dev.quorate.pgwire.FrontendMessage.Target;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.error.SqlException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a query the snapshot of its Bind. A transaction keeps no snapshot for a statement that has
+ * not started, so the query starts early unless its Execute follows at once. One with side effects
+ * does not, since its Execute may never come.
+ */
+final class BoundQueries {
+  private final Session session;
+  private final StatementDispatcher dispatcher;
+  private final DataStatements dataStatements;
+
+  /** The portal of the last message, if that bound a query. */
+  private @Nullable String pendingName;
+
+  BoundQueries(Session session, StatementDispatcher dispatcher, DataStatements dataStatements) {
+    this.session = session;
+    this.dispatcher = dispatcher;
+    this.dataStatements = dataStatements;
+  }
+
+  void addPortal(String name, Portal portal) {
+    SqlStatement statement = portal.prepared.getStatement();
+    if (statement != null
+        && statement.getKind() == StatementKind.READ
+        && statement.getSyntaxTree() instanceof Query) {
+      pendingName = name;
+    }
+  }
+
+  /** Returns the step that must precede the next message, if any. */
+  @Nullable CompletableFuture<?> startIfDue() {
+    String name = pendingName;
+    if (name == null || session.input.peek() == null) {
+      return null;
+    }
+    pendingName = null;
+    return isUsedOrClosedNext(name) ? null : start(session.portals.get(name, "portal"));
+  }
+
+  private boolean isUsedOrClosedNext(String name) {
+    int index = 0;
+    while (session.input.peek(index) == Signal.FLUSH
+        || session.input.peek(index) instanceof FrontendMessage.Describe) {
+      index++;
+    }
+    return switch (session.input.peek(index)) {
+      case FrontendMessage.Execute execute -> execute.portalName().equals(name);
+      case FrontendMessage.Close close ->
+          close.target() == Target.PORTAL && close.name().equals(name);
+      case Signal.SYNC -> !session.block.isOpen() || session.block.isImplicit();
+      case Signal.TERMINATE -> true;
+      case null, default -> false;
+    };
+  }
+
+  private CompletableFuture<?> start(Portal portal) {
+    return dispatcher
+        .analyze(portal.prepared)
+        .thenCompose(analyzed -> {
+          portal.prepared = analyzed;
+          return analyzed.isPureQuery() ? run(portal) : CompletableFuture.completedFuture(null);
+        });
+  }
+
+  private CompletableFuture<Void> run(Portal portal) {
+    return session
+        .prepareForStatement()
+        .thenCompose(_ -> {
+          session.block.startStatement(false);
+          return dataStatements.start(portal, 0, 0, false);
+        })
+        .thenAccept(reply -> {
+          SqlException error = reply.error();
+          // Cardinality violations and data exceptions come from rows, which only Execute asks for.
+          if (error != null && error.getState().getCode().matches("2[12]...")) {
+            portal.startError = error;
+          } else {
+            dataStatements.attachResult(portal, reply, false);
+          }
+        });
+  }
+}

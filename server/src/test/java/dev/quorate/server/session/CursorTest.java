@@ -1,0 +1,55 @@
+package dev.quorate.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class CursorTest extends WireSessionTest {
+  @Test
+  void fetchInTheOtherFormatGivesTheValuesOfAQuery() throws IOException {
+    client.query("CREATE TYPE mood AS ENUM ('calm'); SET extra_float_digits = 0; BEGIN");
+    String query =
+        "SELECT 1, 0.1::float8 + 0.2, ROW(1, 'a'), ARRAY['calm'::mood], 'item'::regclass, NULL::real";
+    for (short format = 0; format <= 1; format++) {
+      client.query(
+          "CLOSE ALL; DECLARE c " + (format == 0 ? "BINARY" : "") + " SCROLL CURSOR FOR " + query);
+      assertThat(readRow("FETCH FIRST IN c", format)).isEqualTo(readRow(query, format));
+      assertThat(readRow("FETCH FIRST IN c", 1 - format))
+          .isEqualTo(readRow(query, 1 - format))
+          .startsWith("1 2 D(");
+    }
+  }
+
+  @Test
+  void refusesWhatPostgresRefuses() throws IOException {
+    for (String definition :
+        List.of(
+            "CURSOR FOR WITH gone AS (DELETE FROM item RETURNING id) TABLE gone",
+            "CURSOR WITH HOLD FOR TABLE item FOR UPDATE",
+            "SCROLL CURSOR FOR TABLE item FOR SHARE")) {
+      assertThat(client.query("SELECT; DECLARE c " + definition)).endsWith("E(0A000) Z(I)");
+    }
+  }
+
+  @Test
+  void sideEffectsWaitForFetch() throws IOException {
+    client.query("CREATE SEQUENCE s; BEGIN; DECLARE c CURSOR FOR SELECT setval('s', 50)");
+    assertThat(client.query("SELECT nextval('s')")).contains("D(1)");
+    assertThat(client.query("FETCH c; SELECT nextval('s')")).contains("D(50)", "D(51)");
+  }
+
+  @Test
+  @ExpectedToFail("A cursor that reads a table runs at DECLARE, to have that statement's snapshot")
+  void sideEffectsOfAScanWaitForFetch() throws IOException {
+    client.query("CREATE SEQUENCE s; BEGIN; DECLARE c CURSOR FOR SELECT setval('s', 50) FROM item");
+    assertThat(client.query("SELECT nextval('s')")).contains("D(1)");
+  }
+
+  private String readRow(String sql, int format) throws IOException {
+    client.parse("", sql).add('B', "", "", (short) 0, (short) 0, (short) 1, (short) format);
+    return client.execute("", 0).sync().replace("FETCH", "SELECT");
+  }
+}

@@ -1,0 +1,64 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.SessionRegistry.IDS_PER_NODE;
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TemporaryStorageCollectorTest {
+  private static final int REMOVED_NODE = 7;
+
+  @Test
+  void freesTheStorageOfEarlierProcessesAndRemovedMembers(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      addClaim(cluster, new TemporaryStorage.Claim(FOLLOWER * IDS_PER_NODE + 1, 900_001));
+      addClaim(cluster, new TemporaryStorage.Claim(REMOVED_NODE * IDS_PER_NODE + 1, 900_002));
+      try (WireClient client = new WireClient(cluster.getPort(FOLLOWER));
+          WireClient owner = new WireClient(cluster.getPort(FOLLOWER))) {
+        owner.query("CREATE TEMPORARY TABLE scratch AS SELECT 1");
+        for (int id : new int[] {900_001, 900_002}) {
+          waitUntil(() ->
+              client
+                  .query("SELECT FROM quorate_temporary_storage WHERE id = " + id)
+                  .contains("SELECT 0"));
+        }
+        assertThat(owner.query("TABLE scratch")).contains("D(1)");
+      }
+    }
+  }
+
+  @Test
+  void sessionEndsIfItsStorageWasFreedWhileItsNodeWasNoMember(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient administrator = new WireClient(cluster.getPort(COORDINATOR));
+        WireClient owner = new WireClient(cluster.getPort(FOLLOWER))) {
+      owner.query("CREATE TEMPORARY TABLE scratch AS SELECT 1");
+      assertThat(owner.query("TABLE scratch")).contains("D(1)");
+      administrator.query(
+          "SELECT quorate_free_temporary_storage(pid, id) FROM quorate_temporary_storage");
+      cluster.getNode(FOLLOWER).closeForwardingChannels();
+      waitUntil(() -> owner.query("SELECT 1").equals("E(57P01) EOF"));
+    }
+  }
+
+  private static void addClaim(TestCluster cluster, TemporaryStorage.Claim claim) {
+    Transaction transaction = cluster.database.begin(Isolation.READ_COMMITTED);
+    transaction.runStatement(() -> {
+      TemporaryStorage.claimForLoading(transaction, claim);
+      return null;
+    });
+    transaction.commit().join();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.quorate.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A READ ONLY transaction that has begun on a replica can still take an ID and advisory locks. */
+class ReadOnlyLockTest extends ScriptedClusterTest {
+  private static final String BEGIN = "BEGIN READ ONLY; TABLE item";
+  private static final String LOCK = "SELECT pg_try_advisory_xact_lock(1)";
+  private static final String GRANTED = "D(t) C(SELECT 1)";
+
+  private ClientConnection session;
+
+  @BeforeEach
+  void createItem() {
+    session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id; CREATE SEQUENCE s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, COMMIT", "3, COMMIT", "3, ROLLBACK"})
+  void lockLastsUntilTheEndAndKeepsTheSnapshot(int nodeId, String endSql) {
+    session = connect(nodeId);
+    session.query(BEGIN);
+    queryInOtherSession("UPDATE item SET id = 2");
+    assertThat(session.query(LOCK)).isEqualTo(GRANTED);
+    assertThat(session.query("SELECT txid_current()"))
+        .startsWith("D(")
+        .isEqualTo(session.query("SELECT txid_current()"));
+    assertThat(session.query("TABLE item")).startsWith("D(1)");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    assertThat(session.query(endSql)).isEqualTo("C(" + endSql + ")");
+    assertThat(session.query("TABLE item")).startsWith("D(2)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void rollbackToASavepointReleasesOnlyLaterLocks() {
+    session.query(BEGIN + "; SAVEPOINT a; " + LOCK + "; SAVEPOINT b; ROLLBACK TO b");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    session.query("ROLLBACK TO a");
+    assertThat(queryInOtherSession(LOCK)).isEqualTo(GRANTED);
+    assertThat(session.query("SELECT nextval('s')")).isEqualTo("E(25006)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE item", "COMMIT"})
+  void lossOfTheLockFailsTheTransaction(String sql) {
+    assertThat(session.query(BEGIN + "; " + LOCK)).isEqualTo(GRANTED);
+    failOver(false);
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanLock() {
+    assertThat(session.query(BEGIN + "; " + LOCK + " FROM item")).isEqualTo(GRANTED);
+  }
+}

@@ -95,6 +95,15 @@ class MaintenanceIT {
             .isNotNull()
             .isEqualTo(activeId);
       }
+      try (Connection connection = cluster.connect(followerId);
+          Statement statement = connection.createStatement()) {
+        connection.setAutoCommit(false);
+        statement.execute("SELECT quorate_status()");
+        statement.execute("SELECT quorate_switchover(" + listFollowerIds(cluster).getLast() + ")");
+        statement.execute("INSERT INTO item VALUES (3)");
+        connection.commit();
+      }
+      assertThat(runSql(cluster, 1, "SELECT max(id) FROM item")).isEqualTo("3");
       assertThatThrownBy(() -> runSql(cluster, followerId, "SELECT quorate_switchover(9)"))
           .hasMessageContaining("node 9 is not an available voter");
       assertThatThrownBy(() -> runSql(cluster, followerId, "SELECT quorate_add_learner(4, 'host')"))

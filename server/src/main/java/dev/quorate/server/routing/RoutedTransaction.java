@@ -347,6 +347,10 @@ public final class RoutedTransaction {
     if (isClosed) {
       return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
     }
+    if (!expectsNoWrites && !link.holdsSessionLocks() && AdminCalls.isStandaloneCall(request)) {
+      // A switchover would wait for the transaction that its own call had opened.
+      return submitOutsideTransaction(request);
+    }
     link.setQueuedNanos(waitedNanos);
     // Only the coordinator can release the session's advisory locks, or tell that they still hold.
     return expectsNoWrites && !link.holdsSessionLocks()

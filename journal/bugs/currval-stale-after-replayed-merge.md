@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A replay compared only replies, and `MERGE 1` does not show which clause ran.
 
-**Fix.** `ReplayStep.isRepeatedBy` also requires the same number of draws, and otherwise the transaction gets 40001.
+**Fix.** `Replayer.compareExecutions` also requires the same number of draws, and otherwise the transaction gets 40001.
 Keeping the new values was rejected: the opposite race would need the value from before the statement, which the
 coordinator lacks. The first attempt required the same sequences, which failed an INSERT that is replayed after
 `TRUNCATE ... RESTART IDENTITY`; that replay now updates `currval`.

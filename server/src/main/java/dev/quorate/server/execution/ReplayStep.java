@@ -1,11 +1,8 @@
 package dev.quorate.server.execution;
 
-import static dev.quorate.sql.runtime.VolatileValues.listSequenceIds;
-
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,26 +84,6 @@ public record ReplayStep(
   /** See {@link VolatileValues#hasOrderedValue}. */
   boolean hasOrderedValues() {
     return VolatileValues.hasOrderedValue(volatileValues);
-  }
-
-  /**
-   * Returns whether the client could not tell the execution that gave {@code reply} from the
-   * earlier one. Through currval, it can also tell how many sequence values an execution drew.
-   */
-  public boolean isRepeatedBy(Reply reply) {
-    return expectedReply != null
-        && expectedReply.matches(reply)
-        && reply.detail() instanceof Reply.Recording(long[] values)
-        && listSequenceIds(values).length == listSequenceIds(volatileValues).length;
-  }
-
-  /**
-   * Returns whether the execution that gave {@code reply} drew from other sequences, as after a
-   * restart of one.
-   */
-  boolean hasOtherSequencesThan(Reply reply) {
-    return reply.detail() instanceof Reply.Recording(long[] values)
-        && !Arrays.equals(listSequenceIds(values), listSequenceIds(volatileValues));
   }
 
   /** Returns whether submitting {@link #request} by itself is the same as replaying this step. */

@@ -1,9 +1,12 @@
 package dev.quorate.server.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
@@ -11,6 +14,7 @@ import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LockContention;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -39,6 +43,9 @@ final class Replayer {
   private boolean hasOtherWrites;
 
   private boolean hasNewValues;
+
+  /** Whether the last executed step drew from other sequences, as after a restart of one. */
+  private boolean hasOtherSequences;
 
   /** Whether any step has sequence or clock values, which must follow the order of its locks. */
   private final boolean hasOrderedValues;
@@ -137,7 +144,8 @@ final class Replayer {
               reply.detail() instanceof Reply.Confirmation
                   || (!step.writesRows()
                       && !hasTakenNewValues(step, reply)
-                      && step.isRepeatedBy(reply));
+                      && step.expectedReply() != null
+                      && step.expectedReply().matches(reply));
           if (isConfirmed) {
             return createConfirmation();
           }
@@ -170,9 +178,7 @@ final class Replayer {
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)
                       .run(engine, session, values);
-              if (isAnswered && !step.isRepeatedBy(reply)) {
-                throw Reply.MISMATCH_ERROR;
-              }
+              compareExecutions(step, reply, isAnswered);
               return reply;
             })
         .thenApply(reply -> {
@@ -192,10 +198,38 @@ final class Replayer {
     return !step.hasProvisionalValues();
   }
 
-  private static boolean hasTakenNewValues(ReplayStep step, Reply reply) {
-    return step.hasProvisionalValues()
-        ? !(reply.detail() instanceof Reply.Confirmation)
-        : step.hasOtherSequencesThan(reply);
+  /**
+   * Throws if the client of an answered step could tell the execution that gave {@code reply} from
+   * the earlier one, by its reply or, through currval, by its number of draws.
+   */
+  private void compareExecutions(ReplayStep step, Reply reply, boolean isAnswered) {
+    boolean hasSameDrawCount = false;
+    if (reply.detail() instanceof Reply.Recording(long[] values)) {
+      long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
+      long[] ids = listVisibleSequenceIds(values);
+      hasSameDrawCount = ids.length == earlierIds.length;
+      hasOtherSequences = !Arrays.equals(ids, earlierIds);
+    } else {
+      hasOtherSequences = true;
+    }
+    if (isAnswered && !(hasSameDrawCount && requireNonNull(step.expectedReply()).matches(reply))) {
+      throw Reply.MISMATCH_ERROR;
+    }
+  }
+
+  /** Omits row IDs, whose sequence has the OID of their table. */
+  private long[] listVisibleSequenceIds(long[] values) {
+    long[] ids = VolatileValues.listSequenceIds(values);
+    if (ids.length == 0) {
+      return ids;
+    }
+    Catalog catalog = engine.createContext(session, transaction).getCatalog();
+    return Arrays.stream(ids).filter(id -> catalog.find(Table.class, (int) id) == null).toArray();
+  }
+
+  private boolean hasTakenNewValues(ReplayStep step, Reply reply) {
+    return (step.hasProvisionalValues() || hasOtherSequences)
+        && !(reply.detail() instanceof Reply.Confirmation);
   }
 
   private void setStatementState(SessionSettings newSettings, long timestamp, boolean readOnly) {

@@ -98,6 +98,18 @@ class SequenceOrderTest extends ScriptedClusterTest {
   }
 
   @Test
+  void replayMayDrawOtherRowIds() {
+    String upsert =
+        "INSERT INTO counter (name, total) VALUES ('a', 1)"
+            + " ON CONFLICT (name) DO UPDATE SET total = counter.total + 1";
+    session.query("CREATE TABLE counter (id serial, name text UNIQUE, total int)");
+    session.query("BEGIN; " + upsert);
+    other.query(upsert);
+
+    assertThat(session.query("COMMIT; SELECT total FROM counter")).startsWith("D(2)");
+  }
+
+  @Test
   void currvalFollowsARedrawFromARestartedSequence() {
     other.query(APPEND_FIRST);
     session.query("BEGIN; " + APPEND_SECOND);

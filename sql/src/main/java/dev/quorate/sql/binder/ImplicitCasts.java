@@ -14,6 +14,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -29,6 +30,8 @@ final class ImplicitCasts {
   private final IdentityHashMap<Scalar, Expr> syntaxByValue = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Set<DataType>> targetsByNode = new IdentityHashMap<>();
 
+  private final Set<Object> arrayLists = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private ImplicitCasts() {}
 
   /**
@@ -39,7 +42,7 @@ final class ImplicitCasts {
     List<Object> nodes = new ArrayList<>();
     Expr copy =
         Trees.rewrite(
-            expression,
+            Trees.rewrite(expression, node -> node instanceof Expr.Between range ? expandRange(range) : node),
             node -> {
               nodes.add(node);
               return node;
@@ -55,13 +58,20 @@ final class ImplicitCasts {
     return Trees.rewrite(
         copy,
         node -> {
-          // An operand of BETWEEN or IN can have several.
-          Set<DataType> targets = casts.targetsByNode.getOrDefault(boundNodes.next(), Set.of());
+          Object bound = boundNodes.next();
+          Object result = casts.arrayLists.contains(bound) ? expandList((Expr.InList) node) : node;
+          // The operand of IN or CASE can have several.
+          Set<DataType> targets = casts.targetsByNode.getOrDefault(bound, Set.of());
           return targets.size() == 1
               ? new Expr.Cast(
-                  (Expr) node, toTypeName(targets.iterator().next(), statement), Position.NONE)
-              : node;
+                  (Expr) result, toTypeName(targets.iterator().next(), statement), Position.NONE)
+              : result;
         });
+  }
+
+  /** Records that the values of {@code list} that read no column were bound as one array. */
+  void recordArrayList(Expr.InList list) {
+    arrayLists.add(list);
   }
 
   /** Returns {@code value} as an instance that stands for this occurrence of {@code syntax}. */
@@ -80,19 +90,51 @@ final class ImplicitCasts {
     boolean isKept =
         source.is(Types.UNKNOWN)
             ? context != CastContext.EXPLICIT
-            : context == CastContext.IMPLICIT && !hasMixedOperators(source, target);
+            : context == CastContext.IMPLICIT ;
     Expr syntax = syntaxByValue.get(value);
     if (isKept && syntax != null && !source.is(target)) {
       targetsByNode.computeIfAbsent(syntax, _ -> new HashSet<>()).add(Casts.getInputType(target));
     }
   }
 
-  /** Returns whether PostgreSQL has operators for the two types, and so casts neither. */
-  private static boolean hasMixedOperators(DataType source, DataType target) {
-    return (source.isInteger() && target.isInteger())
-        || source.is(Types.FLOAT4)
-        || source.is(Types.DATE)
-        || source.is(Types.TIMESTAMP);
+  /** Gives each comparison its own operand, since each can cast it to another type. */
+  private static Expr expandRange(Expr.Between range) {
+    Expr test = createRangeTest(range.operand(), range.lower(), range.upper());
+    if (range.symmetric()) {
+      test = new Expr.Or(List.of(test, createRangeTest(range.operand(), range.upper(), range.lower())), Position.NONE);
+    }
+    return range.negated() ? new Expr.Not(test, Position.NONE) : test;
+  }
+
+  private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
+    return new Expr.And(
+        List.of(new Expr.Binary(">=", operand, lower, Position.NONE), new Expr.Binary("<=", operand, upper, Position.NONE)),
+        Position.NONE);
+  }
+
+  /** The type of a list depends on its operand, and that of an array does not. */
+  private static Expr expandList(Expr.InList list) {
+    String symbol = list.negated() ? "<>" : "=";
+    List<Expr> elements = new ArrayList<>();
+    List<Expr> tests = new ArrayList<>();
+    for (Expr value : list.values()) {
+      if (Trees.anyMatch(value, Expr.ColumnRef.class::isInstance)) {
+        tests.add(new Expr.Binary(symbol, list.operand(), value, Position.NONE));
+      } else {
+        elements.add(value);
+      }
+    }
+    tests.addFirst(
+        new Expr.QuantifiedArray(
+            list.operand(),
+            symbol,
+            list.negated() ? Expr.Quantifier.ALL : Expr.Quantifier.ANY,
+            new Expr.ArrayConstructor(elements, Position.NONE),
+            Position.NONE));
+    if (tests.size() == 1) {
+      return tests.getFirst();
+    }
+    return list.negated() ? new Expr.And(tests, Position.NONE) : new Expr.Or(tests, Position.NONE);
   }
 
   private static TypeName toTypeName(DataType type, StatementState statement) {

@@ -141,6 +141,9 @@ final class OperatorBinder {
     DataType elementType =
         fixedValues.size() > 1 ? findElementType(operand.getFirst(), fixedValues) : null;
     if (elementType != null) {
+      if (scope.statement.implicitCasts != null) {
+        scope.statement.implicitCasts.recordArrayList(expr);
+      }
       List<Scalar> elements =
           Scalars.mapAll(
               fixedValues, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));

@@ -70,3 +70,14 @@ CREATE INDEX ON parcel (label) WHERE label::state = 'open'
 ALTER TABLE parcel ADD parsed state GENERATED ALWAYS AS (label::state) STORED
   ERROR 42P17
 CREATE INDEX ON parcel (label) WHERE status = 'open'::state OR status = ANY ('{closed}')
+-- Only operators take mixed integers, and an IN list keeps the type of its array.
+CREATE TABLE small (halved smallint CHECK (coalesce(halved, 0) / 2 = 1), odd smallint CHECK (odd % 2 = 1), ranged int CHECK (ranged BETWEEN 1 AND 9.5))
+ALTER TABLE small ALTER halved TYPE numeric, ALTER odd TYPE real
+ALTER TABLE small ALTER ranged TYPE text
+  ERROR 42883
+INSERT INTO small VALUES (3, 3, 3)
+  INSERT 0 1
+CREATE TABLE listed (code text CHECK (code IN ('a ', 'b')))
+ALTER TABLE listed ALTER code TYPE char(5)
+INSERT INTO listed VALUES ('a')
+  ERROR 23514

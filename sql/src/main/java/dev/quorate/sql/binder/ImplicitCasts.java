@@ -42,7 +42,8 @@ final class ImplicitCasts {
     List<Object> nodes = new ArrayList<>();
     Expr copy =
         Trees.rewrite(
-            Trees.rewrite(expression, node -> node instanceof Expr.Between range ? expandRange(range) : node),
+            Trees.rewrite(
+                expression, node -> node instanceof Expr.Between range ? expandRange(range) : node),
             node -> {
               nodes.add(node);
               return node;
@@ -90,7 +91,7 @@ final class ImplicitCasts {
     boolean isKept =
         source.is(Types.UNKNOWN)
             ? context != CastContext.EXPLICIT
-            : context == CastContext.IMPLICIT ;
+            : context == CastContext.IMPLICIT;
     Expr syntax = syntaxByValue.get(value);
     if (isKept && syntax != null && !source.is(target)) {
       targetsByNode.computeIfAbsent(syntax, _ -> new HashSet<>()).add(Casts.getInputType(target));
@@ -101,14 +102,19 @@ final class ImplicitCasts {
   private static Expr expandRange(Expr.Between range) {
     Expr test = createRangeTest(range.operand(), range.lower(), range.upper());
     if (range.symmetric()) {
-      test = new Expr.Or(List.of(test, createRangeTest(range.operand(), range.upper(), range.lower())), Position.NONE);
+      test =
+          new Expr.Or(
+              List.of(test, createRangeTest(range.operand(), range.upper(), range.lower())),
+              Position.NONE);
     }
     return range.negated() ? new Expr.Not(test, Position.NONE) : test;
   }
 
   private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
     return new Expr.And(
-        List.of(new Expr.Binary(">=", operand, lower, Position.NONE), new Expr.Binary("<=", operand, upper, Position.NONE)),
+        List.of(
+            new Expr.Binary(">=", operand, lower, Position.NONE),
+            new Expr.Binary("<=", operand, upper, Position.NONE)),
         Position.NONE);
   }
 

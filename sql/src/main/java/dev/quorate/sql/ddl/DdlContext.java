@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -134,6 +135,14 @@ final class DdlContext {
   void lockTable(int oid, TableLockMode mode) {
     if (!isTemporaryOnly) {
       transaction.lockTable(oid, mode);
+    }
+  }
+
+  void requireCreateOnSchemaOf(CatalogObject object, Role role) {
+    Schema schema = ObjectLookup.findSchemaOf(this, object);
+    if (schema != null && !getCatalog().hasSchemaPrivilege(role, schema, Privilege.CREATE)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema.name());
     }
   }
 

@@ -116,6 +116,7 @@ final class IndexDdl {
       List<Index.Key> keys,
       List<String> includedColumns,
       @Nullable String predicate) {
+    context.requireCreateOnSchemaOf(table, context.getCurrentRole());
     if (keys.size() + includedColumns.size() > MAX_KEY_COUNT) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,

@@ -12,7 +12,6 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -94,32 +93,22 @@ final class ObjectAlteration {
   }
 
   /** Checks, before any lock, that the object could be created with its new name or owner. */
-  private static void checkPrivileges(
-      DdlContext context, CatalogObject object, AlterAction action) {
+  static void checkPrivileges(DdlContext context, CatalogObject object, AlterAction action) {
     if (context.getCurrentRole().superuser()) {
       return;
     }
     if (action instanceof AlterAction.RenameTo && object instanceof Relation) {
-      requireCreateOnSchema(context, object, context.getCurrentRole());
+      context.requireCreateOnSchemaOf(object, context.getCurrentRole());
     } else if (action instanceof AlterAction.SetOwner(String name) && !(object instanceof Index)) {
       Role owner = context.resolveOwnerOrGrantee(name);
       Acl acl = Acl.findFor(object);
       if (acl != null && acl.ownerOid() != owner.oid()) {
         context.requireMember(owner);
-        requireCreateOnSchema(context, object, owner);
+        context.requireCreateOnSchemaOf(object, owner);
         if (object instanceof Schema) {
           SchemaDdl.requireCreateOnDatabase(context);
         }
       }
-    }
-  }
-
-  private static void requireCreateOnSchema(DdlContext context, CatalogObject object, Role role) {
-    Schema schema = ObjectLookup.findSchemaOf(context, object);
-    if (schema != null
-        && !context.getCatalog().hasSchemaPrivilege(role, schema, Privilege.CREATE)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema.name());
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.transaction.TableLockMode;
@@ -27,6 +29,11 @@ final class OwnedObjects {
       if (acl != null
           && roleOids.contains(acl.ownerOid())
           && !(object instanceof DefaultPrivileges)) {
+        // PostgreSQL checks the schema's privileges here for a type, but not for a relation.
+        if (!(object instanceof Relation)) {
+          ObjectAlteration.checkPrivileges(
+              context, object, new AlterAction.SetOwner(newOwner.name()));
+        }
         ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
         ObjectAlteration.setOwner(context, object, newOwner);
       }

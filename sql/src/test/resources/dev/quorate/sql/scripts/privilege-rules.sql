@@ -81,3 +81,38 @@ SET session_replication_role = replica
 SET ROLE script_tenant
 SELECT current_setting('session_replication_role')
   replica
+RESET ROLE
+RESET session_replication_role
+-- The indexes and sequences of a table need CREATE on its schema too.
+CREATE TABLE item (id int NOT NULL)
+CREATE UNIQUE INDEX item_index ON item (id)
+ALTER TABLE item OWNER TO script_tenant
+SET ROLE script_tenant
+CREATE INDEX ON item (id)
+  ERROR 42501
+CREATE INDEX CONCURRENTLY ON item (id)
+  ERROR 42501
+ALTER TABLE item ADD UNIQUE (id)
+  ERROR 42501
+ALTER TABLE item ADD PRIMARY KEY (id)
+  ERROR 42501
+ALTER TABLE item ADD number serial
+  ERROR 42501
+ALTER TABLE item ALTER id ADD GENERATED ALWAYS AS IDENTITY
+  ERROR 42501
+ALTER TABLE item ADD UNIQUE USING INDEX item_index
+ALTER TABLE item ALTER id TYPE numeric
+REINDEX TABLE item
+CREATE TEMPORARY TABLE scratch (id serial PRIMARY KEY)
+RESET ROLE
+CREATE ROLE script_author IN ROLE script_team
+ALTER TABLE item OWNER TO script_author
+SET ROLE script_author
+REASSIGN OWNED BY script_author TO script_team
+RESET ROLE
+ALTER TYPE shared.kind OWNER TO script_author
+ALTER SCHEMA hidden OWNER TO script_author
+SET ROLE script_author
+REASSIGN OWNED BY script_author TO script_team
+  ERROR 42501
+RESET ROLE

@@ -75,6 +75,14 @@ public interface Replica {
   /** Reports the size of the row store and the free space of its disk, which limit the log. */
   void onDiskUsage(long rowBytes, long freeBytes);
 
+  /**
+   * Reports how this node's storage holds up its sessions. It applies until the next report.
+   *
+   * @param readStallMillis for how long the oldest read of the row store has been blocked, or 0
+   * @param awaitsApplier whether a statement of this coordinator waits for the applier
+   */
+  void onStorageWaits(long readStallMillis, boolean awaitsApplier);
+
   /** Holds this node's log from {@code lsn}, up to its size limit, instead of any earlier LSN. */
   void holdLog(long lsn);
 

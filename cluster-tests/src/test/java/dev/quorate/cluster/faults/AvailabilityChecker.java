@@ -32,7 +32,9 @@ final class AvailabilityChecker {
       Outage.findLongestByClient(history, round).stream()
           .filter(outage -> outage.duration().compareTo(MAX_OUTAGE) > 0)
           .forEach(outage -> violations.add(Promise.WRITE_AVAILABILITY, "%s in %s", outage, round));
-      if (round.isFailover() && round.fault().election == Fault.Election.FORBIDDEN) {
+      if (round.isFailover()
+          && round.fault().election == Fault.Election.FORBIDDEN
+          && !history.blockedTerms.contains(round.startTerm())) {
         violations.add(Promise.NO_NEEDLESS_ELECTION, "%s", round);
       }
     }

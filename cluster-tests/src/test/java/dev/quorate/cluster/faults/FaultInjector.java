@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  */
 final class FaultInjector {
   private static final int SHORT_FAULT_MILLIS = 2_000;
+  private static final int TOLERATED_STALL_MILLIS = 1_200;
   private static final int LONG_FAULT_MILLIS = 4_000;
   private static final int HANG_MILLIS = 10_000;
   private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;
@@ -132,7 +133,7 @@ final class FaultInjector {
         network.blockOneWay(coordinator, followerIds);
         holdPartition(coordinator, coordinator);
       }
-      case STALL_COORDINATOR_DISK -> stallDisks(coordinator, SHORT_FAULT_MILLIS);
+      case STALL_COORDINATOR_DISK -> stallCoordinatorDisk();
       case STALL_FOLLOWER_DISKS -> stallDisks(someFollowers, SHORT_FAULT_MILLIS);
       case HANG_COORDINATOR_DISK -> stallDisks(coordinator, HANG_MILLIS);
       case HANG_FOLLOWER_DISKS -> stallDisks(someFollowers, HANG_MILLIS);
@@ -298,6 +299,23 @@ final class FaultInjector {
     setDiskState(nodeIds, DiskState.STALLED);
     sleepMillis(millis);
     setDiskState(nodeIds, DiskState.HEALTHY);
+  }
+
+  private void stallCoordinatorDisk() throws IOException {
+    setDiskState(List.of(coordinatorId), DiskState.STALLED);
+    sleepMillis(TOLERATED_STALL_MILLIS);
+    boolean hasResignedEarly = hasResignedOverBlockedStatements();
+    sleepMillis(SHORT_FAULT_MILLIS - TOLERATED_STALL_MILLIS);
+    setDiskState(List.of(coordinatorId), DiskState.HEALTHY);
+    waitForHealthyWriters();
+    if (!hasResignedEarly && hasResignedOverBlockedStatements()) {
+      history.blockedTerms.add(startTerm);
+    }
+  }
+
+  private boolean hasResignedOverBlockedStatements() throws IOException {
+    return Files.readString(cluster.getLogFile(coordinatorId))
+        .contains("in term " + startTerm + ", because its disk or row store blocked statements");
   }
 
   private void stallThreeSyncs() throws IOException {

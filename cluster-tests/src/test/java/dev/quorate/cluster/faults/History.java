@@ -25,6 +25,9 @@ final class History {
   final Collection<QuorumLoss> quorumLosses = new ConcurrentLinkedQueue<>();
   final Collection<ValueCheck> valueChecks = new ConcurrentLinkedQueue<>();
 
+  /** The terms that ended because a stalled disk had blocked statements for 1.5 s. */
+  final Set<Long> blockedTerms = ConcurrentHashMap.newKeySet();
+
   /** Every result of {@code nextval} that reached a client, in aborted transactions too. */
   final Collection<Long> sequenceValues = new ConcurrentLinkedQueue<>();
 

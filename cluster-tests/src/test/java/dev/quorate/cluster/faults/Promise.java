@@ -44,6 +44,9 @@ enum Promise {
   NO_NEEDLESS_ABORT,
   /** A session on a healthy node stays open and gets only the documented errors. */
   SESSION_SURVIVAL,
-  /** A disk stall of 2 s, a clock jump or a follower's failure causes no election. */
+  /**
+   * A clock jump, a follower's failure, or a disk stall of 2 s that blocks no statement for 1.5 s
+   * causes no election.
+   */
   NO_NEEDLESS_ELECTION
 }

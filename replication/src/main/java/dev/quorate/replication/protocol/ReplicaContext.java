@@ -51,6 +51,10 @@ final class ReplicaContext {
   /** See {@link Replica#isIsolated}. It outlives a role, and the protocol does not read it. */
   boolean isolated;
 
+  // See Replica#onStorageWaits.
+  long readStallMillis;
+  boolean awaitsApplier;
+
   /** The operator's word holds until the cluster commits again. */
   private boolean diskTrusted;
 

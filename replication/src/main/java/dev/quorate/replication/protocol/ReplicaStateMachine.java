@@ -9,6 +9,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
@@ -302,6 +303,15 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onDiskUsage(long rowBytes, long freeBytes) {
     node.retention.onDiskUsage(rowBytes, freeBytes);
+  }
+
+  @Override
+  public void onStorageWaits(long readStallMillis, boolean awaitsApplier) {
+    node.readStallMillis = readStallMillis;
+    node.awaitsApplier = awaitsApplier;
+    if (readStallMillis >= node.settings.electionTimeoutMillis()) {
+      node.limitReadiness(MessageBody.Readiness.SUSPECT);
+    }
   }
 
   @Override

@@ -91,17 +91,26 @@ final class Watchdog {
       return "no majority synced its events for " + syncMillis + " ms";
     }
     long applyMillis = getApplyStallMillis(nowMillis);
-    long applyTimeoutMillis =
-        backpressure == Backpressure.ALL_WORK
-            ? node.settings.getBlockingStallTimeoutMillis()
-            : stallTimeoutMillis;
-    if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, applyTimeoutMillis))) {
+    if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, stallTimeoutMillis))) {
       return "its disk or row store stalled for " + applyMillis + " ms";
+    }
+    if (backpressure == Backpressure.ALL_WORK
+        && checkTimeout(applyMillis, node.settings.getBlockingStallTimeoutMillis())) {
+      return describeBlockingStall(applyMillis);
     }
     // Not through checkTimeout, which would hold back the timestamp whenever a sync is pending.
     long diskMillis = Math.min(applyMillis, node.log.getSyncWaitMillis(nowMillis));
     if (diskMillis >= probation.chooseTimeoutMillis(electionTimeoutMillis / 2, Long.MAX_VALUE)) {
       return "its disk stalled for " + diskMillis + " ms just after a failover";
+    }
+    long blockedMillis = Math.max(node.readStallMillis, node.awaitsApplier ? diskMillis : 0);
+    long blockedTimeoutMillis =
+        probation.chooseTimeoutMillis(
+            electionTimeoutMillis / 2, node.settings.getBlockingStallTimeoutMillis());
+    if (blockedMillis >= electionTimeoutMillis / 2
+        && hasHealthyMajorityOfFollowers()
+        && checkTimeout(blockedMillis, blockedTimeoutMillis)) {
+      return describeBlockingStall(blockedMillis);
     }
     if (!established && node.failover.isUrgent()) {
       long stallMillis = Math.max(Math.max(shippingMillis, syncMillis), ready ? 0 : applyMillis);
@@ -115,6 +124,21 @@ final class Watchdog {
     return checkTimeout(commitMillis, stallTimeoutMillis)
         ? "nothing committed for " + commitMillis + " ms"
         : null;
+  }
+
+  private static String describeBlockingStall(long stallMillis) {
+    return "its disk or row store blocked statements for " + stallMillis + " ms";
+  }
+
+  /** Returns true if the followers could elect a successor without this node's disk. */
+  private boolean hasHealthyMajorityOfFollowers() {
+    return followers.countVoters(
+            stream -> stream.isResponsive() && stream.isProven() && !hasStalledDisk(stream))
+        >= followers.getMajority();
+  }
+
+  private static boolean hasStalledDisk(FollowerStream stream) {
+    return stream.isWaitingForDisk() && !stream.isProgressing();
   }
 
   private long chooseTimeoutMillis(boolean isPastTakeover, long normalMillis) {
@@ -192,8 +216,7 @@ final class Watchdog {
   private int countStalledDisks(long nowMillis) {
     boolean ownDiskStalled =
         node.log.getSyncWaitMillis(nowMillis) >= node.settings.electionTimeoutMillis();
-    return (ownDiskStalled ? 1 : 0)
-        + followers.countVoters(stream -> stream.isWaitingForDisk() && !stream.isProgressing());
+    return (ownDiskStalled ? 1 : 0) + followers.countVoters(Watchdog::hasStalledDisk);
   }
 
   /** Returns true if apply lag would delay writes under a successor too. */

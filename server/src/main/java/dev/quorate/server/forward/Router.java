@@ -128,6 +128,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean isDiskStalled() {
+    return node.isDiskStalled();
+  }
+
+  @Override
   public boolean isIsolated() {
     return wasIsolatedInOutage || node.isIsolated();
   }

@@ -42,6 +42,9 @@ public interface Routes {
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();
 
+  /** Returns whether reads of this node wait for its disk. */
+  boolean isDiskStalled();
+
   /**
    * Returns whether this node has tried in vain to reach a majority, and has had no route since.
    */

@@ -28,11 +28,18 @@ final class BatchWorker<T> implements AutoCloseable {
 
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private final long idleIntervalNanos;
   private final Thread thread;
   private volatile boolean closed;
 
   /** Starts the thread. It ends at the first failure. */
   BatchWorker(String name, Handler<T> handler, Consumer<Throwable> failureHandler) {
+    this(name, IDLE_INTERVAL, handler, failureHandler);
+  }
+
+  BatchWorker(
+      String name, Duration idleInterval, Handler<T> handler, Consumer<Throwable> failureHandler) {
+    idleIntervalNanos = idleInterval.toNanos();
     thread = Thread.ofPlatform().name(name).daemon().start(() -> run(handler, failureHandler));
   }
 
@@ -54,7 +61,7 @@ final class BatchWorker<T> implements AutoCloseable {
 
   private void run(Handler<T> handler, Consumer<Throwable> failureHandler) {
     List<T> items = new ArrayList<>();
-    long idleDeadline = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    long idleDeadline = System.nanoTime() + idleIntervalNanos;
     try {
       while (!closed) {
         for (T item; (item = queue.poll()) != null; ) {
@@ -66,7 +73,7 @@ final class BatchWorker<T> implements AutoCloseable {
         } else {
           handler.handleBatch(items);
           items.clear();
-          idleDeadline = System.nanoTime() + IDLE_INTERVAL.toNanos();
+          idleDeadline = System.nanoTime() + idleIntervalNanos;
         }
       }
     } catch (IOException | RuntimeException | Error e) {

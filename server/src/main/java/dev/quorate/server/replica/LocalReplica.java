@@ -47,6 +47,7 @@ public final class LocalReplica {
   private final PeerStreams streams;
   private final SnapshotTransfers snapshots;
   private final DiskMonitor diskMonitor;
+  private final StorageWaitMonitor storageWaits;
   private final ReplicaDriver driver;
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
@@ -116,6 +117,13 @@ public final class LocalReplica {
             endpoint,
             registry,
             resources);
+    storageWaits = new StorageWaitMonitor(database, protocolThread);
+    resources.add(
+        new BatchWorker<Void>(
+            "read-monitor",
+            StorageWaitMonitor.INTERVAL,
+            _ -> storageWaits.reportWaits(),
+            protocolThread::fail));
     // The state machine stops first, so that it never sees the workers stop.
     resources.addAction(this::stopProtocol);
   }
@@ -195,9 +203,9 @@ public final class LocalReplica {
     return driver.getTracker();
   }
 
-  /** See {@link DiskStallDetector}. */
+  /** See {@link DiskStallDetector} and {@link StorageWaitMonitor}. */
   public boolean isDiskStalled() {
-    return driver.isDiskStalled();
+    return driver.isDiskStalled() || storageWaits.isReadStalled();
   }
 
   /** See {@link Replica#isIsolated}. */

@@ -76,6 +76,9 @@ final class CoordinatorLink {
   /** A deposed coordinator answers at once, until this node learns of the change. */
   private static final long RETRY_DELAY_MILLIS = 5;
 
+  /** As long as the coordinator keeps the locks of a silent node. */
+  private static final long STALL_CHECK_MILLIS = 700;
+
   private static final int MAX_RETRY_COUNT = 2_000;
   private static final int MAX_CONFLICT_RETRY_COUNT = 3;
 
@@ -120,6 +123,11 @@ final class CoordinatorLink {
 
   boolean isUnopened() {
     return state == State.UNOPENED;
+  }
+
+  /** Returns whether a read of this node could keep the transaction's locks from others. */
+  boolean isOpenOnStalledNode() {
+    return state == State.OPEN && routes.isDiskStalled();
   }
 
   boolean holdsSessionLocks() {
@@ -408,6 +416,21 @@ final class CoordinatorLink {
         routes.awaitDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> routes.awaitRoute());
     interruptibleWait = wait;
     return wait.handle((_, _) -> interruptibleWait = null);
+  }
+
+  /**
+   * Returns the result of {@code localWork}, during which no request is in flight. If it waits for
+   * a stalled disk, which no interrupt ends, the transaction is aborted to release its locks.
+   */
+  <T> CompletableFuture<T> abortIfDiskStalls(CompletableFuture<T> localWork) {
+    if (state != State.OPEN || localWork.isDone()) {
+      return localWork;
+    }
+    return CompletableFuture.anyOf(localWork, routes.awaitDelay(STALL_CHECK_MILLIS))
+        .thenCompose(_ ->
+            !localWork.isDone() && isOpenOnStalledNode()
+                ? abort().thenCompose(_ -> localWork)
+                : abortIfDiskStalls(localWork));
   }
 
   /** Rolls back the transaction, if it is open, and fails its later requests. */

@@ -188,7 +188,7 @@ final class LocalExecution {
   /** Runs a request that {@link #admit} has accepted. */
   CompletableFuture<Result> run(Request request) {
     ReplayStep step = ReplayStep.of(request, session);
-    if (!link.getRecord().hasRoomFor(step)) {
+    if (!link.getRecord().hasRoomFor(step) || link.isOpenOnStalledNode()) {
       return completedFuture(new HandedOver(step));
     }
     if (request == Step.CREATE_SAVEPOINT) {
@@ -198,8 +198,7 @@ final class LocalExecution {
     if (request instanceof Request.Execute execute) {
       return isDiverged ? rebuildAndExecute(execute, step) : execute(execute, step, 0);
     }
-    return backend
-        .submit(request)
+    return link.abortIfDiskStalls(backend.submit(request))
         .thenApply(reply -> reply.error() == null ? new Answered(reply) : handOver(step));
   }
 
@@ -238,8 +237,8 @@ final class LocalExecution {
         session.setSessionSettings(step.settings());
         session.setStatementTimestamp(step.statementTimestamp());
         CompletableFuture<Boolean> isRepeated =
-            backend
-                .executeLocally(transaction, execute, step.volatileValues(), false)
+            link.abortIfDiskStalls(
+                    backend.executeLocally(transaction, execute, step.volatileValues(), false))
                 .thenApply(reply -> isRepetitionOf(step, reply));
         if (!isRepeated.getNow(false)) {
           return isRepeated.thenCompose(is -> is ? repeatSteps(steps) : completedFuture(false));
@@ -264,8 +263,8 @@ final class LocalExecution {
         requireNonNull(request.findStatement()).getKind() == StatementKind.READ
             && !link.getRecord().hasWrites()
             && link.isUnopened();
-    return backend
-        .executeLocally(transaction, request, step.volatileValues(), mayBeLong)
+    return link.abortIfDiskStalls(
+            backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong))
         .thenCompose(reply -> {
           StatementEffects effects = transaction.getStatementEffects();
           boolean needsValues = effects.hasPlaceholders();

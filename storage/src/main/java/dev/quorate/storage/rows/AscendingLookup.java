@@ -146,7 +146,9 @@ public final class AscendingLookup implements AutoCloseable {
         if (stepCount == MAX_STEPS_PER_READ) {
           gapStart = null;
         } else {
-          iterator.next();
+          try (var _ = snapshot.startRead()) {
+            iterator.next();
+          }
           readPosition(key);
         }
       }
@@ -158,7 +160,9 @@ public final class AscendingLookup implements AutoCloseable {
     }
 
     private void seek(byte[] key) {
-      iterator.seek(key);
+      try (var _ = snapshot.startRead()) {
+        iterator.seek(key);
+      }
       readPosition(key);
     }
 

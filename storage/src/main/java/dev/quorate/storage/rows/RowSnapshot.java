@@ -101,7 +101,7 @@ public final class RowSnapshot extends ReferenceCounted {
         }
       }
     }
-    try {
+    try (var _ = startRead()) {
       return current.base().get(key, policy);
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
@@ -110,6 +110,11 @@ public final class RowSnapshot extends ReferenceCounted {
 
   WideRows getWideRows() {
     return store.wideRows;
+  }
+
+  /** Must enclose each call of RocksDB that may read a file. */
+  ReadMonitor.Reader startRead() {
+    return store.getReadMonitor().startRead();
   }
 
   /** Returns the ranges that are known to be empty in the table of {@code key}. */
@@ -124,7 +129,8 @@ public final class RowSnapshot extends ReferenceCounted {
   /** Returns whether {@code range} starts with a long run of tombstones in {@code base}. */
   boolean startsWithTombstones(StoredSnapshot base, RowBatch.KeyRange range) {
     try (Slice upperBound = new Slice(range.to());
-        RocksIterator iterator = createSkipLimitedIterator(base, upperBound)) {
+        RocksIterator iterator = createSkipLimitedIterator(base, upperBound);
+        var _ = startRead()) {
       iterator.seek(range.from());
       iterator.status();
       return false;
@@ -214,7 +220,8 @@ public final class RowSnapshot extends ReferenceCounted {
       bufferedCount += Math.max(0, count);
     }
     try (Slice start = new Slice(from);
-        Slice limit = new Slice(to)) {
+        Slice limit = new Slice(to);
+        var _ = startRead()) {
       Range range = new Range(start, limit);
       return new RangeUsage(
           rocksDb.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0],

@@ -31,6 +31,7 @@ public final class RowStore extends ReferenceCounted {
   final WideRows wideRows;
   final WritePipeline pipeline;
 
+  private final ReadMonitor readMonitor = new ReadMonitor();
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
   private final RowCache cache;
@@ -108,6 +109,10 @@ public final class RowStore extends ReferenceCounted {
     if (corruption != null) {
       throw corruption;
     }
+  }
+
+  public ReadMonitor getReadMonitor() {
+    return readMonitor;
   }
 
   RowStoreException recordReadFailure(RocksDBException cause) {

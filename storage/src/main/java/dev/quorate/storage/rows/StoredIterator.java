@@ -54,14 +54,16 @@ final class StoredIterator implements AutoCloseable {
     if (exhausted) {
       return false;
     }
-    if (started && reverse) {
-      iterator.prev();
-    } else if (started) {
-      iterator.next();
-    } else if (reverse) {
-      iterator.seekToLast();
-    } else {
-      iterator.seekToFirst();
+    try (var _ = snapshot.startRead()) {
+      if (started && reverse) {
+        iterator.prev();
+      } else if (started) {
+        iterator.next();
+      } else if (reverse) {
+        iterator.seekToLast();
+      } else {
+        iterator.seekToFirst();
+      }
     }
     started = true;
     if (!iterator.isValid()) {

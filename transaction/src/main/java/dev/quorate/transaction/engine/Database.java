@@ -3,6 +3,7 @@ package dev.quorate.transaction.engine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.ReadMonitor;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
@@ -73,8 +74,8 @@ public final class Database implements AutoCloseable {
   @GuardedBy("this")
   private Applier applier;
 
-  @GuardedBy("this")
-  private @Nullable Coordinator coordinator;
+  /** Written under the lock, which a stalled applier holds. */
+  private volatile @Nullable Coordinator coordinator;
 
   private Database(
       RowStoreDirectory directory,
@@ -203,6 +204,16 @@ public final class Database implements AutoCloseable {
   /** Throws a RowStoreException if any read has met a damaged block. */
   public void checkIntact() {
     store.checkIntact();
+  }
+
+  /** Returns whether a statement of this node's coordinator waits until a commit is applied. */
+  public boolean hasApplierWaiters() {
+    Coordinator current = coordinator;
+    return current != null && current.history.hasViewWaiters();
+  }
+
+  public ReadMonitor getReadMonitor() {
+    return store.getReadMonitor();
   }
 
   /** Makes everything applied so far durable in the row store. */

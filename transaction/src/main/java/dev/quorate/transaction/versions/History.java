@@ -132,6 +132,10 @@ public final class History {
     return waiter.published();
   }
 
+  public boolean hasViewWaiters() {
+    return !viewWaiters.isEmpty();
+  }
+
   /**
    * Returns what a large statement must wait for, or null. The memory of a commit is in no
    * transaction's account, but stays in use until it is applied and pruned.

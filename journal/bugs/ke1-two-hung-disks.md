@@ -1,0 +1,20 @@
+# A batch waited over three seconds when two coordinators' disks hung in a row
+
+Status: fixed
+
+**Found by** the fault suite as KE1, and reproduced by an independent tester (a model) with `ke1_two_hung_disks.py`.
+
+**Symptom.** The batch took 3.02 to 3.40 s.
+
+**Cause.** The first stall got 2.2 s, so that a stall of 2 s caused no election, and both stalls were timed only from the next commit.
+
+**Fix.** A stall is timed from the start of the blocked read. One that blocks statements, in a read, behind the applier or by backpressure, gets 1.5 s. One that blocks none keeps its 2.2 s.
+
+The old rule and the three seconds cannot both hold. After the first resignation, the second stall, two elections and two cold reruns took 0.8 to 1.1 s, and a rule for 2 s stalls needs
+over 2 s before them. A statement cannot avoid the stalled disk either, because the coordinator validates against its own rows. So G10's "only after 2.2 s" yields to the brief's B5.
+
+**Cost.** A stall of 1.5 to 2.2 s that blocks a statement now causes an election. The script's four rounds took 2.60, 2.64, 2.31 and 2.40 s, at a load average of about 150 on 32 cores.
+
+`STALL_COORDINATOR_DISK` in the fault suite forbade any election in its 2 s. Its timing is unchanged, and it now excuses only a resignation for blocked statements that comes after the first 1.2 s.
+
+**Test.** `BlockedSessionsTest.twoHungDisksInARowLeaveASecondOfSlack` and `stalledLogIsCutShortOnceAStatementWaitsForTheApplier`.

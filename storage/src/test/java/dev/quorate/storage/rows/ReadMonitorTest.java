@@ -1,0 +1,79 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ReadMonitorTest {
+  private static final int INTERVAL_MILLIS = 10;
+
+  private final ReadMonitor monitor = new ReadMonitor();
+  private final CompletableFuture<Void> readEnd = new CompletableFuture<>();
+
+  @AfterEach
+  void endRead() {
+    readEnd.complete(null);
+  }
+
+  @Test
+  void reportsTheAgeOfASleepingReadUntilItEnds() throws Exception {
+    Pipe pipe = Pipe.open();
+    Thread reader = startRead(() -> pipe.source().read(ByteBuffer.allocate(1)));
+    long stallMillis;
+    do {
+      stallMillis = sampleStallMillis();
+    } while (stallMillis == 0);
+    assertThat(sampleStallMillis()).isEqualTo(stallMillis + INTERVAL_MILLIS);
+
+    pipe.sink().close();
+    reader.join();
+    pipe.source().close();
+    assertThat(sampleStallMillis()).isZero();
+  }
+
+  @Test
+  void ignoresAReadThatComputesOrWaitsForACore() throws InterruptedException {
+    startRead(() -> {
+      while (!readEnd.isDone()) {
+        Thread.onSpinWait();
+      }
+      return null;
+    });
+    long stallMillis = 0;
+    // A safepoint puts the thread to sleep, until its use of CPU time shows that it runs again.
+    for (int count = 0; count < 50 || (stallMillis > 0 && count < 3_000); count++) {
+      Thread.sleep(INTERVAL_MILLIS);
+      stallMillis = monitor.sampleStallMillis(1);
+    }
+
+    assertThat(stallMillis).isZero();
+  }
+
+  private Thread startRead(Callable<?> read) {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    Thread reader =
+        Thread.ofPlatform()
+            .start(
+                new FutureTask<>(() -> {
+                  try (var _ = monitor.startRead()) {
+                    started.complete(null);
+                    return read.call();
+                  }
+                }));
+    started.join();
+    return reader;
+  }
+
+  private long sampleStallMillis() throws InterruptedException {
+    Thread.sleep(INTERVAL_MILLIS);
+    return monitor.sampleStallMillis(INTERVAL_MILLIS);
+  }
+}

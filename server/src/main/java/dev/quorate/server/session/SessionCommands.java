@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
@@ -12,6 +13,9 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.builtin.TemporaryStorageFunctions;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -197,6 +201,7 @@ final class SessionCommands {
     return Steps.runAfter(
         discardsAll ? session.portals.closeCursors() : session.portals.drainRunning(),
         () -> {
+          TemporaryObjects earlierObjects = session.state.getSessionSettings().temporaryObjects();
           if (discardsAll) {
             session.statements.removeNamed();
             session.state.setSessionSettings(session.state.getSessionSettings().discardAll());
@@ -208,22 +213,41 @@ final class SessionCommands {
           if (discardsAll || target == SessionStatement.DiscardTarget.SEQUENCES) {
             session.state.setSequenceValues(SequenceValues.EMPTY);
           }
+          CompletableFuture<?> freed =
+              earlierObjects.equals(session.state.getSessionSettings().temporaryObjects())
+                  ? Steps.DONE
+                  : freeDiscardedStorage();
           return Steps.runAfter(
-              discardsAll ? finishDiscardAll() : Steps.DONE,
+              discardsAll ? Steps.runAfter(freed, this::finishDiscardAll) : freed,
               () -> session.output.complete("DISCARD " + target));
         });
+  }
+
+  private CompletableFuture<Reply> freeDiscardedStorage() {
+    ExecutionServices services = session.services.execution();
+    return services
+        .readCurrentData(
+            session.eventLoop, reader -> services.engine().getCatalog(reader).getClusterVersion())
+        .thenCompose(version ->
+            version.isAtLeast(ClusterVersion.V3)
+                ? callFunction(TemporaryStorageFunctions.FREE_DISCARDED_FUNCTION)
+                : completedFuture(Reply.COMPLETE));
+  }
+
+  /** Calls a built-in function without arguments, in the session's transaction. */
+  private CompletableFuture<Reply> callFunction(String name) {
+    return dispatcher
+        .parseStatement("SELECT pg_catalog." + name + "()", NO_TYPES)
+        .thenCompose(call ->
+            dataStatements.start(new Portal(call, Parameters.NONE, Formats.TEXT), 0, 0, false))
+        .thenApply(Reply::requireSuccess);
   }
 
   private CompletableFuture<?> finishDiscardAll() {
     // Closing the backend would release the advisory locks too, but no reply would say when.
     CompletableFuture<?> unlocked =
         session.transaction.holdsSessionLocks()
-            ? dispatcher
-                .parseStatement("SELECT pg_catalog.pg_advisory_unlock_all()", NO_TYPES)
-                .thenCompose(unlock ->
-                    dataStatements.start(
-                        new Portal(unlock, Parameters.NONE, Formats.TEXT), 0, 0, false))
-                .thenApply(Reply::requireSuccess)
+            ? callFunction("pg_advisory_unlock_all")
             : Steps.DONE;
     // An error later in the pipeline must not bring back the discarded settings.
     return Steps.runAfter(unlocked, session.block::finishImplicit)

@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.diagnostics.SessionDirectory;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.transaction.Transaction;
 import java.util.Collection;
@@ -29,6 +30,8 @@ final class SessionRegistry implements SessionDirectory {
 
   /** The process IDs that had temporary storage before the first login, or null until then. */
   private final AtomicReference<@Nullable Set<Integer>> inheritedIds = new AtomicReference<>();
+
+  private volatile Runnable orphanListener = () -> {};
 
   SessionRegistry(int nodeId) {
     firstProcessId = Math.multiplyExact(nodeId, IDS_PER_NODE);
@@ -73,6 +76,14 @@ final class SessionRegistry implements SessionDirectory {
 
   void remove(Session session) {
     sessions.remove(session.state.getProcessId());
+    if (!session.state.getSessionSettings().temporaryObjects().equals(TemporaryObjects.NONE)) {
+      orphanListener.run();
+    }
+  }
+
+  /** Sets what follows the end of a session that has temporary objects. It must not block. */
+  void setOrphanListener(Runnable listener) {
+    orphanListener = listener;
   }
 
   @Nullable Session find(int processId) {

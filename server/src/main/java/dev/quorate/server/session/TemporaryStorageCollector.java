@@ -47,6 +47,8 @@ final class TemporaryStorageCollector implements AutoCloseable {
   private Set<Integer> removedNodeIds = Set.of();
 
   private CompletableFuture<?> collection = Steps.DONE;
+  private boolean isRunQueued;
+  private boolean isMemberCheckDue;
 
   TemporaryStorageCollector(
       NodeContext node, SessionServices services, Router router, EventLoop eventLoop) {
@@ -57,18 +59,24 @@ final class TemporaryStorageCollector implements AutoCloseable {
     this.eventLoop = eventLoop;
     timer =
         eventLoop.scheduleWithFixedDelay(
-            this::startIfIdle, INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+            () -> startRun(true), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    registry.setOrphanListener(() -> eventLoop.execute(() -> startRun(false)));
   }
 
   @Override
   public void close() {
+    registry.setOrphanListener(() -> {});
     timer.cancel(false);
   }
 
-  private void startIfIdle() {
-    if (collection.isDone() && router.getRoute() != null) {
+  /** At most one run waits for the current one. */
+  private void startRun(boolean checksMembers) {
+    isMemberCheckDue |= checksMembers;
+    if (!isRunQueued) {
+      isRunQueued = true;
       collection =
-          collect()
+          collection
+              .thenCompose(_ -> runQueued())
               .exceptionally(failure -> {
                 LOGGER.debug("temporary storage was not freed; the next run retries", failure);
                 return null;
@@ -76,10 +84,19 @@ final class TemporaryStorageCollector implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Void> collect() {
-    boolean isCoordinator = node.getCoordinatorView().localCoordinator() != null;
-    int fromProcessId = isCoordinator ? 0 : registry.getFirstProcessId();
-    int toProcessId = isCoordinator ? Integer.MAX_VALUE : registry.getProcessIdLimit();
+  private CompletableFuture<Void> runQueued() {
+    boolean checksMembers = isMemberCheckDue;
+    isMemberCheckDue = false;
+    isRunQueued = false;
+    return router.getRoute() == null || timer.isCancelled()
+        ? CompletableFuture.completedFuture(null)
+        : collect(checksMembers);
+  }
+
+  private CompletableFuture<Void> collect(boolean checksMembers) {
+    boolean coversAllNodes = checksMembers && node.getCoordinatorView().localCoordinator() != null;
+    int fromProcessId = coversAllNodes ? 0 : registry.getFirstProcessId();
+    int toProcessId = coversAllNodes ? Integer.MAX_VALUE : registry.getProcessIdLimit();
     return execution
         .readCurrentData(
             eventLoop, reader -> TemporaryStorage.listClaims(reader, fromProcessId, toProcessId))
@@ -90,7 +107,9 @@ final class TemporaryStorageCollector implements AutoCloseable {
                   // second run.
                   Set<Integer> confirmedIds = new HashSet<>(removedIds);
                   confirmedIds.retainAll(removedNodeIds);
-                  removedNodeIds = removedIds;
+                  if (checksMembers) {
+                    removedNodeIds = removedIds;
+                  }
                   return freeInBatches(
                       claims.stream().filter(claim -> isOrphan(claim, confirmedIds)).toList());
                 }));

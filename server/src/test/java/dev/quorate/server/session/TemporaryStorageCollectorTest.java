@@ -53,6 +53,38 @@ class TemporaryStorageCollectorTest {
     }
   }
 
+  @Test
+  void discardFreesTheClaimsOfAnyRole(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient migration = new WireClient(cluster.getPort(COORDINATOR));
+        WireClient pooled = new WireClient(cluster.getPort(FOLLOWER))) {
+      pooled.query("CREATE ROLE app; SET ROLE app");
+      for (String discard : new String[] {"DISCARD TEMP", "DISCARD ALL"}) {
+        migration.query("CREATE TYPE state AS ENUM ('open')");
+        pooled.query("CREATE TEMPORARY TABLE scratch AS SELECT 'open'::state");
+        assertThat(pooled.query("BEGIN; DISCARD TEMP; ROLLBACK; TABLE scratch"))
+            .contains("D(open)");
+        assertThat(pooled.query(discard)).startsWith("C(" + discard + ")");
+        assertThat(migration.query("DROP TYPE state; TABLE quorate_temporary_storage"))
+            .isEqualTo("C(DROP TYPE) T C(SELECT 0) Z(I)");
+      }
+    }
+  }
+
+  /** With only the periodic runs, it would exceed its timeout. */
+  @Test
+  void endOfASessionFreesItsClaimsAtOnce(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient observer = new WireClient(cluster.getPort(COORDINATOR))) {
+      for (int count = 0; count < 15; count++) {
+        try (WireClient owner = new WireClient(cluster.getPort(FOLLOWER))) {
+          assertThat(owner.query("CREATE TEMPORARY TABLE scratch ()")).startsWith("C(CREATE");
+        }
+        waitUntil(() -> observer.query("TABLE quorate_temporary_storage").contains("SELECT 0"));
+      }
+    }
+  }
+
   private static void addClaim(TestCluster cluster, TemporaryStorage.Claim claim) {
     Transaction transaction = cluster.database.begin(Isolation.READ_COMMITTED);
     transaction.runStatement(() -> {

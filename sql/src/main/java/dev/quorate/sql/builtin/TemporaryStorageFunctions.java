@@ -4,7 +4,9 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
@@ -17,10 +19,31 @@ import java.util.Set;
 public final class TemporaryStorageFunctions implements Extension {
   public static final String FREE_FUNCTION = "quorate_free_temporary_storage";
 
+  /**
+   * DISCARD calls it, from cluster version 3 on. It does nothing while its session has temporary
+   * objects.
+   */
+  public static final String FREE_DISCARDED_FUNCTION = "quorate_free_discarded_storage";
+
   private static final int RELATION_OID = 15_950;
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
+    builder
+        .define(FREE_DISCARDED_FUNCTION + "() void")
+        .markReplayableVolatile()
+        .asNary((context, _) -> {
+          ExecutionContext execution = ExecutionContext.from(context);
+          execution.requireBlocking();
+          if (execution
+              .getSession()
+              .getSessionSettings()
+              .temporaryObjects()
+              .equals(TemporaryObjects.NONE)) {
+            TemporaryDdl.updateClaims(execution);
+          }
+          return "";
+        });
     builder
         .define(FREE_FUNCTION + "(int4, int4) bool")
         .markVolatile()
@@ -30,7 +53,7 @@ public final class TemporaryStorageFunctions implements Extension {
 
   @Override
   public Set<String> getWritingFunctionNames() {
-    return Set.of(FREE_FUNCTION);
+    return Set.of(FREE_FUNCTION, FREE_DISCARDED_FUNCTION);
   }
 
   @Override

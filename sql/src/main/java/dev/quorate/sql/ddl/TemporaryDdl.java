@@ -52,9 +52,15 @@ public final class TemporaryDdl {
     if (actions.containsValue(OnCommit.DROP)) {
       Catalog afterCommit =
           store.getCatalog(transaction, session.getSessionSettings().dropLocalValues());
-      TemporaryStorage.updateClaims(transaction, session.getProcessId(), afterCommit);
-      TemporaryDependencies.updateClaims(context.withTransaction(transaction, afterCommit));
+      updateClaims(context.withTransaction(transaction, afterCommit));
     }
+  }
+
+  /** Frees the session's claims that the catalog of {@code context} no longer needs. */
+  public static void updateClaims(ExecutionContext context) {
+    TemporaryStorage.updateClaims(
+        context.getTransaction(), context.getSession().getProcessId(), context.getCatalog());
+    TemporaryDependencies.updateClaims(context);
   }
 
   /** Returns whether {@code statement} changes no permanent object, so needs no schema lock. */

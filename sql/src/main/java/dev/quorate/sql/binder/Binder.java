@@ -306,6 +306,17 @@ public final class Binder {
     statement.planSize.addColumns(columnCount);
   }
 
+  /**
+   * Records a write of the statement that, if {@code removesParents}, can remove referenced keys.
+   */
+  public void recordWrite(boolean removesParents) {
+    statement.removesParents |= removesParents;
+  }
+
+  public boolean removesParents() {
+    return statement.removesParents;
+  }
+
   /** Returns the definitions of the views that the statement reads, directly or not. */
   public List<Query> getViewQueries() {
     return statement.viewQueries;

@@ -58,6 +58,7 @@ final class StatementState {
   @Nullable ImplicitCasts implicitCasts;
 
   boolean locksRows;
+  boolean removesParents;
   final List<Query> viewQueries = new ArrayList<>();
 
   /** Whether a FROM item is a sequence. */

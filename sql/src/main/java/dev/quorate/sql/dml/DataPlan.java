@@ -25,6 +25,7 @@ public final class DataPlan implements StatementPlan {
   private final Scalar[] outputs;
   private final String command;
   private final boolean returnsRows;
+  private final boolean removesParents;
   private final boolean locksRows;
 
   /** Local execution finds locking clauses in a statement's text, and would defer these locks. */
@@ -35,6 +36,7 @@ public final class DataPlan implements StatementPlan {
     outputs = plan.outputs().toArray(Scalar[]::new);
     locksRows = binder.locksRows();
     locksOnlyInViews = locksRows && Trees.findAll(statement, Query.Locking.class).isEmpty();
+    removesParents = binder.removesParents();
     returnsRows = statement instanceof Query || outputs.length > 0;
     command =
         switch (statement) {
@@ -71,6 +73,7 @@ public final class DataPlan implements StatementPlan {
     if (locksOnlyInViews && context.getTransaction() instanceof LocalTransaction) {
       throw TransactionException.createNeedsCoordinator();
     }
+    context.setRepeatsParentChecks(removesParents);
     Object[] frame = new Object[plan.frameSize()];
     Object[] row = returnsRows ? new Object[outputs.length] : null;
     long rowCount = 0;

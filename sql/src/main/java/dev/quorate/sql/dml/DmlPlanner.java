@@ -110,6 +110,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     SortedMap<Integer, Scalar> assignments =
         Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
     RowUpdater updater = new RowUpdater(expressions, assignments, firstSlot);
+    binder.recordWrite(updater.removesParents());
     List<Scalar> revealedValues = new ArrayList<>(returning.values());
     if (updater.changesAny(table.getColumnPositions(revealedValues))) {
       revealedValues.addAll(assignments.values());
@@ -137,6 +138,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
     Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
     RowDeleter deleter = new RowDeleter(new TableExpressions(context, table.getTable()));
+    binder.recordWrite(deleter.removesParents());
     Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
     Modify.RowAction action = (execution, key, value, _) -> deleter.delete(execution, key, value);
     Operator root =

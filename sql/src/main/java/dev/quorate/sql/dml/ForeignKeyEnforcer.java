@@ -20,6 +20,7 @@ import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
@@ -60,6 +61,24 @@ final class ForeignKeyEnforcer {
     }
   }
 
+  /**
+   * A child whose parent existed when it was written. A later write of the child ends the check.
+   */
+  private record RepeatedCheck(
+      ForeignKeyEnforcer enforcer, Reference reference, byte[] childKey, byte[] childValue)
+      implements ForeignKeyEvent {
+    @Override
+    public void run(ExecutionContext context, ChildFinders finders) {
+      Transaction transaction = context.getTransaction();
+      if (transaction.isWrittenByStatement(reference.key())
+          && !enforcer.lockParent(context, reference)
+          && Arrays.equals(
+              childValue, transaction.getForUpdate(childKey, LockMode.UPDATE, ColumnMasks.ALL))) {
+        throw enforcer.mapping.createMissingParentError(context, reference);
+      }
+    }
+  }
+
   final ForeignKeyMapping mapping;
   private final EndAction<PendingCheck> checkAction = this::runOrDeferChecks;
 
@@ -71,7 +90,7 @@ final class ForeignKeyEnforcer {
     mapping = new ForeignKeyMapping(catalog, child, constraint);
   }
 
-  void checkReferencingRow(ExecutionContext context, byte[] key, Object[] childRow) {
+  void checkReferencingRow(ExecutionContext context, byte[] key, byte[] value, Object[] childRow) {
     if (!context.enforcesForeignKeys()) {
       return;
     }
@@ -80,7 +99,10 @@ final class ForeignKeyEnforcer {
       mapping.checkNulls(context, childRow);
     } else if (!lockParent(context, reference)) {
       ChildRow row = mapping.constraint.validated() ? null : new ChildRow(key, null);
-      addCheck(context, reference, new PendingCheck(reference.values(), true, row), true);
+      addCheck(context, reference, new PendingCheck(reference.values(), true, row));
+    } else if (context.repeatsParentChecks()
+        && !DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
+      context.addEndAction(ForeignKeyEvent.QUEUE, new RepeatedCheck(this, reference, key, value));
     }
   }
 
@@ -93,13 +115,13 @@ final class ForeignKeyEnforcer {
       boolean isRewrite) {
     Reference reference = mapping.fromChildRow(context, result.row());
     if (!isSameKey(mapping.fromChildRow(context, oldRow), reference)) {
-      checkReferencingRow(context, result.key(), result.row());
+      checkReferencingRow(context, result.key(), result.value(), result.row());
     } else if (reference != null
         && !mapping.constraint.validated()
         && !Arrays.equals(oldKey, result.key())) {
       // An immediate check of the first write may be queued, and will not find the row.
       ChildRow row = new ChildRow(result.key(), isRewrite ? null : oldKey);
-      addCheck(context, reference, new PendingCheck(reference.values(), true, row), true);
+      addCheck(context, reference, new PendingCheck(reference.values(), true, row));
     }
   }
 
@@ -116,7 +138,7 @@ final class ForeignKeyEnforcer {
       return;
     }
     if (getAction(newRow) == Action.NO_ACTION) {
-      addCheck(context, reference, new PendingCheck(reference.values(), false), true);
+      addCheck(context, reference, new PendingCheck(reference.values(), false));
     } else {
       context.addEndAction(ForeignKeyEvent.QUEUE, new Removal(this, reference, newRow));
     }
@@ -163,10 +185,8 @@ final class ForeignKeyEnforcer {
             });
   }
 
-  private void addCheck(
-      ExecutionContext context, Reference reference, PendingCheck check, boolean mayDefer) {
-    if (mayDefer
-        && DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
+  private void addCheck(ExecutionContext context, Reference reference, PendingCheck check) {
+    if (DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
       context.addFinalAction(checkAction, check);
     } else {
       context.addEndAction(ForeignKeyEvent.QUEUE, new ImmediateCheck(this, reference, check));
@@ -222,16 +242,20 @@ final class ForeignKeyEnforcer {
         action == Action.CASCADE && newParentRow != null
             ? castToChild(context, newParentRow)
             : new Object[0];
-    RowUpdater.Result result =
-        childUpdaters
-            .computeIfAbsent(action, _ -> createChildUpdater(context, action))
-            .update(context, childKey, childValue, frame);
+    RowUpdater updater =
+        childUpdaters.computeIfAbsent(action, _ -> createChildUpdater(context, action));
+    // A cascade keeps a child with its parent, but a default or another key can name one that is
+    // removed next.
+    context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
+    RowUpdater.Result result = updater.update(context, childKey, childValue, frame);
     finders.recordWrite(mapping.child, childKey, childValue, result);
     if (isSameKey(removal.reference(), mapping.fromChildRow(context, result.row()))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
-      PendingCheck check = new PendingCheck(removal.reference().values(), false);
-      // As in PostgreSQL, the check of a default cannot be deferred.
-      addCheck(context, removal.reference(), check, action != Action.SET_DEFAULT);
+      // As in PostgreSQL, the check of a default is neither queued nor deferred.
+      if (action == Action.SET_DEFAULT && !lockParent(context, removal.reference())) {
+        throw mapping.createStillReferencedError(context, removal.reference());
+      }
+      addCheck(context, removal.reference(), new PendingCheck(removal.reference().values(), false));
     }
   }
 

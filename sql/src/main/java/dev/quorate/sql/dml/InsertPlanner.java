@@ -284,17 +284,15 @@ final class InsertPlanner {
         clause.where() == null
             ? null
             : binder.bindCondition(clause.where(), updateScope, Clause.WHERE);
+    RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
+    binder.recordWrite(updater.removesParents());
     long revealedMask =
         condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;
     return new ConflictHandler(
         new TableLayout(table),
         arbiters,
         new ConflictHandler.Update(
-            new RowUpdater(expressions, assignments, target.getFirstSlot()),
-            condition,
-            target.getFirstSlot(),
-            excluded.getFirstSlot(),
-            revealedMask));
+            updater, condition, target.getFirstSlot(), excluded.getFirstSlot(), revealedMask));
   }
 
   private List<IndexWriter> findArbiters(OnConflict clause) {

@@ -86,12 +86,13 @@ final class MergePlanner {
             Assignments.bind(
                 binder, scope, expressions, target.getFirstSlot(), update.assignments());
         consumers.addAll(assignments.values());
-        yield new Merge.ModifyRow(
-            LockMode.UPDATE,
-            new RowUpdater(expressions, assignments, target.getFirstSlot())::update);
+        RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
+        binder.recordWrite(updater.removesParents());
+        yield new Merge.ModifyRow(LockMode.UPDATE, updater::update);
       }
       case MergeAction.DeleteRow _ -> {
         RowDeleter deleter = new RowDeleter(expressions);
+        binder.recordWrite(deleter.removesParents());
         yield new Merge.ModifyRow(
             LockMode.EXCLUSIVE,
             (execution, key, value, _) -> deleter.delete(execution, key, value));

@@ -43,6 +43,11 @@ final class RowDeleter {
     readPositions = read.stream().toArray();
   }
 
+  /** Returns whether a key that a foreign key references can be removed. */
+  boolean removesParents() {
+    return incomingKeys.length > 0;
+  }
+
   void delete(ExecutionContext context, byte[] key, byte[] value) {
     if (referencedMask != ColumnMasks.NONE) {
       context.getTransaction().dependOnPendingChanges(key, referencedMask, null);

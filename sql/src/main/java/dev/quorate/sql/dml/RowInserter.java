@@ -54,7 +54,8 @@ public final class RowInserter {
   public void insert(ExecutionContext context, Object[] row) {
     Transaction transaction = context.getTransaction();
     byte[] key = keys.claimNewKey(context, row);
-    transaction.put(key, layout.getRowCodec().encode(row), ColumnMasks.ALL);
+    byte[] value = layout.getRowCodec().encode(row);
+    transaction.put(key, value, ColumnMasks.ALL);
     if (indexes.length > 0) {
       byte[] locator = TableLayout.toLocator(key);
       for (IndexWriter index : indexes) {
@@ -62,7 +63,7 @@ public final class RowInserter {
       }
     }
     for (ForeignKeyEnforcer foreignKey : foreignKeys) {
-      foreignKey.checkReferencingRow(context, key, row);
+      foreignKey.checkReferencingRow(context, key, value, row);
     }
   }
 }

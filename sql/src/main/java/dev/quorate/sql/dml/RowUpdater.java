@@ -119,6 +119,15 @@ final class RowUpdater {
     readPositions = read.stream().toArray();
   }
 
+  /** Returns whether a key that a foreign key references can be removed. */
+  boolean removesParents() {
+    return incomingKeys.length > 0;
+  }
+
+  boolean checksSeveralParents() {
+    return outgoingKeys.length > 1;
+  }
+
   /** Returns whether one of the columns at {@code positions} gets a new value. */
   boolean changesAny(int[] positions) {
     return Arrays.stream(positions).anyMatch(rules.getChangedColumns()::get);

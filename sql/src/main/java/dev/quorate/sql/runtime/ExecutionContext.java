@@ -67,6 +67,7 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable ExecutionContext storedContext;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
+  private boolean repeatsParentChecks;
   private @Nullable List<Notice> notices;
 
   /** Null until a scan has retained the parameters. */
@@ -416,6 +417,15 @@ public final class ExecutionContext implements QueryContext {
         .items()
         .add(item);
     return result;
+  }
+
+  /** Returns whether a later write of the statement may remove the parent of a row written now. */
+  public boolean repeatsParentChecks() {
+    return repeatsParentChecks;
+  }
+
+  public void setRepeatsParentChecks(boolean repeats) {
+    repeatsParentChecks = repeats;
   }
 
   /** Runs the scheduled actions, then those that they schedule, and then the final ones. */

@@ -102,3 +102,16 @@ DELETE FROM author WHERE name = 'd'
   ERROR 42501
 DELETE FROM author WHERE name = 'e'
   ERROR 42501
+-- A child needs its parent at its position in the queue, and not only when it is written.
+WITH added AS (INSERT INTO parcel VALUES (200, 1) RETURNING stop_id) DELETE FROM stop WHERE id = (SELECT stop_id FROM added)
+  ERROR 23503
+CREATE TABLE link (id int PRIMARY KEY, next_id int REFERENCES link ON UPDATE CASCADE)
+INSERT INTO link VALUES (1), (2)
+  INSERT 0 2
+UPDATE link SET id = id + 10, next_id = 2
+  ERROR 23503
+UPDATE link SET id = id + 10, next_id = 1
+  UPDATE 2
+SELECT * FROM link ORDER BY id
+  11|11
+  12|11

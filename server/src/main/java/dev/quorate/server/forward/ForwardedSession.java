@@ -1,5 +1,8 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
@@ -19,13 +22,24 @@ final class ForwardedSession {
   /** Bounds the replies that the session's node buffers ahead of its client. */
   private static final int MAX_PREFETCH_OUTPUT_BYTES = 4 << 10;
 
+  /** Requests up to this size in all are short work, which takes nothing from the budget. */
+  private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+
+  private record PrefetchedRequest(Request request, int sizeBytes) {}
+
   private final FrameChannel channel;
   private final Routes routes;
   private final int streamId;
   private final StateSynchronizer state;
   private final LocalBackend backend;
   private final ChannelTransactionIds channelIds;
-  private final Queue<Request> prefetchedRequests = new ArrayDeque<>(1);
+  private final Queue<PrefetchedRequest> prefetchedRequests = new ArrayDeque<>(1);
+
+  /** Counts the running and the prefetched requests. The session's node limits their size. */
+  private final MemoryReservation requestMemory = MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null);
+
+  private long runningBytes;
+  private long prefetchedBytes;
   private boolean isRunning;
   private boolean isPrefetchAllowed;
   private boolean isClosed;
@@ -71,6 +85,8 @@ final class ForwardedSession {
   }
 
   void handleRequest(int flags, ByteBuf body) {
+ runningBytes = body.readableBytes();
+ recordMemory();
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
     long waitedNanos = (flags & RemoteBackend.HAS_WAITED) != 0 ? body.readLong() : 0;
     state.readModes(body, beginsTransaction);
@@ -101,9 +117,12 @@ final class ForwardedSession {
   }
 
   void handlePrefetch(ByteBuf body) {
-    Request request = ForwardingCodec.readRequest(body, state);
+ int sizeBytes = body.readableBytes();
+ PrefetchedRequest request = new PrefetchedRequest(ForwardingCodec.readRequest(body, state), sizeBytes);
     if (isRunning) {
       prefetchedRequests.add(request);
+ prefetchedBytes += sizeBytes;
+ recordMemory();
     } else if (isPrefetchAllowed) {
       runPrefetched(request);
     }
@@ -117,15 +136,23 @@ final class ForwardedSession {
   void close() {
     isClosed = true;
     backend.close();
+    recordMemory();
   }
 
-  private void runPrefetched(Request request) {
+  private void recordMemory() {
+    long sizeBytes = runningBytes + prefetchedBytes;
+    requestMemory.forceResize(isClosed || sizeBytes <= MAX_UNRESERVED_BYTES ? 0 : sizeBytes);
+  }
+
+  private void runPrefetched(PrefetchedRequest prefetched) {
+ runningBytes = prefetched.sizeBytes();
+ recordMemory();
     if (interruptReason != null) {
       finishRequest(Reply.createFailure(Reply.Status.FAILED, interruptReason), null);
       return;
     }
     state.getState().setStatementTimestamp(readMonotonicMicros() + clockOffsetMicros);
-    run(request, null);
+    run(prefetched.request(), null);
   }
 
   private long readMonotonicMicros() {
@@ -175,12 +202,16 @@ final class ForwardedSession {
   private void finishRequest(Reply reply, @Nullable Reply commitReply) {
     sendReply(reply, commitReply);
     isRunning = false;
-    isPrefetchAllowed = allowsPrefetch(reply);
+ runningBytes = 0;
+ isPrefetchAllowed = allowsPrefetch(reply);
     if (!isPrefetchAllowed) {
       prefetchedRequests.clear();
+ prefetchedBytes = 0;
     } else if (!prefetchedRequests.isEmpty()) {
-      runPrefetched(prefetchedRequests.remove());
-    }
+      prefetchedBytes -= prefetchedRequests.element().sizeBytes();
+ runPrefetched(prefetchedRequests.remove());
+ }
+ recordMemory();
   }
 
   private void sendReply(Reply reply, @Nullable Reply commitReply) {

@@ -203,6 +203,22 @@ class MemoryPressureTest {
   }
 
   @Test
+  void forwardedRequestIsCountedOnTheCoordinatorWhileItWaits() throws Exception {
+    other.query("SELECT pg_advisory_lock(1)");
+    byte[] value = "x".repeat(100_000).getBytes(StandardCharsets.UTF_8);
+    client
+        .parse("", "SELECT length($1::text) FROM pg_advisory_xact_lock(1)")
+        .add('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0)
+        .execute("", 0)
+        .add('S')
+        .flush();
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) > value.length);
+    other.query("SELECT pg_advisory_unlock(1)");
+    assertThat(client.readUntil('Z')).contains("D(100000)");
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == 0);
+  }
+
+  @Test
   void valuesThatScansRetainAreCountedAndBounded() throws IOException {
     client.query("BEGIN; INSERT INTO t VALUES (0)");
     String query =

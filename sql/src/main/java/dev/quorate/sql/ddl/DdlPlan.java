@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.catalog.Catalog;
@@ -32,7 +34,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     // Schema changes compile expressions and rebuild the catalog, which is too slow for an event
     // loop.
     execution.requireBlocking();
-    boolean isTemporaryOnly = TemporaryDdl.isTemporaryOnly(execution, statement);
+ forgetDroppedSequences(execution);
+ boolean isTemporaryOnly = TemporaryDdl.isTemporaryOnly(execution, statement);
     if (statement instanceof DdlStatement.CreateIndex create && create.concurrently()) {
       execution.requireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
       // A temporary table has no other writer to keep running.
@@ -64,6 +67,16 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         && transaction.unlockUnchangedSchema()) {
       // The lock no longer protects what the statement has read.
       CatalogReads.recordWholeCatalog(transaction);
+    }
+  }
+
+  /** Keeps a session that creates and drops sequences from accumulating their values. */
+  private static void forgetDroppedSequences(ExecutionContext execution) {
+    // Otherwise a rollback could bring back a sequence that the catalog lacks.
+    if (!execution.getTransaction().hasEffects()) {
+      SessionState session = execution.getSession();
+      session.setSequenceValues(
+          session.getSequenceValues().retainSequences(oid -> execution.getCatalog().find(Sequence.class, oid) != null));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import java.util.function.IntPredicate;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -42,6 +43,19 @@ public final class SequenceValues {
       }
     }
     return result;
+  }
+
+  /** Drops the values of the sequences whose OIDs fail {@code exists}, but not that of lastval. */
+  public SequenceValues retainSequences(IntPredicate exists) {
+    long[] kept = entries.clone();
+    int keptLength = 1;
+    for (int index = 1; index < entries.length; index += 2) {
+      if (entries[index] == entries[0] || exists.test((int) entries[index])) {
+        kept[keptLength++] = entries[index];
+        kept[keptLength++] = entries[index + 1];
+      }
+    }
+    return keptLength == entries.length ? this : new SequenceValues(Arrays.copyOf(kept, keptLength));
   }
 
   public OptionalLong findCurrentValue(int sequenceOid) {

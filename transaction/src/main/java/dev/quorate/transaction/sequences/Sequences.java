@@ -162,9 +162,13 @@ public final class Sequences {
     }
   }
 
-  /** Frees the memory of a sequence whose drop has committed. */
+  /** Frees the memory of a sequence whose drop has committed, or whose creation has not. */
   public void forget(long sequenceId) {
     sequences.remove(sequenceId);
+  }
+
+  public boolean isLoaded(long sequenceId) {
+    return sequences.containsKey(sequenceId);
   }
 
   private Sequence load(long sequenceId) {

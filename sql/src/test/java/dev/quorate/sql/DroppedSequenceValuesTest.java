@@ -11,7 +11,8 @@ class DroppedSequenceValuesTest {
   void sessionForgetsOnlyTheValuesOfSequencesThatAreGone(@TempDir Path directory) {
     try (TestDatabase database = new TestDatabase(directory);
         TestSession session = database.connect()) {
-      session.execute("CREATE SEQUENCE kept; CREATE TEMP SEQUENCE own; SELECT nextval('kept'), nextval('own')");
+      session.execute(
+          "CREATE SEQUENCE kept; CREATE TEMP SEQUENCE own; SELECT nextval('kept'), nextval('own')");
       for (int count = 0; count < 20; count++) {
         session.execute("CREATE SEQUENCE s; SELECT nextval('s'); DROP SEQUENCE s");
       }

@@ -1,13 +1,13 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.transaction.MemoryUse;
-import dev.quorate.transaction.MemoryReservation;
-import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.FrameChannel.FrameType;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -36,7 +36,8 @@ final class ForwardedSession {
   private final Queue<PrefetchedRequest> prefetchedRequests = new ArrayDeque<>(1);
 
   /** Counts the running and the prefetched requests. The session's node limits their size. */
-  private final MemoryReservation requestMemory = MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null);
+  private final MemoryReservation requestMemory =
+      MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null);
 
   private long runningBytes;
   private long prefetchedBytes;
@@ -85,8 +86,8 @@ final class ForwardedSession {
   }
 
   void handleRequest(int flags, ByteBuf body) {
- runningBytes = body.readableBytes();
- recordMemory();
+    runningBytes = body.readableBytes();
+    recordMemory();
     boolean beginsTransaction = (flags & RemoteBackend.BEGINS_TRANSACTION) != 0;
     long waitedNanos = (flags & RemoteBackend.HAS_WAITED) != 0 ? body.readLong() : 0;
     state.readModes(body, beginsTransaction);
@@ -117,12 +118,13 @@ final class ForwardedSession {
   }
 
   void handlePrefetch(ByteBuf body) {
- int sizeBytes = body.readableBytes();
- PrefetchedRequest request = new PrefetchedRequest(ForwardingCodec.readRequest(body, state), sizeBytes);
+    int sizeBytes = body.readableBytes();
+    PrefetchedRequest request =
+        new PrefetchedRequest(ForwardingCodec.readRequest(body, state), sizeBytes);
     if (isRunning) {
       prefetchedRequests.add(request);
- prefetchedBytes += sizeBytes;
- recordMemory();
+      prefetchedBytes += sizeBytes;
+      recordMemory();
     } else if (isPrefetchAllowed) {
       runPrefetched(request);
     }
@@ -145,8 +147,8 @@ final class ForwardedSession {
   }
 
   private void runPrefetched(PrefetchedRequest prefetched) {
- runningBytes = prefetched.sizeBytes();
- recordMemory();
+    runningBytes = prefetched.sizeBytes();
+    recordMemory();
     if (interruptReason != null) {
       finishRequest(Reply.createFailure(Reply.Status.FAILED, interruptReason), null);
       return;
@@ -202,16 +204,16 @@ final class ForwardedSession {
   private void finishRequest(Reply reply, @Nullable Reply commitReply) {
     sendReply(reply, commitReply);
     isRunning = false;
- runningBytes = 0;
- isPrefetchAllowed = allowsPrefetch(reply);
+    runningBytes = 0;
+    isPrefetchAllowed = allowsPrefetch(reply);
     if (!isPrefetchAllowed) {
       prefetchedRequests.clear();
- prefetchedBytes = 0;
+      prefetchedBytes = 0;
     } else if (!prefetchedRequests.isEmpty()) {
       prefetchedBytes -= prefetchedRequests.element().sizeBytes();
- runPrefetched(prefetchedRequests.remove());
- }
- recordMemory();
+      runPrefetched(prefetchedRequests.remove());
+    }
+    recordMemory();
   }
 
   private void sendReply(Reply reply, @Nullable Reply commitReply) {

@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.catalog.Catalog;
@@ -12,12 +10,14 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.Transaction;
@@ -34,8 +34,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     // Schema changes compile expressions and rebuild the catalog, which is too slow for an event
     // loop.
     execution.requireBlocking();
- forgetDroppedSequences(execution);
- boolean isTemporaryOnly = TemporaryDdl.isTemporaryOnly(execution, statement);
+    forgetDroppedSequences(execution);
+    boolean isTemporaryOnly = TemporaryDdl.isTemporaryOnly(execution, statement);
     if (statement instanceof DdlStatement.CreateIndex create && create.concurrently()) {
       execution.requireNoTransactionBlock("CREATE INDEX CONCURRENTLY");
       // A temporary table has no other writer to keep running.
@@ -76,7 +76,9 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     if (!execution.getTransaction().hasEffects()) {
       SessionState session = execution.getSession();
       session.setSequenceValues(
-          session.getSequenceValues().retainSequences(oid -> execution.getCatalog().find(Sequence.class, oid) != null));
+          session
+              .getSequenceValues()
+              .retainSequences(oid -> execution.getCatalog().find(Sequence.class, oid) != null));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.quorate.sql.runtime;
 
-import java.util.function.IntPredicate;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 
 /** The immutable values that {@code currval} and {@code lastval} return in one session. */
 public final class SequenceValues {
@@ -55,7 +55,9 @@ public final class SequenceValues {
         kept[keptLength++] = entries[index + 1];
       }
     }
-    return keptLength == entries.length ? this : new SequenceValues(Arrays.copyOf(kept, keptLength));
+    return keptLength == entries.length
+        ? this
+        : new SequenceValues(Arrays.copyOf(kept, keptLength));
   }
 
   public OptionalLong findCurrentValue(int sequenceOid) {

@@ -44,7 +44,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   final StatementRunner statements;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
- private final List<Long> allocatedObjectIds = new ArrayList<>();
+  private final List<Long> allocatedObjectIds = new ArrayList<>();
 
   /** The newest commit that reserved or set a sequence value for this transaction. */
   private @Nullable Commit lastReservation;
@@ -217,7 +217,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public long allocateObjectId() {
     allocatedObjectIds.add(nextSequenceValue(Sequences.OBJECT_ID_SEQUENCE, Sequences.OBJECT_IDS));
- return allocatedObjectIds.getLast();
+    return allocatedObjectIds.getLast();
   }
 
   @Override
@@ -403,8 +403,8 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
       return COMPLETED;
     }
     cursors.closeFrom(0);
- allocatedObjectIds.forEach(coordinator.sequences::forget);
- CompletableFuture<?> logged =
+    allocatedObjectIds.forEach(coordinator.sequences::forget);
+    CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
     return end(true, idRevealed ? logged.handle((result, failure) -> null) : COMPLETED);
   }

@@ -13,7 +13,9 @@ class SequenceMemoryTest extends TransactionFixture {
   void sequenceStaysInMemoryOnlyIfItsCreationCommits(boolean commits) {
     Transaction creator = begin();
     long sequenceId = creator.runStatement(creator::allocateObjectId);
-    run(creator, () -> creator.nextSequenceValue(sequenceId, new SequenceRange(1, 1, 1, 100, false)));
+    run(
+        creator,
+        () -> creator.nextSequenceValue(sequenceId, new SequenceRange(1, 1, 1, 100, false)));
     (commits ? creator.commit() : creator.rollback()).join();
     assertThat(database.getCoordinator().sequences.isLoaded(sequenceId)).isEqualTo(commits);
   }

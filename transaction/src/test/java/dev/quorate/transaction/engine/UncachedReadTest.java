@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement in non-blocking mode never reads a file. */
 class UncachedReadTest extends TransactionFixture {
@@ -67,6 +71,25 @@ class UncachedReadTest extends TransactionFixture {
     // An open iterator would keep the store open, and its directory locked.
     closeDatabase();
     assertThatCode(this::openDatabase).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an event loop reads an uncached sequence state from the disk",
+      withExceptions = AssertionError.class)
+  void movesReadOfSequenceStateToWorker() {
+    SequenceState state = new SequenceState(1, true);
+    Transaction writer = begin();
+    run(writer, () -> IntStream.range(1, 2 * ID).forEach(id -> writer.setSequenceState(id, state)));
+    writer.commit().join();
+    closeDatabase();
+    openDatabase();
+    Transaction reader = database.beginReadOnly(Isolation.SERIALIZABLE);
+    try {
+      assertBlocksOnce(reader, () -> reader.runStatement(() -> reader.getSequenceState(ID)), state);
+    } finally {
+      reader.rollback().join();
+    }
   }
 
   private static ThrowingCallable scanRanges(Transaction transaction, int firstId, int rangeCount) {

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class AdmissionGate {
   private static final int TICK_MILLIS = 100;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
 
   /**
    * Of the 3 s that a client may wait in a failover, the election and the transaction need the
@@ -118,7 +119,7 @@ public final class AdmissionGate {
   CompletableFuture<Permit> acquire(long waitedNanos) {
     return queueLength == 0 && freePermits.tryAcquire()
         ? completedFuture(createPermit())
-        : enqueue(TimeUnit.NANOSECONDS.toMillis(waitedNanos) / TICK_MILLIS);
+        : enqueue(waitedNanos);
   }
 
   private Permit createPermit() {
@@ -127,9 +128,11 @@ public final class AdmissionGate {
     return permit;
   }
 
-  private synchronized CompletableFuture<Permit> enqueue(long waitedTicks) {
+  private synchronized CompletableFuture<Permit> enqueue(long waitedNanos) {
     CompletableFuture<Permit> admission = new CompletableFuture<>();
-    long timeoutTicks = Math.max(QUEUE_TIMEOUT_TICKS - waitedTicks, MIN_QUEUE_TIMEOUT_TICKS);
+    long ownTicks =
+        Math.max(QUEUE_TIMEOUT_TICKS - waitedNanos / TICK_NANOS, MIN_QUEUE_TIMEOUT_TICKS);
+    long timeoutTicks = QueueDeadline.limitTimeout(ownTicks * TICK_NANOS, waitedNanos) / TICK_NANOS;
     waiters.add(new Waiter(admission, currentTick + timeoutTicks));
     // Published first: either a concurrent release sees the waiter, or this sees its permit.
     queueLength = waiters.size();

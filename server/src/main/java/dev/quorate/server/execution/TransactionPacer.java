@@ -43,7 +43,7 @@ public final class TransactionPacer {
   /** The timeout then. Sessions that wait cost keep-alive messages, and slow the others down. */
   static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A transaction that has used up its timeout elsewhere, as in an election, gets this much. */
+  /** A transaction that has used up its timeout elsewhere, as in an election, gets up to this. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** A longer iteration is a pause of the process, which is no reason to refuse anything. */
@@ -107,7 +107,9 @@ public final class TransactionPacer {
       clockNanos = 0;
       scheduleIteration();
     }
-    long timeoutNanos = Math.max(getTimeoutNanos() - waitedNanos, MIN_TIMEOUT_NANOS);
+    long timeoutNanos =
+        QueueDeadline.limitTimeout(
+            Math.max(getTimeoutNanos() - waitedNanos, MIN_TIMEOUT_NANOS), waitedNanos);
     // The increment keeps the arrivals of one iteration in order.
     Waiter waiter = new Waiter(work, ++clockNanos, clockNanos + timeoutNanos);
     waiters.add(waiter);

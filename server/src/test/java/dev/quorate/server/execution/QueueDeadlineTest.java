@@ -1,0 +1,53 @@
+package dev.quorate.server.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.execution.AdmissionGate.Permit;
+import dev.quorate.server.execution.TransactionPacer.Work;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueueDeadlineTest {
+  private static final long STEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private long waitedNanos;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 2_100, 2_400})
+  void longestWaitsOfAllQueuesStayUnderThreeSeconds(int sessionNodeMillis) {
+    waitedNanos = Duration.ofMillis(sessionNodeMillis).toNanos();
+    waitForTimeoutOfPacer();
+    waitForTimeoutOfGate();
+
+    assertThat(Duration.ofNanos(waitedNanos)).isLessThanOrEqualTo(Duration.ofMillis(2_700));
+  }
+
+  private void waitForTimeoutOfPacer() {
+    Queue<Runnable> iterations = new ArrayDeque<>();
+    TransactionPacer pacer = new TransactionPacer(iterations::add, () -> waitedNanos);
+    CompletableFuture<Long> last = null;
+    for (int count = 0; count < 100 * TransactionPacer.COST_PER_ITERATION; count++) {
+      last = pacer.awaitStart(Work.REQUEST, waitedNanos);
+    }
+    while (!last.isCompletedExceptionally()) {
+      waitedNanos += STEP_NANOS;
+      iterations.remove().run();
+    }
+  }
+
+  private void waitForTimeoutOfGate() {
+    Queue<Runnable> ticks = new ArrayDeque<>();
+    AdmissionGate gate = new AdmissionGate(1, ticks::add);
+    Permit holder = gate.acquire(0).resultNow();
+    CompletableFuture<Permit> waiter = gate.acquire(waitedNanos);
+    while (!waiter.isCompletedExceptionally()) {
+      waitedNanos += STEP_NANOS;
+      holder.renewForIdleTime();
+      ticks.remove().run();
+    }
+  }
+}

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** After a confirmed statement, the node replaced all of the session's sequence values with those from before
 the replay.
 
-**Fix.** It adds only the values that the confirmed statement drew (`SequenceValues.withChanges`).
+**Fix.** It adds only the values that the confirmed statement drew (`SequenceValues.withAll`).
 
 **Cost.** None.
 

@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
@@ -135,6 +136,19 @@ public final class SqlStatement {
         && ROW_EFFECT_CALL.matcher(getText()).find()
         && !getLockDeferral().hasNestedWrite()
         && !Trees.findAll(query, FromItem.class).isEmpty();
+  }
+
+  /** Returns whether a query that {@link #hasEffectsForEachRow} has none in finding a row. */
+  public boolean hasEffectsOnlyInOutputs() {
+    return getSyntaxTree() instanceof Query query
+        && query.body() instanceof Query.Select select
+        && countRowEffectCalls(select.items()) == countRowEffectCalls(query);
+  }
+
+  private static long countRowEffectCalls(Object tree) {
+    return Trees.findAll(tree, Expr.FunctionCall.class).stream()
+        .filter(call -> ROW_EFFECT_CALL.matcher(call.name().name() + "(").matches())
+        .count();
   }
 
   public int getParameterCount() {

@@ -65,6 +65,7 @@ final class ExecuteAttempt extends ResultEncoder {
   private boolean mayBufferMore;
   private long rowCount;
   private boolean isCopyOutput;
+  private boolean isPauseDue;
 
   ExecuteAttempt(
       Execute request, SqlStatement statement, Transaction transaction, RunningStatement running) {
@@ -194,8 +195,23 @@ final class ExecuteAttempt extends ResultEncoder {
     super.addRow(values);
     if (++rowCount % request.rowLimit() != 0) {
       sendFullChunk();
-      return;
+    } else if (statement.hasEffectsOnlyInOutputs()) {
+      // If no row follows, the statement ends instead, and so can be replayed.
+      isPauseDue = true;
+    } else {
+      pause();
     }
+  }
+
+  @Override
+  public void startRow() {
+    if (isPauseDue) {
+      isPauseDue = false;
+      pause();
+    }
+  }
+
+  private void pause() {
     transaction.forbidRerun();
     running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
     running.awaitFollowUp();

@@ -120,7 +120,7 @@ public final class LocalBackend implements Backend {
 
   @Override
   public boolean holdsSessionLocks() {
-    return running == null && AdvisoryLocks.isHoldingSessionLocks(session);
+    return AdvisoryLocks.isHoldingSessionLocks(session);
   }
 
   @Override

@@ -203,10 +203,8 @@ final class RemoteBackend implements Backend {
     reservedId = body.readLong();
     pendingReplies.element().changes = state.readChanges(body);
     Reply reply = ForwardingCodec.readReply(body);
-    // The coordinator cannot inspect the locks while a worker runs the statement.
-    if (!reply.isIntermediate()) {
-      holdsSessionLocks = reportsSessionLocks;
-    }
+    // A coordinator of an earlier release reports none while a worker runs the statement.
+    holdsSessionLocks = reportsSessionLocks || (holdsSessionLocks && reply.isIntermediate());
     commitReply = body.readBoolean() ? ForwardingCodec.readReply(body) : null;
     deliverReply(reply);
   }

@@ -26,7 +26,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one transaction on this node, and says what each needs next. */
@@ -40,11 +39,9 @@ final class LocalExecution {
   /**
    * The client may have {@code reply} once the coordinator has confirmed {@code step}.
    *
-   * @param sequenceUpdate adds the step's values to those of the session, which the replay of
-   *     earlier steps may change
+   * @param drawnValues the step's sequence values, which the session gets if it does
    */
-  record Unconfirmed(ReplayStep step, Reply reply, UnaryOperator<SequenceValues> sequenceUpdate)
-      implements Result {}
+  record Unconfirmed(ReplayStep step, Reply reply, SequenceValues drawnValues) implements Result {}
 
   /**
    * The statement has no effect here. The coordinator must run {@code step}, and all later ones.
@@ -263,9 +260,13 @@ final class LocalExecution {
         requireNonNull(request.findStatement()).getKind() == StatementKind.READ
             && !link.getRecord().hasWrites()
             && link.isUnopened();
+    // A local statement cannot call currval, and this leaves exactly the values that it draws.
+    session.setSequenceValues(SequenceValues.EMPTY);
     return link.abortIfDiskStalls(
             backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong))
         .thenCompose(reply -> {
+          SequenceValues drawnValues = session.getSequenceValues();
+          session.setSequenceValues(checkpoint.sequenceValues());
           StatementEffects effects = transaction.getStatementEffects();
           boolean needsValues = effects.hasPlaceholders();
           if (reply.status() == Reply.Status.TEMPLATE_REJECTED) {
@@ -282,12 +283,11 @@ final class LocalExecution {
                 addValues(step, values, effects)
                     .withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
-              return completedFuture(decide(request, executed, reply, effects, checkpoint));
+              return completedFuture(decide(request, executed, reply, effects, drawnValues));
             }
           }
           // An error may come from the snapshot's age, so only the coordinator reports one.
           transaction.undoStatement();
-          session.restore(checkpoint);
           return needsValues && fetchCount < MAX_FETCH_COUNT && link.getInterruptReason() == null
               ? fetchValues(request, step, effects, 0, fetchCount + 1)
               : completedFuture(handOver(step));
@@ -341,7 +341,7 @@ final class LocalExecution {
       ReplayStep step,
       Reply reply,
       StatementEffects effects,
-      SessionState.Checkpoint checkpoint) {
+      SequenceValues drawnValues) {
     ReplayRecord record = link.getRecord();
     SqlStatement statement = requireNonNull(request.source().parsed());
     firstStatement = firstStatement == null ? statement : firstStatement;
@@ -359,13 +359,11 @@ final class LocalExecution {
             || (record.hasDeferredRowLocks()
                 && (effects.readsRows() || step.hasProvisionalValues()));
     if (reportsLock || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {
-      SequenceValues sequenceValues = session.getSequenceValues();
-      session.restore(checkpoint);
       netCost += effects.accessLog() == null ? 0 : 1;
       deferredLockCount = 0;
-      return new Unconfirmed(
-          step, reply, current -> current.withChanges(checkpoint.sequenceValues(), sequenceValues));
+      return new Unconfirmed(step, reply, drawnValues);
     }
+    session.setSequenceValues(session.getSequenceValues().withAll(drawnValues));
     netCost--;
     deferredLockCount += effects.locksStoredRow() ? 1 : 0;
     // An upsert that inserted here may find a stored row on the coordinator.

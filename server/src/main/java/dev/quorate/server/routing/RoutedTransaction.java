@@ -481,7 +481,7 @@ public final class RoutedTransaction {
       requireNonNull(local).markDiverged();
       return recordForwarded(unconfirmed.step(), reply);
     }
-    session.setSequenceValues(unconfirmed.sequenceUpdate().apply(session.getSequenceValues()));
+    session.setSequenceValues(session.getSequenceValues().withAll(unconfirmed.drawnValues()));
     link.getRecord().addSent(unconfirmed.step());
     return unconfirmed.reply();
   }

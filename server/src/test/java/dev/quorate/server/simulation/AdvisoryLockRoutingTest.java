@@ -2,6 +2,7 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,18 @@ class AdvisoryLockRoutingTest extends ScriptedClusterTest {
     cluster.announceTerm();
 
     assertThat(session.awaitLastReply(pending)).isEqualTo("E(57P01)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FOLLOWER})
+  void lossOfALockThatAnOpenPortalTookEndsTheSession(int nodeId) {
+    ClientConnection session = connect(nodeId);
+    session.query("BEGIN");
+    session.addExecution("SELECT id FROM job WHERE pg_try_advisory_lock(id)", List.of(), false, 1);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) s");
+    electSuccessor(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo("E(57P01)");
   }
 
   @Test

@@ -79,6 +79,16 @@ class ReplayCoverageTest extends ScriptedClusterTest {
   }
 
   @Test
+  void onlyRowOfAPortalWithALimitIsReplayed() {
+    session.query("BEGIN; " + INSERT);
+    session.addExecution("SELECT nextval('item_id_seq') FROM item", List.of(), false, 1);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(2) s");
+    failOver(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
   void firstStatementOfAPipelineIsReplayed() {
     session.addExecution(INSERT, List.of(), false);
     session.sendFlush();

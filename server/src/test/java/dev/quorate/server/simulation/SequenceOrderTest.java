@@ -110,6 +110,15 @@ class SequenceOrderTest extends ScriptedClusterTest {
   }
 
   @Test
+  void lastvalFollowsAConfirmedDrawOfTheSameValue() {
+    session.query("CREATE SEQUENCE tokens START 500; SELECT nextval('event_id_seq')");
+    session.query("SELECT setval('event_id_seq', 1, false), nextval('tokens')");
+    session.query("BEGIN; " + UPDATE + "; " + APPEND_FIRST + " RETURNING id");
+
+    assertThat(session.query("SELECT lastval()")).startsWith("D(1)");
+  }
+
+  @Test
   void currvalFollowsARedrawFromARestartedSequence() {
     other.query(APPEND_FIRST);
     session.query("BEGIN; " + APPEND_SECOND);

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The advisory locks of one session, as row locks on keys that are never written.
@@ -49,7 +50,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
   record Request(Key key, LockMode mode) {}
 
   private final Map<Key, Transaction> holders = new HashMap<>();
-  private final Map<Request, Integer> holdCounts = new HashMap<>();
+  private final Map<Request, Integer> holdCounts = new ConcurrentHashMap<>();
   private final Set<Key> transactionKeys = new HashSet<>();
   private final MemoryReservation holderMemory =
       MemoryBudget.PROCESS.createReservation(MemoryUse.SESSIONS, null);
@@ -65,10 +66,13 @@ public final class AdvisoryLocks implements SessionState.Resource {
         : (int) (value >> Integer.SIZE) + ", " + (int) value;
   }
 
-  /** Returns whether {@code session} holds a session-level lock, which a failover would lose. */
+  /**
+   * Returns whether {@code session} holds a session-level lock, which a failover would lose. A
+   * worker may be running its statement meanwhile.
+   */
   public static boolean isHoldingSessionLocks(SessionState session) {
     AdvisoryLocks locks = session.findResource(AdvisoryLocks.class);
-    return locks != null && !locks.holders.isEmpty();
+    return locks != null && !locks.holdCounts.isEmpty();
   }
 
   /**

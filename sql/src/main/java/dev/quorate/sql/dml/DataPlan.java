@@ -81,6 +81,7 @@ public final class DataPlan implements StatementPlan {
       while (cursor.next()) {
         rowCount++;
         if (row != null) {
+          consumer.startRow();
           long rowBytes = 0;
           for (int index = 0; index < row.length; index++) {
             row[index] = outputs[index].evaluate(frame, context);

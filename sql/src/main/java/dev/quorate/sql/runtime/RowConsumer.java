@@ -5,4 +5,7 @@ package dev.quorate.sql.runtime;
 public interface RowConsumer {
   /** Receives one row. The array is reused after the call, and its elements may be null. */
   void addRow(Object[] values);
+
+  /** Is called when a query has found another row, before it computes that row's outputs. */
+  default void startRow() {}
 }

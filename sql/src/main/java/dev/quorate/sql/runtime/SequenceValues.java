@@ -32,15 +32,13 @@ public final class SequenceValues {
     return new SequenceValues(changed);
   }
 
-  /** Adds the values that a statement drew between {@code before} and {@code after}. */
-  public SequenceValues withChanges(SequenceValues before, SequenceValues after) {
+  /** Adds the values of a statement that began with {@link #EMPTY} and ended with {@code drawn}. */
+  public SequenceValues withAll(SequenceValues drawn) {
     SequenceValues result = this;
-    for (int index = 1; index < after.entries.length; index += 2) {
-      int sequenceOid = (int) after.entries[index];
-      long value = after.entries[index + 1];
-      if (!before.findCurrentValue(sequenceOid).equals(OptionalLong.of(value))) {
-        result = result.withValue(sequenceOid, value, sequenceOid == after.entries[0]);
-      }
+    for (int index = 1; index < drawn.entries.length; index += 2) {
+      int sequenceOid = (int) drawn.entries[index];
+      result =
+          result.withValue(sequenceOid, drawn.entries[index + 1], sequenceOid == drawn.entries[0]);
     }
     return result;
   }

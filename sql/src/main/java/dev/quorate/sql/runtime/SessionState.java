@@ -7,6 +7,7 @@ import dev.quorate.sql.type.TypeContext;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ public final class SessionState implements TypeContext {
   private final int processId;
 
   private final VolatileValues volatileValues = new VolatileValues();
-  private final List<Resource> resources = new ArrayList<>();
+
+  /** The event loop may search it while a worker runs a statement. */
+  private final List<Resource> resources = new CopyOnWriteArrayList<>();
 
   /** Reverts the changes of the running transaction to {@link #resources}, oldest first. */
   private final List<Runnable> undoActions = new ArrayList<>();

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With deferred locks, sequence values follow lock order, and currval is that of a stored row. */
 class SequenceOrderTest extends ScriptedClusterTest {
@@ -72,6 +73,18 @@ class SequenceOrderTest extends ScriptedClusterTest {
     other.query("DELETE FROM stream WHERE id = 2");
 
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  @ExpectedToFail("A replay does not know that the INSERT held a lock, which the failover released")
+  void valueFollowsAHolderOfItsInsertedKeyInAFailover() {
+    String insert = "INSERT INTO stream VALUES (2, 0); ";
+    session.query("BEGIN; " + insert + APPEND_SECOND);
+    failOver(true);
+    other.query(insert + APPEND_FIRST + "; DELETE FROM stream WHERE id = 2");
+    session.query("COMMIT");
+
+    assertThat(session.query(LIST_WRITERS)).startsWith("D(first)");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -97,6 +98,7 @@ final class TableCopy {
   }
 
   private void copyCheck(Table table, Constraint.Check check) {
+    requireNoWholeRow(check.expression());
     ConstraintDdl.checkNewName(table, check.name());
     int oid = context.editor.allocateId();
     context.editor.put(
@@ -110,7 +112,14 @@ final class TableCopy {
     copyComment(check.oid(), 0, oid, 0);
   }
 
+  private void requireNoWholeRow(String text) {
+    if (RowReferences.usesWholeRow((Table) source, Parser.parseExpression(text))) {
+      throw SqlException.unsupported("copying an expression with a whole-row reference");
+    }
+  }
+
   private void copyIndex(Table table, Table sourceTable, Index original) {
+    original.getExpressions().forEach(this::requireNoWholeRow);
     if (original.isPrimary()) {
       ConstraintDdl.requireNoPrimaryKey(table);
     }

@@ -30,6 +30,18 @@ class SuperuserRevocationTest extends DatabaseTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"DROP ROLE operator, 22023", "ALTER ROLE operator NOSUPERUSER, 42501"})
+  void revocationAppliesToATableThatWasAlreadyWritten(String revocation, String expectedState) {
+    session.execute("CREATE USER operator SUPERUSER; CREATE TABLE ledger (id int PRIMARY KEY)");
+    try (TestSession operator = database.connect("operator")) {
+      operator.execute("BEGIN; INSERT INTO ledger VALUES (1)");
+      session.execute(revocation);
+
+      assertThat(operator.getSqlState("DELETE FROM ledger")).isEqualTo(expectedState);
+    }
+  }
+
   @Test
   void uncommittedRoleOfTheSameTransactionIsASuperuser() {
     session.execute("BEGIN; CREATE ROLE administrators SUPERUSER; SET ROLE administrators");

@@ -78,6 +78,7 @@ final class SchemaAccess {
         }
         snapshot.advanceIfSchemaChanged();
         hasUncheckedIntentLock = false;
+        snapshot.followSchemaChanges();
       }
       case ACCESS_SHARE -> lockWeakly(snapshot, tableId, LockModes.ACCESS_SHARE);
       case ROW_SHARE -> lockWeakly(snapshot, tableId, LockModes.ROW_SHARE);

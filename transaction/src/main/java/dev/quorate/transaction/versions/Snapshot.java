@@ -61,6 +61,8 @@ public final class Snapshot {
   /** Cleared when the reads have failed validation; they would fail again. */
   private boolean mayCatchUp = true;
 
+  private boolean followsSchemaChanges;
+
   public Snapshot(History history, RowTable rows, Isolation isolation, StatementControl control) {
     this.history = history;
     this.rows = rows;
@@ -96,11 +98,22 @@ public final class Snapshot {
     dependOn(isolation == Isolation.READ_COMMITTED ? history.getLast() : position);
   }
 
+  /**
+   * Makes each later statement start with the newest schema, and so the newest privileges, unless
+   * the reads no longer hold there.
+   */
+  public void followSchemaChanges() {
+    followsSchemaChanges = isolation == Isolation.SERIALIZABLE;
+  }
+
   /** With {@code isResumed}, the statement's previous attempt only had to wait. */
   public void startAttempt(boolean hasOpenCursor, boolean isResumed) {
     if (isolation == Isolation.READ_COMMITTED && (stale || !isResumed)) {
       position = history.getLast();
       mayCatchUp = true;
+    }
+    if (followsSchemaChanges && history.getLast().schemaVersion != position.schemaVersion) {
+      catchUpIfValid();
     }
     requireView(0);
     stale = false;
@@ -322,7 +335,13 @@ public final class Snapshot {
 
   /** Releases old history where the reads allow, so that a long writer can still commit. */
   public void catchUpIfLagging() {
-    if (!mayCatchUp || !history.isLagging(getView())) {
+    if (history.isLagging(getView())) {
+      catchUpIfValid();
+    }
+  }
+
+  private void catchUpIfValid() {
+    if (!mayCatchUp) {
       return;
     }
     finishSkippingScans();

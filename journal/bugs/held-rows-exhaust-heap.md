@@ -13,6 +13,10 @@ helper threads of a parallel query reserved no values at all.
 `TableReader` adds up the widest row of each scan, since a statement can have hundreds. Helper threads reserve on behalf
 of their statement. The first attempt counted in `TableScan`, and the test showed that it missed `PointLookup`.
 
+The first version that landed refused a lone `CREATE INDEX` on rows of 30 MB, because each of its threads reserved a row.
+A statement now starts only as many threads as fit in half of the budget. The sum of the scans also restarts with each
+execution and each pass of DDL over a table.
+
 **Cost.** Readers of wide rows can get 53200 where they used to pass by chance. The time was not measured.
 
 **Test.** `MemoryPressureTest.wideRowIsReservedThoughItsWideColumnIsNotRead` and `rowsOfAllScansAreReservedTogether`.

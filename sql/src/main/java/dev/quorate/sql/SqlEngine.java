@@ -33,6 +33,7 @@ import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
@@ -322,6 +323,7 @@ public final class SqlEngine {
         session.setSessionSettings(settingsBefore);
       }
       context.close();
+      StatementMemory.forgetScannedRows();
     }
   }
 

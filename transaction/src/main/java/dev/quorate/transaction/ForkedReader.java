@@ -11,6 +11,9 @@ public interface ForkedReader extends KeyReader, AutoCloseable {
    */
   void reportWork();
 
+  /** Returns how many threads of one statement have the memory to hold the widest stored row. */
+  int getMaxThreadCount();
+
   /** Closes this reader's cursors. */
   @Override
   void close();

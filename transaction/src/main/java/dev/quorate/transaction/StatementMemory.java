@@ -109,6 +109,21 @@ public final class StatementMemory implements AutoCloseable {
     reserveValue(sizeBytes / COPY_COUNT);
   }
 
+  /** Starts a new sum of {@link #reserveScannedRow}, once the earlier scans' frames are garbage. */
+  public static void forgetScannedRows() {
+    StatementMemory memory = CURRENT.get();
+    if (memory.scannedRowBytes > 0) {
+      memory.scannedRowBytes = 0;
+      memory.rowBytesByScan.clear();
+    }
+  }
+
+  /** Returns how many threads can each hold a value of {@code sizeBytes} in half of the budget. */
+  public static int computeMaxThreadCount(long sizeBytes) {
+    return Math.clamp(
+        BUDGET.getCapacityBytes() / 2 / Math.max(1, COPY_COUNT * sizeBytes), 1, Integer.MAX_VALUE);
+  }
+
   /** Reserves memory for a value that the plan keeps, as well as for all earlier ones. */
   public static void reserveConstant(long sizeBytes) {
     StatementMemory memory = CURRENT.get();
@@ -179,10 +194,7 @@ public final class StatementMemory implements AutoCloseable {
     consumer = null;
     uncheckedBytes = 0;
     constantBytes = 0;
-    if (scannedRowBytes > 0) {
-      scannedRowBytes = 0;
-      rowBytesByScan.clear();
-    }
+    forgetScannedRows();
     if (values != null) {
       values.close();
       values = null;

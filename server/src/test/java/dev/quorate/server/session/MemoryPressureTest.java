@@ -170,6 +170,19 @@ class MemoryPressureTest {
   }
 
   @Test
+  void successiveScansOfABlockOrOfIndexBuildsAreNotReservedTogether() throws IOException {
+    client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
+    client.query("CREATE INDEX ON t (id);".repeat(30));
+    others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
+    String block =
+        IntStream.range(0, 30)
+            .mapToObj("PERFORM id + %d FROM t;"::formatted)
+            .collect(Collectors.joining("", "DO $$ BEGIN ", " END $$"));
+    assertThat(client.query(block)).isEqualTo("C(DO) Z(I)");
+    assertThat(client.query("REINDEX TABLE t")).isEqualTo("C(REINDEX) Z(I)");
+  }
+
+  @Test
   void eachReferenceToAViewIsReserved() throws IOException {
     client.query("CREATE VIEW v AS SELECT '" + "x".repeat(50_000) + "'::text AS body");
     others.forceResize(BUDGET.getCapacityBytes());

@@ -17,6 +17,7 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.SnapshotReader;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -72,6 +73,7 @@ final class TableSweep {
     Object[] frame = new Object[keySlot + 3];
     int partSlot = part == EncodedPart.VALUE ? keySlot + 1 : keySlot;
     frame[partSlot] = NO_BYTES;
+    StatementMemory.forgetScannedRows();
     try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
         refreshPeriodically(context, table, rowCount);

@@ -97,7 +97,8 @@ public record Gather(
       hasOverflowed = false;
       bufferedBytes = 0;
       if (isStarted) {
-        HelperThreads.runTogether(gather.helperCount, this::runPartitions);
+        HelperThreads.runTogether(
+            Math.min(gather.helperCount, reader.getMaxThreadCount() - 1), this::runPartitions);
         return;
       }
       // A small partition builds the shared hash tables first, while the helpers are free for that.

@@ -108,6 +108,11 @@ public final class RowSnapshot extends ReferenceCounted {
     }
   }
 
+  /** Returns a bound on the known wide rows of all tables, or 0 if there is none. */
+  public long getMaxRowBytes() {
+    return store.wideRows.getMaxRowBytes();
+  }
+
   WideRows getWideRows() {
     return store.wideRows;
   }

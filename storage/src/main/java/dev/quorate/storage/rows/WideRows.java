@@ -77,6 +77,10 @@ final class WideRows {
         : Math.min(permitCount, widthsByPrefix.getOrDefault(Keys.getTablePrefix(key), 0));
   }
 
+  long getMaxRowBytes() {
+    return (long) MIN_WIDE_BYTES * widthsByPrefix.values().stream().reduce(0, Math::max);
+  }
+
   /** A reader that may not wait for the disk may not wait for permits either. */
   void acquirePermits(int width, DiskPolicy policy) {
     if (width == 0 || permits.tryAcquire(width)) {

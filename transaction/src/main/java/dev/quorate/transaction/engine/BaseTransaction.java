@@ -23,6 +23,8 @@ abstract class BaseTransaction implements Transaction {
   /** Implements {@link #runStatement}. */
   abstract <T extends @Nullable Object> T runAttempts(Supplier<T> attempt);
 
+  abstract long getMaxRowBytes();
+
   @Override
   public final <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
     assertNotShared();

@@ -125,6 +125,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   }
 
   @Override
+  long getMaxRowBytes() {
+    return getStatements().getSnapshot().getView().rows.getMaxRowBytes();
+  }
+
+  @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
     return getStatements().getSnapshot().getView().rows.estimateKeyCount(from, to);
   }

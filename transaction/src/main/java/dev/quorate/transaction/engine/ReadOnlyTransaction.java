@@ -153,6 +153,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  long getMaxRowBytes() {
+    return getSnapshot().rows().getMaxRowBytes();
+  }
+
+  @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
     return getSnapshot().rows().estimateKeyCount(from, to);
   }

@@ -5,6 +5,7 @@ import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.versions.RangeRead;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,13 @@ final class TransactionFork implements ForkedReader {
   public long estimateKeyCount(byte[] from, byte[] to) {
     synchronized (transaction) {
       return transaction.estimateKeyCount(from, to);
+    }
+  }
+
+  @Override
+  public int getMaxThreadCount() {
+    synchronized (transaction) {
+      return StatementMemory.computeMaxThreadCount(transaction.getMaxRowBytes());
     }
   }
 

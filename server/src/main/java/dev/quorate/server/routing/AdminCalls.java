@@ -4,6 +4,7 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import java.util.Set;
 
 /** Recognizes the administrative statements that neither read nor write anything transactional. */
@@ -34,6 +35,13 @@ final class AdminCalls {
         && select.groupBy().isEmpty()
         && select.distinctOn().isEmpty()
         && query.equals(Query.of(select));
+  }
+
+  static boolean readsNodeStatus(Request request) {
+    SqlStatement statement = request.findStatement();
+    return statement != null
+        && Trees.findAll(statement.getSyntaxTree(), Expr.FunctionCall.class).stream()
+            .anyMatch(call -> call.name().name().equals("quorate_status"));
   }
 
   private static boolean isConstant(Expr argument) {

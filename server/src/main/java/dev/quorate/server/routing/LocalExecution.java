@@ -256,8 +256,10 @@ final class LocalExecution {
       Request.Execute request, ReplayStep step, int fetchCount) {
     SessionState.Checkpoint checkpoint = session.createCheckpoint();
     // After a hand-over, a transaction that only reads would lose its snapshot in a failover.
+    // A later write repeats all long reads, which must not count toward one statement's timeout.
     boolean mayBeLong =
-        requireNonNull(request.findStatement()).getKind() == StatementKind.READ
+        session.getSettings().getStatementTimeoutMillis() == 0
+            && requireNonNull(request.findStatement()).getKind() == StatementKind.READ
             && !link.getRecord().hasWrites()
             && link.isUnopened();
     // A local statement cannot call currval, and this leaves exactly the values that it draws.

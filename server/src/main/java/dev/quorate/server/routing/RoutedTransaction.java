@@ -353,7 +353,11 @@ public final class RoutedTransaction {
     }
     link.setQueuedNanos(waitedNanos);
     // Only the coordinator can release the session's advisory locks, or tell that they still hold.
-    return expectsNoWrites && !link.holdsSessionLocks()
+    // An autocommit query of quorate_status must still describe this node.
+    return expectsNoWrites
+            && (!link.holdsSessionLocks()
+                || (request.hasFlag(Request.Execute.COMMIT_FOLLOWS)
+                    && AdminCalls.readsNodeStatus(request)))
         ? startReadOnly(request)
         : startReadWrite(request);
   }
@@ -545,7 +549,12 @@ public final class RoutedTransaction {
   }
 
   private Reply noteConflict(Reply reply) {
-    forwardsNextTransaction |= reply.detail() instanceof Reply.Mismatch;
+    SqlException error = reply.error();
+    boolean isCanceledReplay =
+        reply.status() == Status.ABORTED
+            && error != null
+            && error.getState() == SqlState.QUERY_CANCELED;
+    forwardsNextTransaction |= isCanceledReplay || reply.detail() instanceof Reply.Mismatch;
     return reply;
   }
 

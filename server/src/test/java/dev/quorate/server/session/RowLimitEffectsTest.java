@@ -117,6 +117,16 @@ class RowLimitEffectsTest {
   }
 
   @Test
+  @ExpectedToFail("Only a call in the statement's own text makes its portal pause")
+  void laterRowsOfAViewDrawNoSequenceValues() throws IOException {
+    client.query("CREATE VIEW ticket AS SELECT nextval('s') FROM job");
+    client.query("BEGIN");
+    fetchFirstRow("TABLE ticket");
+
+    assertThat(client.query("SELECT currval('s')")).contains("D(1)");
+  }
+
+  @Test
   void writesRunToTheirEnd() throws IOException {
     fetchFirstRow("UPDATE job SET id = id + 10 RETURNING id");
     fetchFirstRow("WITH moved AS (UPDATE job SET id = id + 10 RETURNING id) TABLE moved");

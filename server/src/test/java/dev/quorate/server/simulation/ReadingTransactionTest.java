@@ -57,6 +57,17 @@ class ReadingTransactionTest extends ScriptedClusterTest {
   }
 
   @Test
+  void writeWithATimeoutRepeatsNoLongRead() {
+    session.query("SET statement_timeout = '1min'; BEGIN; " + SUM + "; " + SUM);
+    var replayedSteps =
+        cluster.getCoordinatorNode().server.getExecutionServices().replayCounters().executedSteps();
+    double earlierCount = replayedSteps.count();
+
+    assertThat(session.query(UPDATE + "; COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(replayedSteps.count()).isEqualTo(earlierCount);
+  }
+
+  @Test
   void staleSnapshotReadsTheExactPositionOfASequence() {
     String query = "SELECT last_value, is_called FROM counter";
     session.query("CREATE SEQUENCE counter");

@@ -88,6 +88,16 @@ class SequenceOrderTest extends ScriptedClusterTest {
   }
 
   @Test
+  @ExpectedToFail("A replay does not check whether setval has rewound a recorded value")
+  void valueThatSetvalRewoundUnderATableLockIsNotStoredTwice() {
+    session.query("BEGIN; " + APPEND_FIRST);
+    other.query("BEGIN; LOCK TABLE event; SELECT setval('event_id_seq', 1, false); COMMIT");
+    session.query("COMMIT");
+
+    assertThat(other.query(APPEND_SECOND)).isEqualTo("C(INSERT 0 1)");
+  }
+
+  @Test
   void uncontendedLocksLeaveNoGaps() {
     for (int index = 1; index <= 20; index++) {
       session.query("BEGIN; INSERT INTO stream VALUES (2, 0); " + UPDATE);

@@ -247,10 +247,17 @@ final class StatementRunner {
         logBulkEvent();
       } else {
         writes.logEvent();
-        if (writes.hasUnloggedChanges()) {
-          awaitLogCapacity();
-        }
+        if (writes.hasUnloggedChanges()) { awaitCapacityBetweenEvents(); }
       }
+    }
+  }
+
+  private void awaitCapacityBetweenEvents() {
+    try {
+      awaitLogCapacity();
+    } catch (WouldBlockException _) {
+      // Its own events may be the backlog, which each attempt that cannot wait would log again.
+      throw WouldBlockException.forSharedWork();
     }
   }
 

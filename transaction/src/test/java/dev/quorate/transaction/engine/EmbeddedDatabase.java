@@ -29,7 +29,8 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private final MemoryLimits limits;
   private volatile Consumer<LogEvent> eventListener = event -> {};
   private volatile CompletableFuture<?> readRound = CompletableFuture.completedFuture(null);
-  private volatile long commitLsn;
+  private volatile CompletableFuture<?> backpressure = CompletableFuture.completedFuture(null);
+ private volatile long commitLsn;
   private volatile QueueLog log;
   private volatile Coordinator coordinator;
 
@@ -60,7 +61,10 @@ public final class EmbeddedDatabase implements AutoCloseable {
     return coordinator;
   }
 
-  public int getOldViewCount() {
+  /** Reports a backlog of the log until {@code drained} completes. */
+ public void reportBacklogUntil(CompletableFuture<?> drained) { backpressure = drained; }
+
+ public int getOldViewCount() {
     return getCoordinator().history.getOldViewCount();
   }
 
@@ -178,7 +182,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
     @Override
     public CompletableFuture<?> getBackpressure() {
-      return null;
+ return backpressure.isDone() ? null : backpressure;
     }
 
     private synchronized void enqueue(Append append) {

@@ -33,7 +33,10 @@ public final class WouldBlockException extends RuntimeException {
     return new WouldBlockException(null, Kind.DISK_READ);
   }
 
-  /** The statement may be short, but must load the catalog, sort another's large commit, or wait for the log. */
+  /**
+   * The statement may be short, but must load the catalog, sort another's large commit, or wait for
+   * the log.
+   */
   public static WouldBlockException forSharedWork() {
     return new WouldBlockException(null, Kind.SHARED_WORK);
   }

@@ -15,6 +15,7 @@ import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
@@ -170,6 +171,12 @@ final class ExecuteAttempt extends ResultEncoder {
     if (rowCount == request.rowLimit() && isStoppable()) {
       throw RunningStatement.STOPPED;
     }
+    sendFullChunk();
+  }
+
+  @Override
+  public void addNotice(Notice notice) {
+    super.addNotice(notice);
     sendFullChunk();
   }
 

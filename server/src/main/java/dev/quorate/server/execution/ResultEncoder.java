@@ -16,6 +16,7 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.StatementMemory;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -153,7 +154,8 @@ public class ResultEncoder implements ResultSink {
   }
 
   @Override
-  public final void addNotice(Notice notice) {
+  public void addNotice(Notice notice) {
+    checkRowSize(ByteBufUtil.utf8Bytes(notice.message()));
     BackendEncoder.writeReport(
         output, notice.severity().name(), notice.state().getCode(), notice.message(), Map.of());
   }
@@ -180,7 +182,7 @@ public class ResultEncoder implements ResultSink {
     if (sizeBytes > MAX_ROW_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a result row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
+          "a result row or notice exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
     StatementMemory.reserveValue(sizeBytes);
   }

@@ -31,6 +31,9 @@ final class BufferedResult implements AutoCloseable {
 
   private String tag = "";
 
+  /** The messages other than rows that were passed on since the client last caught up. */
+  private long noticeBytes;
+
   /** The one-based number of the current row: 0 before the first, and one more after the last. */
   private long position;
 
@@ -88,6 +91,7 @@ final class BufferedResult implements AutoCloseable {
         rows.write(messages, offset, size);
       } else {
         output.getBuffer().writeBytes(messages, offset, size);
+        noticeBytes += size;
       }
     }
     if (rows.size() > 0) {
@@ -110,8 +114,17 @@ final class BufferedResult implements AutoCloseable {
     return transaction
         .submit(Step.CONTINUE)
         .thenAccept(this::accept)
+        .thenCompose(_ -> drainNotices())
         .exceptionallyCompose(this::stopAndFail)
         .thenCompose(_ -> fill(rowCount));
+  }
+
+  private CompletableFuture<Void> drainNotices() {
+    if (noticeBytes < ROW_BYTES_PER_FLUSH) {
+      return CompletableFuture.completedFuture(null);
+    }
+    noticeBytes = 0;
+    return output.drain().thenRun(() -> {});
   }
 
   /** Ends the statement and ignores the rest of its output. */

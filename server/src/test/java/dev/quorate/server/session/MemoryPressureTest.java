@@ -231,6 +231,23 @@ class MemoryPressureTest {
     waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void noticesReachTheClientWhileTheirStatementRuns(int rowLimit) throws IOException {
+    other.query("SELECT pg_advisory_lock(1)");
+    String notices = "RAISE NOTICE '%', repeat('x', 1000000);".repeat(20);
+    client
+        .parse("", "DO $$ BEGIN " + notices + " PERFORM pg_advisory_xact_lock(1); END $$")
+        .bind("", "")
+        .execute("", rowLimit)
+        .add('S');
+    for (int count = 0; count < 15; count++) {
+      assertThat(client.readUntil('N')).endsWith("N(00000)");
+    }
+    other.query("SELECT pg_advisory_unlock(1)");
+    assertThat(client.readUntil('Z')).isEqualTo("N(00000) ".repeat(5) + "C(DO) Z(I)");
+  }
+
   @Test
   void valuesThatScansRetainAreCountedAndBounded() throws IOException {
     client.query("BEGIN; INSERT INTO t VALUES (0)");

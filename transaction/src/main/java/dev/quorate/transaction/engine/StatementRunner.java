@@ -247,7 +247,9 @@ final class StatementRunner {
         logBulkEvent();
       } else {
         writes.logEvent();
-        if (writes.hasUnloggedChanges()) { awaitCapacityBetweenEvents(); }
+        if (writes.hasUnloggedChanges()) {
+          awaitCapacityBetweenEvents();
+        }
       }
     }
   }

@@ -30,7 +30,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private volatile Consumer<LogEvent> eventListener = event -> {};
   private volatile CompletableFuture<?> readRound = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<?> backpressure = CompletableFuture.completedFuture(null);
- private volatile long commitLsn;
+  private volatile long commitLsn;
   private volatile QueueLog log;
   private volatile Coordinator coordinator;
 
@@ -62,9 +62,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
   }
 
   /** Reports a backlog of the log until {@code drained} completes. */
- public void reportBacklogUntil(CompletableFuture<?> drained) { backpressure = drained; }
+  public void reportBacklogUntil(CompletableFuture<?> drained) {
+    backpressure = drained;
+  }
 
- public int getOldViewCount() {
+  public int getOldViewCount() {
     return getCoordinator().history.getOldViewCount();
   }
 
@@ -182,7 +184,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
     @Override
     public CompletableFuture<?> getBackpressure() {
- return backpressure.isDone() ? null : backpressure;
+      return backpressure.isDone() ? null : backpressure;
     }
 
     private synchronized void enqueue(Append append) {

@@ -13,17 +13,22 @@ class LogBacklogTest extends TransactionFixture {
   @Test
   void statementThatFillsTheLogMovesToAWorkerInsteadOfFillingItAgain() {
     Transaction writer = begin();
-    Runnable writeRows = () -> {
-      writer.put(encodeKey(1), new byte[4 << 20], ColumnMasks.ALL);
-      writer.put(encodeKey(2), encodeValue(2), ColumnMasks.ALL);
-    };
+    Runnable writeRows =
+        () -> {
+          writer.put(encodeKey(1), new byte[4 << 20], ColumnMasks.ALL);
+          writer.put(encodeKey(2), encodeValue(2), ColumnMasks.ALL);
+        };
     CompletableFuture<Void> drained = new CompletableFuture<>();
     writer.setBlocking(false);
-    assertThatThrownBy(() -> run(writer, () -> {
-          writeRows.run();
-          database.reportBacklogUntil(drained);
-        }))
-        .isInstanceOfSatisfying(WouldBlockException.class, wait -> assertThat(wait.getReadiness()).isNull());
+    assertThatThrownBy(() ->
+            run(
+                writer,
+                () -> {
+                  writeRows.run();
+                  database.reportBacklogUntil(drained);
+                }))
+        .isInstanceOfSatisfying(
+            WouldBlockException.class, wait -> assertThat(wait.getReadiness()).isNull());
     drained.complete(null);
     writer.setBlocking(true);
     run(writer, writeRows);

@@ -66,7 +66,7 @@ public interface Effects {
    * Asks a ready coordinator to append the abort of a transaction that holds the log of node {@code
    * nodeId} past its limit. It is repeated until the transaction has ended.
    */
-  void requestAbort(long transactionId, int nodeId);
+  void requestAbort(MessageBody.AbortRequest request, int nodeId);
 
   /** The commit LSN advanced. On a ready coordinator, this acknowledges its appended events. */
   void onCommitted(long commitLsn);

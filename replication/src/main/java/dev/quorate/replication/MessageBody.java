@@ -78,8 +78,10 @@ public sealed interface MessageBody {
   /**
    * Asks the coordinator to abort a transaction that holds the sender's log past its limit. Nodes
    * read it from cluster version 3 on.
+   *
+   * @param exceedsDiskLimit false if only the configured limit is exceeded
    */
-  record AbortRequest(long transactionId) implements MessageBody {}
+  record AbortRequest(long transactionId, boolean exceedsDiskLimit) implements MessageBody {}
 
   /**
    * What a node's vote is worth.

@@ -134,7 +134,10 @@ public final class MessageCodec {
               .putBallot(body.ballot())
               .putConfiguration(body.configuration());
       case StaleNotice _ -> putType(out, Type.STALE_NOTICE);
-      case AbortRequest body -> putType(out, Type.ABORT_REQUEST).putLong(body.transactionId());
+      case AbortRequest body ->
+          putType(out, Type.ABORT_REQUEST)
+              .putLong(body.transactionId())
+              .putBoolean(body.exceedsDiskLimit());
     }
   }
 
@@ -172,7 +175,7 @@ public final class MessageCodec {
       case RECOVERY_REQUEST -> new RecoveryRequest();
       case RECOVERY_REPLY -> new RecoveryReply(in.getBallot(), in.getConfiguration());
       case STALE_NOTICE -> new StaleNotice();
-      case ABORT_REQUEST -> new AbortRequest(in.getLong());
+      case ABORT_REQUEST -> new AbortRequest(in.getLong(), in.getBoolean());
     };
   }
 

@@ -48,7 +48,7 @@ class CodecTest {
           new MessageBody.RecoveryRequest(),
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
-          new MessageBody.AbortRequest(7));
+          new MessageBody.AbortRequest(7, true));
 
   record Sample(Object value, byte[] bytes, Function<ByteBuffer, Object> decoder) {
     Object decode(byte[] input) {

@@ -152,14 +152,14 @@ final class CoordinatorRole implements ReplicaRole {
       case Acknowledgment acknowledgment -> stream.onAcknowledgment(acknowledgment);
       case AppendRejection rejection -> stream.onRejection(rejection);
       case ReadRequest request -> readConfirmer.add(message.senderId(), request);
-      case AbortRequest request -> requestAbort(request.transactionId(), message.senderId());
+      case AbortRequest request -> requestAbort(request, message.senderId());
       default -> {} // Late votes and pre-votes.
     }
   }
 
-  void requestAbort(long transactionId, int requesterId) {
+  void requestAbort(AbortRequest request, int requesterId) {
     if (ready) {
-      node.effects.requestAbort(transactionId, requesterId);
+      node.effects.requestAbort(request, requesterId);
     }
   }
 

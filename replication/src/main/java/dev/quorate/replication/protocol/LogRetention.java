@@ -2,8 +2,8 @@ package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Effects;
+import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.ReplicaSettings;
-import dev.quorate.replication.TransactionEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -127,10 +127,10 @@ final class LogRetention {
   }
 
   /**
-   * Returns the IDs of the active transactions that hold the log past its limit. A transaction's
-   * own events count only toward the limit of the disk.
+   * Returns a request for each active transaction that holds the log past its limit. A
+   * transaction's own events count only toward the limit of the disk.
    */
-  List<Long> listOverdueTransactionIds() {
+  List<AbortRequest> listAbortRequests() {
     TransactionTable transactions = log.getIndex().transactions;
     long limitBytes = Math.max(getLimitBytes(), minTransactionLimitBytes);
     return transactions.listActive().stream()
@@ -140,7 +140,7 @@ final class LogRetention {
                 || exceeds(
                     entry.firstLsn(),
                     limitBytes + transactions.getLoggedBytes(entry.transactionId())))
-        .map(TransactionEntry::transactionId)
+        .map(entry -> new AbortRequest(entry.transactionId(), exceedsDiskLimit(entry.firstLsn())))
         .toList();
   }
 

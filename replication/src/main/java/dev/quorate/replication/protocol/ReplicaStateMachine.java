@@ -102,11 +102,11 @@ public final class ReplicaStateMachine implements Replica {
   /** Ends what keeps the flushed row store from needing less of the log. */
   private void releaseLog() {
     node.effects.requestStoreFlush();
-    for (long transactionId : node.retention.listOverdueTransactionIds()) {
+    for (AbortRequest request : node.retention.listAbortRequests()) {
       if (node.getRole() instanceof CoordinatorRole coordinator) {
-        coordinator.requestAbort(transactionId, node.nodeId);
+        coordinator.requestAbort(request, node.nodeId);
       } else if (node.getRole().getCoordinatorId() != Member.NO_NODE) {
-        node.send(node.getRole().getCoordinatorId(), new AbortRequest(transactionId));
+        node.send(node.getRole().getCoordinatorId(), request);
       }
     }
   }

@@ -413,8 +413,8 @@ public final class SimulatedProcess implements Effects {
   }
 
   @Override
-  public void requestAbort(long transactionId, int nodeId) {
-    abortRequesterIds.put(transactionId, nodeId);
+  public void requestAbort(MessageBody.AbortRequest request, int nodeId) {
+    abortRequesterIds.put(request.transactionId(), nodeId);
   }
 
   @Override

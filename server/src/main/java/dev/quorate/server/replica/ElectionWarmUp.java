@@ -7,6 +7,7 @@ import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageCodec;
 import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
@@ -152,7 +153,7 @@ public final class ElectionWarmUp {
     public void requestStoreFlush() {}
 
     @Override
-    public void requestAbort(long transactionId, int nodeId) {}
+    public void requestAbort(MessageBody.AbortRequest request, int nodeId) {}
 
     @Override
     public void onCommitted(long commitLsn) {}

@@ -300,15 +300,19 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   }
 
   @Override
-  public void requestAbort(long transactionId, int requesterId) {
-    if (coordinator != null) {
+  public void requestAbort(MessageBody.AbortRequest request, int requesterId) {
+    // The batches of a bulk load have other IDs, but are the transaction's own events.
+    if (coordinator != null
+        && (request.exceedsDiskLimit() || !coordinator.hasBulkLoad(request.transactionId()))) {
       coordinator.shedTransaction(
-          transactionId,
+          request.transactionId(),
           new TransactionException(
               TransactionException.Reason.LOG_FULL,
               ("the transaction was rolled back, because the log since its first write has reached"
-                      + " the limit of node %d; commit sooner, or add disk space")
-                  .formatted(requesterId)));
+                      + " the limit of node %d; commit sooner, or %s")
+                  .formatted(
+                      requesterId,
+                      request.exceedsDiskLimit() ? "add disk space" : "raise --max-log-size")));
     }
   }
 

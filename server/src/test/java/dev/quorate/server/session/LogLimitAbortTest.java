@@ -19,8 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class LogLimitAbortTest {
   @Test
-  void idleTransactionThatHoldsTheLogPastItsLimitIsRolledBack(@TempDir Path directory)
-      throws Exception {
+  void limitRollsBackAnIdleTransactionButNoBulkLoad(@TempDir Path directory) throws Exception {
     int sqlPort = TestPorts.findFreePort();
     NodeConfig config =
         new NodeConfig(
@@ -51,6 +50,14 @@ class LogLimitAbortTest {
         waitUntil(() -> node.getStatus().firstLsn() > heldLsn);
         assertThat(holder.query("COMMIT")).isEqualTo("E(53100) Z(I)");
         assertThat(holder.query("SELECT id FROM t")).isEqualTo("T D(1) C(SELECT 1) Z(I)");
+
+        holder.query("BEGIN; INSERT INTO t VALUES (2)");
+        assertThat(
+                holder.query(
+                    "CREATE TABLE loaded AS SELECT repeat('x', 10000) FROM generate_series(1, 6000)"))
+            .isEqualTo("C(SELECT 6000) Z(T)");
+        Thread.sleep(200); // The limit is checked every 50 ms.
+        assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
       }
     }
   }

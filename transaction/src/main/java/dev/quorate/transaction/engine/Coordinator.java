@@ -219,6 +219,12 @@ public final class Coordinator implements AutoCloseable {
     return rows.listLocks(MAX_LISTED_LOCKS);
   }
 
+  /** Returns whether a transaction is open and has created a loader. */
+  public boolean hasBulkLoad(long transactionId) {
+    ReadWriteTransaction transaction = transactions.get(transactionId);
+    return transaction != null && transaction.hasBulkLoad;
+  }
+
   /** Starts to fail and roll back a transaction, if it is open. It does not block. */
   public void shedTransaction(long transactionId, TransactionException reason) {
     ReadWriteTransaction transaction = transactions.get(transactionId);

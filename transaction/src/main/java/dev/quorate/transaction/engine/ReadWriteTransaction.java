@@ -49,6 +49,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   /** The newest commit that reserved or set a sequence value for this transaction. */
   private @Nullable Commit lastReservation;
 
+  volatile boolean hasBulkLoad;
   private boolean idRevealed;
   private boolean ended;
 
@@ -162,6 +163,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public StorageLoader createLoader() {
+    hasBulkLoad = true;
     forbidRerun();
     return new BatchingLoader(coordinator, control, statements.getSnapshot(), writes.commit);
   }

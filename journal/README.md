@@ -130,3 +130,232 @@ current figures.
 | [differential-testing](differential-testing.md) | Statements from a typed grammar are compared with PostgreSQL | After the fixes, one difference in 100,000 expressions |
 | [design-review](design-review.md) | Three model reviews of structure, resource use and concurrency | - |
 | [specification-review](specification-review.md) | Three model reviews against the protocol's and the libraries' documents | - |
+
+## Bugs
+
+Each entry has the finder, the symptom, the cause, the fix, its cost and its test.
+
+| Entry | Bug | Status |
+|---|---|---|
+| [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
+| [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | open |
+| [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
+| [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
+| [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
+| [kd5-earlier-holes](bugs/kd5-earlier-holes.md) | An upgrade from 0.1.0 does not close its privilege holes by itself | open |
+| [ke10-read-committed-gets-40001](bugs/ke10-read-committed-gets-40001.md) | READ COMMITTED can get 40001 with no failover | open |
+| [ke13-resource-mix-latency](bugs/ke13-resource-mix-latency.md) | Short writes are slow beside several memory-hungry loads | open |
+| [kl11-row-limit-runs-later-rows](bugs/kl11-row-limit-runs-later-rows.md) | Under a row limit, volatile functions also ran for later rows | open |
+| [kl19-read-only-locks](bugs/kl19-read-only-locks.md) | A READ ONLY transaction could take no ID or advisory lock after a query | open |
+| [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
+| [replay-keeps-value-after-setval](bugs/replay-keeps-value-after-setval.md) | A replay stores a value that setval has rewound under a table lock | open |
+| [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal runs past its row limit if a view has the side effects | open |
+| [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
+| [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
+| [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
+| [alter-types-use-converted-values](bugs/alter-types-use-converted-values.md) | Several type changes in one ALTER TABLE stored wrong values | fixed |
+| [archive-copy-is-unreadable-after-continuation](bugs/archive-copy-is-unreadable-after-continuation.md) | A continued copy of the archive could not be restored | fixed |
+| [archive-list-misreports-bulk-load](bugs/archive-list-misreports-bulk-load.md) | archive list showed the batches of a bulk load as transactions | fixed |
+| [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |
+| [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
+| [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |
+| [binary-fetch-goes-through-text](bugs/binary-fetch-goes-through-text.md) | A binary FETCH converted the rows from text | fixed |
+| [bound-portal-resolves-names-late](bugs/bound-portal-resolves-names-late.md) | A bound portal followed a later search path, and an unnamed statement inferred its types again | fixed |
+| [bulk-load-aborts-own-transaction](bugs/bulk-load-aborts-own-transaction.md) | The new limit on the log refused bulk loads larger than --max-log-size | fixed |
+| [cached-plans-retain-catalogs](bugs/cached-plans-retain-catalogs.md) | Cached plans retained every obsolete catalog | fixed |
+| [cancel-fails-later-fetch](bugs/cancel-fails-later-fetch.md) | A cancel spared its own FETCH and failed the next | fixed |
+| [cancel-fails-later-statement](bugs/cancel-fails-later-statement.md) | A completed cancel failed a later statement if a cursor was open | fixed |
+| [cancel-lost-in-failover](bugs/cancel-lost-in-failover.md) | A write that was canceled in a failover ran again and committed | fixed |
+| [canceled-advisory-upgrade-is-granted](bugs/canceled-advisory-upgrade-is-granted.md) | A canceled pg_advisory_lock was granted later | fixed |
+| [catch-up-loses-snapshot](bugs/catch-up-loses-snapshot.md) | A snapshot that caught up during a commit could later get a needless 40001 | fixed |
+| [clock-step-truncates-restore](bugs/clock-step-truncates-restore.md) | A brief clock step made restore --to-time omit later commits | fixed |
+| [column-collation-differs-by-node](bugs/column-collation-differs-by-node.md) | A column from COLLATE "default" gave different results on different nodes | fixed |
+| [comment-defeats-failover](bugs/comment-defeats-failover.md) | A comment with an asterisk turned off the wrapper's failover | fixed |
+| [committed-query-gets-40001](bugs/committed-query-gets-40001.md) | The wrapper reported 40001 for a query that had committed | fixed |
+| [concurrent-index-blocks-writers](bugs/concurrent-index-blocks-writers.md) | CREATE INDEX CONCURRENTLY blocked and aborted writers | fixed |
+| [concurrent-index-ignores-lock-timeout](bugs/concurrent-index-ignores-lock-timeout.md) | CREATE INDEX CONCURRENTLY ignored lock_timeout and deadlocks | fixed |
+| [conflict-predicate-inference](bugs/conflict-predicate-inference.md) | ON CONFLICT did not find a partial index whose predicate it implied | fixed |
+| [copy-loses-bulk-path](bugs/copy-loses-bulk-path.md) | A large COPY got 54000 after a concurrent ANALYZE, or with a deferrable constraint | fixed |
+| [copy-timeout-returns-wrong-rows](bugs/copy-timeout-returns-wrong-rows.md) | After a COPY timed out, each query got the previous query's rows | fixed |
+| [copy-where-ignores-time-zone](bugs/copy-where-ignores-time-zone.md) | COPY ... WHERE and conflict targets ignored the time zone and search path | fixed |
+| [copy-zeroes-interval-array](bugs/copy-zeroes-interval-array.md) | COPY stored zero for a bare number in an interval array | fixed |
+| [correlated-volatile-cte-cached](bugs/correlated-volatile-cte-cached.md) | A volatile CTE was reused for outer rows with equal values | fixed |
+| [create-table-as-parameters](bugs/create-table-as-parameters.md) | CREATE TABLE AS and SELECT INTO refused parameters | fixed |
+| [currval-reveals-undurable-value](bugs/currval-reveals-undurable-value.md) | After a lost INSERT, currval returned a value that the successor issued again | fixed |
+| [currval-stale-after-redraw](bugs/currval-stale-after-redraw.md) | currval returned a discarded value after a redraw | fixed |
+| [currval-stale-after-replayed-merge](bugs/currval-stale-after-replayed-merge.md) | currval was stale after a MERGE inserted only in its replay | fixed |
+| [damaged-current-file-never-rebuilt](bugs/damaged-current-file-never-rebuilt.md) | A row store without its manifest was never quarantined | fixed |
+| [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
+| [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |
+| [deferred-lock-wait-ignores-cancel](bugs/deferred-lock-wait-ignores-cancel.md) | A statement behind a deferred lock wait had no timeout, cancel or keep-alive | fixed |
+| [discard-all-returns-before-unlock](bugs/discard-all-returns-before-unlock.md) | DISCARD ALL returned before its advisory locks were released | fixed |
+| [discarded-table-blocks-drop-type](bugs/discarded-table-blocks-drop-type.md) | A discarded temporary table blocked DROP TYPE | fixed |
+| [do-block-reads-incomplete-index](bugs/do-block-reads-incomplete-index.md) | A serializable DO block read a new index without most of its entries | fixed |
+| [dropped-enum-makes-catalog-unreadable](bugs/dropped-enum-makes-catalog-unreadable.md) | Dropping an enum that a view named by its array type made the database unreadable | fixed |
+| [dropped-enum-removes-temporary-tables](bugs/dropped-enum-removes-temporary-tables.md) | Dropping an enum removed all temporary tables of another session | fixed |
+| [dropped-public-schema-survives-on-follower](bugs/dropped-public-schema-survives-on-follower.md) | A restarted node kept the dropped schema public | fixed |
+| [dropped-superuser-administers-cluster](bugs/dropped-superuser-administers-cluster.md) | A dropped superuser still administered the cluster in its open transaction | fixed |
+| [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
+| [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
+| [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
+| [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
+| [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
+| [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
+| [failed-savepoint-rollback-loses-commit](bugs/failed-savepoint-rollback-loses-commit.md) | A driver reported a commit of a transaction that was lost at ROLLBACK TO SAVEPOINT | fixed |
+| [failover-timeout-is-exceeded](bugs/failover-timeout-is-exceeded.md) | The wrapper exceeded failoverTimeout | fixed |
+| [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
+| [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |
+| [foreign-key-action-runs-as-caller](bugs/foreign-key-action-runs-as-caller.md) | A foreign key action ran the child's expressions with the caller's privileges | fixed |
+| [foreign-key-actions-out-of-row-order](bugs/foreign-key-actions-out-of-row-order.md) | Foreign key actions ran out of row order | fixed |
+| [foreign-key-check-precedes-removal](bugs/foreign-key-check-precedes-removal.md) | A child was accepted although its own statement then removed the parent | fixed |
+| [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
+| [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
+| [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
+| [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
+| [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
+| [implicit-cast-differences](bugs/implicit-cast-differences.md) | NULLIF, CASE, VARIADIC and interval input resolved types differently | fixed |
+| [insert-select-lastval](bugs/insert-select-lastval.md) | INSERT ... SELECT stored the wrong lastval() or currval() | fixed |
+| [ka2-restored-high-water-mark](bugs/ka2-restored-high-water-mark.md) | A high-water mark that was restored with its disk proved an old state current | fixed |
+| [ka5-unknown-outcome-drops-temporary-tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md) | After 08007 a session continued without its temporary tables | fixed |
+| [kb1-sequence-order-behind-inserted-key](bugs/kb1-sequence-order-behind-inserted-key.md) | Sequence values ignored the order of the lock of an inserted key | fixed |
+| [kb12-prepared-literals](bugs/kb12-prepared-literals.md) | A prepared statement never read its literals again | fixed |
+| [kb4-read-committed-reruns](bugs/kb4-read-committed-reruns.md) | READ COMMITTED reran a statement where PostgreSQL rechecks one row | fixed |
+| [kc1-wide-rows-exceed-memory](bugs/kc1-wide-rows-exceed-memory.md) | Concurrent reads of wide rows took the process past its memory limit | fixed |
+| [kc2-forwarded-requests](bugs/kc2-forwarded-requests.md) | Forwarded requests were not in the coordinator's budget | fixed |
+| [kc3-idle-coordinator-disk-hang](bugs/kc3-idle-coordinator-disk-hang.md) | An idle coordinator whose disk hung was never replaced | fixed |
+| [kc4-busy-coordinator-row-store-hang](bugs/kc4-busy-coordinator-row-store-hang.md) | A hung row store caused no failover, even while other sessions committed | fixed |
+| [kc6-savepoint-rollback-on-event-loop](bugs/kc6-savepoint-rollback-on-event-loop.md) | ROLLBACK TO SAVEPOINT undid any number of writes on an event loop | fixed |
+| [kc9-rebuild-never-converges](bugs/kc9-rebuild-never-converges.md) | A rebuild never ended if the rows changed faster than the snapshot rate | fixed |
+| [ke1-two-hung-disks](bugs/ke1-two-hung-disks.md) | A batch waited over three seconds when two coordinators' disks hung in a row | fixed |
+| [ke11-whole-table-write-beside-inserts](bugs/ke11-whole-table-write-beside-inserts.md) | An autocommit UPDATE or DELETE of a whole table never succeeded beside inserts | fixed |
+| [ke12-ready-while-behind](bugs/ke12-ready-while-behind.md) | A node that was behind reported ready, and a removed node was not told | fixed |
+| [ke6-queue-timeouts-add-up](bugs/ke6-queue-timeouts-add-up.md) | The timeouts of the queues added up to 3.4 s | fixed |
+| [ke8-successor-resigns-on-slow-disks](bugs/ke8-successor-resigns-on-slow-disks.md) | On slow disks, a healthy successor resigned before its first commit | fixed |
+| [key-share-refused-after-commit](bugs/key-share-refused-after-commit.md) | FOR KEY SHARE NOWAIT could fail on the lock of a committed transaction | fixed |
+| [keyless-upsert-race-gets-40001](bugs/keyless-upsert-race-gets-40001.md) | A deferred upsert on a table without a primary key got a needless 40001 | fixed |
+| [kill-loses-acknowledged-row](bugs/kill-loses-acknowledged-row.md) | One SIGKILL of the coordinator lost acknowledged rows of a table without a key | fixed |
+| [kl1-second-bootstrap](bugs/kl1-second-bootstrap.md) | The first node of a grown cluster could create a second cluster | fixed |
+| [kl10-undurable-redraw-and-repeated-setval](bugs/kl10-undurable-redraw-and-repeated-setval.md) | A redraw had no durability barrier, and setval ran twice if its reply was lost | fixed |
+| [kl13-held-cursor-ignores-cancel](bugs/kl13-held-cursor-ignores-cancel.md) | A cancel had no effect on FETCH from a WITH HOLD cursor | fixed |
+| [kl13-planning-and-functions](bugs/kl13-planning-and-functions.md) | Planning and some functions ran on past statement_timeout | fixed |
+| [kl14-switchover-with-advisory-locks](bugs/kl14-switchover-with-advisory-locks.md) | A switchover gives up while a session holds an advisory lock | refuted |
+| [kl16-polymorphic-argument](bugs/kl16-polymorphic-argument.md) | A call with an argument of type anyarray gave an internal error | fixed |
+| [kl16-termination-during-copy](bugs/kl16-termination-during-copy.md) | pg_terminate_backend during COPY sent no 57P01 | fixed |
+| [kl17-archiver-dns-and-trimmer](bugs/kl17-archiver-dns-and-trimmer.md) | Three loops handled a failure for too long, or not long enough | fixed |
+| [kl18-definitions-break-dumps](bugs/kl18-definitions-break-dumps.md) | Two kinds of definition broke a dump | fixed |
+| [kl2-old-disk-of-only-voter](bugs/kl2-old-disk-of-only-voter.md) | An old disk from the period with one voter elected itself | fixed |
+| [kl4-long-reads-keep-obsolete-files](bugs/kl4-long-reads-keep-obsolete-files.md) | The daily comparison and backups kept obsolete files without limit | fixed |
+| [kl6-leaks](bugs/kl6-leaks.md) | Sequences and log segments were leaked | fixed |
+| [kl7-full-disk-accounting](bugs/kl7-full-disk-accounting.md) | The log could take the space that a full disk needed to recover | fixed |
+| [kl8-copy-commits-at-copy-done](bugs/kl8-copy-commits-at-copy-done.md) | An extended-protocol COPY committed at CopyDone | fixed |
+| [kl9-prefetched-settings-applied-early](bugs/kl9-prefetched-settings-applied-early.md) | A prefetched reply changed the session's settings before its turn | fixed |
+| [kt10-tests-adapted-to-the-code](bugs/kt10-tests-adapted-to-the-code.md) | Tests were adapted to the default memory and to deferred locks | refuted |
+| [kt8-resource-inputs](bugs/kt8-resource-inputs.md) | The earlier resource faults had been run again only in part | refuted |
+| [large-catalog-prevents-restart](bugs/large-catalog-prevents-restart.md) | A node could not restart once the catalog was over half of its heap | fixed |
+| [large-statement-hangs-session](bugs/large-statement-hangs-session.md) | A statement of over 128 KB hung behind a deferred lock wait | fixed |
+| [lastval-stale-after-sequence-reset](bugs/lastval-stale-after-sequence-reset.md) | lastval returned another sequence's value after a repeated draw | fixed |
+| [like-copies-whole-row-reference](bugs/like-copies-whole-row-reference.md) | LIKE gave the wrong error for a check or index with a whole-row reference | fixed |
+| [lock-holder-gets-coordinator-status](bugs/lock-holder-gets-coordinator-status.md) | A session with an advisory lock got the coordinator's quorate_status() | fixed |
+| [lock-view-exhausts-heap](bugs/lock-view-exhausts-heap.md) | Queries of quorate_locks beside a transaction with wide keys ended the coordinator | fixed |
+| [locked-join-wrong-rows](bugs/locked-join-wrong-rows.md) | A locked join with ORDER BY and LIMIT returned wrong rows | fixed |
+| [locking-view-takes-no-lock](bugs/locking-view-takes-no-lock.md) | A view with FOR KEY SHARE took no lock | fixed |
+| [lockless-ddl-reads-not-validated](bugs/lockless-ddl-reads-not-validated.md) | DDL without the schema lock did not validate the names and views that it read | fixed |
+| [log-statement-logs-nothing](bugs/log-statement-logs-nothing.md) | log_statement was accepted, and logged nothing | fixed |
+| [login-with-default-role-hangs](bugs/login-with-default-role-hangs.md) | Most logins with a default role never completed | fixed |
+| [long-catalog-string-stops-cluster](bugs/long-catalog-string-stops-cluster.md) | A definition with a string of over 20,000,000 characters stopped the cluster | fixed |
+| [long-writer-fails-on-unrelated-ddl](bugs/long-writer-fails-on-unrelated-ddl.md) | A long writer got 40001 after writes to unrelated key ranges | fixed |
+| [merge-cascade-deletes-moved-children](bugs/merge-cascade-deletes-moved-children.md) | A MERGE deleted the children of a surviving parent | fixed |
+| [merge-skips-recheck-on-second-match](bugs/merge-skips-recheck-on-second-match.md) | MERGE did not recheck the second match of a changed row | fixed |
+| [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
+| [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
+| [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
+| [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
+| [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |
+| [p521-certificate-refused](bugs/p521-certificate-refused.md) | A valid P-521 certificate was refused | fixed |
+| [parallel-copy-limited-by-memory](bugs/parallel-copy-limited-by-memory.md) | Three large COPYs into empty tables at once got 53200 | fixed |
+| [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
+| [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
+| [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
+| [paused-portal-prevents-replay](bugs/paused-portal-prevents-replay.md) | A one-row query of nextval with a row limit prevented a replay | fixed |
+| [pg-dump-fails-on-large-bytea](bugs/pg-dump-fails-on-large-bytea.md) | One large bytea value made pg_dump fail | fixed |
+| [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
+| [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
+| [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
+| [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
+| [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
+| [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
+| [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
+| [privilege-rules-differ](bugs/privilege-rules-differ.md) | Seven privilege rules differed from PostgreSQL | fixed |
+| [prune-accepts-backup-of-other-history](bugs/prune-accepts-backup-of-other-history.md) | verify and prune accepted a backup of another history | fixed |
+| [query-succeeds-after-advisory-lock-loss](bugs/query-succeeds-after-advisory-lock-loss.md) | A query succeeded in a session that had lost its advisory lock | fixed |
+| [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
+| [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
+| [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
+| [readded-member-unreachable-for-laggard](bugs/readded-member-unreachable-for-laggard.md) | A laggard never reached a member that had moved while it was down | fixed |
+| [reader-fails-after-hand-over](bugs/reader-fails-after-hand-over.md) | A transaction that only read got 40001 in a failover after a long query | fixed |
+| [reader-of-sequence-fails-when-stale](bugs/reader-of-sequence-fails-when-stale.md) | A transaction that only read got 40001 for a sequence's last_value | fixed |
+| [rebuild-discards-files-after-source-restart](bugs/rebuild-discards-files-after-source-restart.md) | A slow rebuild discarded its files when its source restarted | fixed |
+| [rebuild-restarts-after-log-trim](bugs/rebuild-restarts-after-log-trim.md) | The coordinator trimmed the log that a rebuilt node was about to read | fixed |
+| [rebuilding-node-elects-itself](bugs/rebuilding-node-elects-itself.md) | A node with a replaced disk elected itself in a configuration from the cluster's past | fixed |
+| [rebuilding-node-halts-cluster](bugs/rebuilding-node-halts-cluster.md) | A rebuilding node took over alone, and halted every intact node | fixed |
+| [recheck-skipped-on-second-match](bugs/recheck-skipped-on-second-match.md) | The second match of a changed row was not rechecked | fixed |
+| [recover-as-root-breaks-node](bugs/recover-as-root-breaks-node.md) | recover, run by root, left a directory that the node could not open | fixed |
+| [removed-member-keeps-temporary-tables](bugs/removed-member-keeps-temporary-tables.md) | A removed member's temporary tables were never freed | fixed |
+| [rename-breaks-temporary-expressions](bugs/rename-breaks-temporary-expressions.md) | Another session's rename changed the meaning of a temporary table's expression | fixed |
+| [rename-breaks-whole-row-expression](bugs/rename-breaks-whole-row-expression.md) | A rename broke a table whose CHECK or index used its whole row | fixed |
+| [rename-takes-no-table-lock](bugs/rename-takes-no-table-lock.md) | ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits | fixed |
+| [repeated-empty-group](bugs/repeated-empty-group.md) | A repeated empty group captured NULL | fixed |
+| [repeated-restore-splices-archive](bugs/repeated-restore-splices-archive.md) | The archiver joined the histories of two restores with one cluster ID | fixed |
+| [replace-is-not-repeatable](bugs/replace-is-not-repeatable.md) | member replace failed when it was repeated after its end | fixed |
+| [replay-reuses-undurable-row-id](bugs/replay-reuses-undurable-row-id.md) | A replay used a row ID that no durable commit had reserved | fixed |
+| [rerun-keeps-sequence-value-without-lock](bugs/rerun-keeps-sequence-value-without-lock.md) | A statement that moved to a worker kept sequence values whose lock it had released | fixed |
+| [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
+| [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
+| [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
+| [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |
+| [rollup-nulls-parameter](bugs/rollup-nulls-parameter.md) | A parameter that was a ROLLUP key became NULL in other outputs | fixed |
+| [rollup-of-aliased-columns](bugs/rollup-of-aliased-columns.md) | ROLLUP treated two names of one column as one key | fixed |
+| [row-limit-discards-set-config](bugs/row-limit-discards-set-config.md) | set_config under a row limit reported success and set nothing | fixed |
+| [row-subquery-runs-per-column](bugs/row-subquery-runs-per-column.md) | A volatile row subquery ran once for each column | fixed |
+| [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
+| [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |
+| [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
+| [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
+| [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
+| [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |
+| [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |
+| [stalled-follower-keeps-row-locks](bugs/stalled-follower-keeps-row-locks.md) | A follower with a stalled disk kept its row locks | fixed |
+| [streamed-locking-read-two-snapshots](bugs/streamed-locking-read-two-snapshots.md) | A streamed locking query might send rows of two snapshots | refuted |
+| [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
+| [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
+| [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
+| [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |
+| [temporary-storage-survives-restart](bugs/temporary-storage-survives-restart.md) | A killed node's temporary tables stayed once its clients had reconnected | fixed |
+| [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
+| [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |
+| [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | The documented size of a transaction was above the real limit | fixed |
+| [trusted-node-without-data](bugs/trusted-node-without-data.md) | A single node that had lost its rows suggested trusting its empty disk | fixed |
+| [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
+| [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |
+| [undo-procedure-rewinds-sequence](bugs/undo-procedure-rewinds-sequence.md) | The documented undo procedure set the live sequences back | fixed |
+| [unknown-outcome-never-resolves](bugs/unknown-outcome-never-resolves.md) | The ID of an 08007 stayed "in progress" until the next election | fixed |
+| [unlock-reruns-without-advisory-lock](bugs/unlock-reruns-without-advisory-lock.md) | A statement that had released an advisory lock ran again without it | fixed |
+| [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
+| [upgrade-ignores-replication-role](bugs/upgrade-ignores-replication-role.md) | A coordinator of 0.1.0 ignored session_replication_role | fixed |
+| [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
+| [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
+| [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |
+| [upgraded-whole-row-index-goes-stale](bugs/upgraded-whole-row-index-goes-stale.md) | ADD COLUMN corrupted a whole-row index that d28f5e9 had stored | fixed |
+| [verify-hangs-on-partitioned-member](bugs/verify-hangs-on-partitioned-member.md) | verify never ended while a member was cut off from the coordinator | fixed |
+| [verify-inherits-statement-timeout](bugs/verify-inherits-statement-timeout.md) | A default statement_timeout canceled verify | fixed |
+| [verify-skips-indexes-with-exit-0](bugs/verify-skips-indexes-with-exit-0.md) | verify passed without comparing any index | fixed |
+| [view-expansion-ends-node](bugs/view-expansion-ends-node.md) | A short query that named a large view many times ended its node | fixed |
+| [volatile-calls-merged](bugs/volatile-calls-merged.md) | Equal volatile calls shared one value | fixed |
+| [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
+| [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
+| [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |
+| [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
+| [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |
+| [wrapper-commit-drains-cursor](bugs/wrapper-commit-drains-cursor.md) | The wrapper's commit computed every unread row | fixed |
+| [write-after-long-reads-times-out](bugs/write-after-long-reads-times-out.md) | A short write timed out because it repeated earlier long queries | fixed |
+| [write-with-obsolete-schema](bugs/write-with-obsolete-schema.md) | A statement repeated from a savepoint after 40001 wrote with an obsolete schema | fixed |

@@ -9,6 +9,7 @@ import java.net.SocketAddress;
 import java.net.SocketException;
 
 /** Passes the calls that pgjdbc and the JDK's TLS layer make to another socket. */
+@SuppressWarnings("UnsynchronizedOverridesSynchronized") // The delegate synchronizes.
 class ForwardingSocket extends Socket {
   private final Socket delegate;
 

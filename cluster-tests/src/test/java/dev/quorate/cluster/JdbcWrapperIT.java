@@ -476,6 +476,20 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void onlyNewWorkIsRetryableAfterAResolvedCommit() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      connection.createStatement().execute("SET statement_timeout = 60000");
+      proxy.cutNextCommit(Cut.REPLY);
+      insert(connection, false);
+
+      assertThat(connection.getAutoCommit()).isFalse();
+      assertSqlState("08003", connection::isReadOnly);
+      assertSqlState("40001", connection::createStatement);
+    }
+  }
+
+  @Test
   void commitComputesNoUnreadRow() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);

@@ -28,6 +28,7 @@ final class ConnectionHandler implements Invocation.Handler {
       Set.of(
           "rollback",
           "clearWarnings",
+          "getWarnings",
           "setAutoCommit",
           "setReadOnly",
           "setTransactionIsolation",
@@ -103,6 +104,9 @@ final class ConnectionHandler implements Invocation.Handler {
       // The borrower would take an error of the pool's reset for that of its transaction.
       return null;
     }
+    if (isClosureUnreported && call.getName().equals("getAutoCommit")) {
+      return autoCommit;
+    }
     switch (call.getName()) {
       case "close", "abort" -> close(call);
       case "isClosed" -> {
@@ -121,6 +125,7 @@ final class ConnectionHandler implements Invocation.Handler {
         return run(physical, () -> invokeWithoutBegin(physical, call), SqlKind.READ);
       }
       case "createStatement", "prepareStatement", "prepareCall" -> {
+        reportClosure();
         leaveFailedNodeIfIdle();
         Statement statement = StatementHandler.open(this, call);
         openStatementCount.incrementAndGet();
@@ -161,11 +166,18 @@ final class ConnectionHandler implements Invocation.Handler {
         current.connection().close();
       }
     }
+    throw SqlErrors.createClosed();
+  }
+
+  /**
+   * Call this only before new work. From any other call, 40001 would seem to describe the
+   * transaction that has just committed.
+   */
+  void reportClosure() throws SQLException {
     if (isClosureUnreported) {
       isClosureUnreported = false;
       throw closeAfterFailure(SqlErrors.createRolledBack(null));
     }
-    throw SqlErrors.createClosed();
   }
 
   private void close(Invocation call) throws SQLException {

@@ -104,6 +104,7 @@ final class StatementHandler implements Invocation.Handler {
   }
 
   private @Nullable Object execute(Invocation call) throws SQLException {
+    connection.reportClosure();
     followConnection();
     SqlKind kind = classify(call, preparedKind);
     boolean isBatch = call.getName().endsWith("Batch");

@@ -281,16 +281,23 @@ final class FromBinder {
   /**
    * A whole-row reference to the nullable side of a join must tell a missing row from a row of
    * nulls. The slot for that is added only if the query may have one, since it constrains the join
-   * order.
+   * order. So must the recheck of a locked row, before it computes a lateral side's values again.
    */
   private Result markPresence(Result side) {
-    if (side.sources().stream().noneMatch(source -> mayBeWholeRow(source.name()))) {
+    boolean mayBeRecomputed = hasProjection(side.node()) && !side.node().getFreeSlots().isEmpty();
+    if (!mayBeRecomputed
+        && side.sources().stream().noneMatch(source -> mayBeWholeRow(source.name()))) {
       return side;
     }
     Slot presence = statement.slots.allocate(Types.BOOL, "is_present");
     return new Result(
         LogicalNode.createProject(side.node(), List.of(presence), List.of(Constant.TRUE)),
         side.sources().stream().map(source -> source.withPresence(presence)).toList());
+  }
+
+  private static boolean hasProjection(LogicalNode node) {
+    return node instanceof LogicalNode.Project
+        || node.getInputs().stream().anyMatch(FromBinder::hasProjection);
   }
 
   private boolean mayBeWholeRow(@Nullable String name) {

@@ -4,11 +4,9 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;
-import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.Subquery;
-import dev.quorate.sql.type.Types;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,10 +31,11 @@ final class Subqueries {
   }
 
   static Scalar bindExists(Query query, Scope scope) {
-    return limitRuns(
-        new Subquery(
-            Subplan.Kind.EXISTS, Types.BOOL, bindQuery(query, scope).node(), Constant.TRUE),
-        scope);
+    boolean mayBeSemiJoin =
+        query.with() == null
+            && query.body() instanceof Query.Select select
+            && select.where() != null;
+    return limitRuns(Subquery.createExists(bindQuery(query, scope).node(), mayBeSemiJoin), scope);
   }
 
   static Scalar bindArray(Query query, Scope scope) {

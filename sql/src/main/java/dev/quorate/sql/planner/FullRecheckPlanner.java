@@ -9,7 +9,6 @@ import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Let;
-import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -32,6 +31,7 @@ final class FullRecheckPlanner {
   /** The columns of the locked tables, and the slots whose values follow from them. */
   private final BitSet changingSlots = new BitSet();
 
+  private final BitSet rowSlots;
   private final BitSet requiredSlots;
   private final BitSet readSlots = new BitSet();
   private final BitSet writtenSlots = new BitSet();
@@ -44,6 +44,7 @@ final class FullRecheckPlanner {
   FullRecheckPlanner(
       Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
     this.planner = planner;
+    this.rowSlots = rows.getProducedSlots();
     this.requiredSlots = requiredSlots;
     for (BoundTable table : tables) {
       scannedValueSlots.put(table, planner.slots.allocate(Types.BYTEA, "scanned row"));
@@ -157,7 +158,7 @@ final class FullRecheckPlanner {
             .map(slot -> overwriteSlot(slot, new Constant(slot.type(), null)))
             .toList();
     int laterStepCount = reversedSteps.size();
-    reversedSteps.add(repeatCondition(join.condition()));
+    reversedSteps.add(reevaluateCondition(join.condition()));
     if (join.right().getFreeSlots().intersects(changingSlots)) {
       addSteps(join.right());
       reversedSteps.add(testPresence(join.right()));
@@ -168,22 +169,24 @@ final class FullRecheckPlanner {
     reversedSteps.add(Junction.or(List.of(match, Junction.and(nulls))));
   }
 
-  /** Returns a condition that is false if an outer join has found no row of {@code node}. */
+  /**
+   * Returns a condition that is false if an outer join has found no row of {@code node}. The binder
+   * adds a presence slot to each side that computes values; the nulls of any other stay nulls.
+   */
   private Scalar testPresence(LogicalNode node) {
-    if (isRepeated(node)) {
-      return testPresence(node.getInputs().getFirst());
+    if (node instanceof LogicalNode.Project project
+        && project.values().getLast().equals(Constant.TRUE)
+        && readsRelation(node)) {
+      readSlots.set(project.slots().getLast().index());
+      return new NullTest(project.slots().getLast(), true);
     }
-    if (node instanceof LogicalNode.TableScan scan) {
-      readSlots.set(scan.table().getKeySlot());
-    }
-    List<Slot> slots = planner.slots.getSlots(node.getProducedSlots());
-    return slots.isEmpty()
-        ? Constant.TRUE
-        : Junction.or(
-            slots.stream()
-                .filter(this::isReadLater)
-                .<Scalar>map(slot -> new Not(new NullTest(slot, false)))
-                .toList());
+    return Constant.TRUE;
+  }
+
+  private boolean readsRelation(LogicalNode node) {
+    return (isRepeated(node) && !node.getInputs().isEmpty())
+        ? node.getInputs().stream().anyMatch(this::readsRelation)
+        : !node.getProducedSlots().isEmpty();
   }
 
   private boolean isReadLater(Slot slot) {
@@ -196,12 +199,25 @@ final class FullRecheckPlanner {
     return new Let(slot, Simplifier.simplify(value), Constant.TRUE);
   }
 
+  /** As in PostgreSQL, only a conjunct of the unsimplified {@code condition} can be a semijoin. */
   private Scalar repeatCondition(Scalar condition) {
+    if (condition instanceof Junction junction && junction.isAnd()) {
+      return Junction.and(Scalars.mapAll(junction.operands(), this::repeatCondition));
+    }
+    return condition instanceof Subquery && mayChange(condition)
+        ? repeatSemiJoin((Subquery) Simplifier.simplify(condition))
+        : reevaluateCondition(condition);
+  }
+
+  private Scalar reevaluateCondition(Scalar condition) {
     List<Scalar> tests = new ArrayList<>();
     for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
       if (mayChange(conjunct)) {
         conjunct.collectSlots(readSlots);
-        tests.add(conjunct instanceof Subquery subquery ? repeatSemiJoin(subquery) : conjunct);
+        tests.add(conjunct);
+        if (conjunct instanceof Subquery subquery) {
+          planner.recheckedSubqueryNodes.add(subquery.getNode());
+        }
       }
     }
     return Junction.and(tests);
@@ -219,10 +235,12 @@ final class FullRecheckPlanner {
       rows = filter.input();
       condition = filter.condition();
     }
-    if (subquery.getKind() == Subplan.Kind.SCALAR
-        || rows.getFreeSlots().intersects(changingSlots)) {
-      return subquery;
+    if (!subquery.mayBeSemiJoin()
+        || rows.getFreeSlots().intersects(rowSlots)
+        || Scalars.isVolatile(condition)) {
+      return reevaluateCondition(subquery);
     }
+    subquery.collectSlots(readSlots);
     List<Scalar> tests = new ArrayList<>();
     boolean hasOnlyKeys = true;
     for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
@@ -236,7 +254,7 @@ final class FullRecheckPlanner {
       }
     }
     if (!hasOnlyKeys) {
-      tests.add(subquery);
+      tests.add(reevaluateCondition(subquery));
     }
     return Junction.and(tests);
   }

@@ -31,7 +31,7 @@ final class JoinGraph {
   /** The slots of all members. */
   final BitSet slots = new BitSet();
 
-  JoinGraph(LogicalNode root, List<Scalar> pushedConjuncts, SlotAllocator allocator) {
+  JoinGraph(LogicalNode root, List<Scalar> pushedConjuncts, Planner planner) {
     if (root instanceof LogicalNode.Filter filter) {
       addConjuncts(filter.condition());
       conjuncts.addAll(pushedConjuncts);
@@ -41,7 +41,9 @@ final class JoinGraph {
       addNode(root);
     }
     for (Scalar conjunct : List.copyOf(conjuncts)) {
-      if (conjunct instanceof Subquery subquery && tryJoinSubquery(subquery, allocator)) {
+      if (conjunct instanceof Subquery subquery
+          && !planner.recheckedSubqueryNodes.contains(subquery.getNode())
+          && tryJoinSubquery(subquery, planner.slots)) {
         conjuncts.remove(conjunct);
       }
     }

@@ -51,7 +51,7 @@ final class JoinPlanner {
 
   JoinPlanner(Planner planner, LogicalNode root, PlanRequirements request) {
     this.planner = planner;
-    this.graph = new JoinGraph(root, request.conjuncts(), planner.slots);
+    this.graph = new JoinGraph(root, request.conjuncts(), planner);
     this.request = request;
     this.requiredSlots = (BitSet) request.requiredSlots().clone();
     for (Scalar conjunct : graph.conjuncts) {

@@ -30,9 +30,12 @@ import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -65,6 +68,11 @@ public final class Planner {
   final ScalarCompiler compiler = new ScalarCompiler(this);
   final AccessPlanner access;
   private final LockPlanner lockPlanner = new LockPlanner(this);
+
+  /** The subqueries that a recheck runs again, which would overwrite the slots of a join member. */
+  final Set<LogicalNode> recheckedSubqueryNodes =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   final ParallelPlanner parallel = new ParallelPlanner(this);
   final FunctionRegistry functions;
   private final QueryContext context;

@@ -1,12 +1,14 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class Subquery implements Scalar {
   private final BitSet freeSlots;
   private final boolean hasSideEffects;
   private boolean hasRunCounter;
+  private boolean mayBeSemiJoin;
 
   /** Kept, because BETWEEN repeats a subquery, and nested ones would be visited exponentially. */
   private @Nullable Boolean isThreadSafe;
@@ -33,11 +36,24 @@ public final class Subquery implements Scalar {
     this.type = type;
     this.node = node;
     this.value = value;
+    this.mayBeSemiJoin = kind == Subplan.Kind.ANY;
     this.freeSlots =
         SlotSets.unite(
             node.getFreeSlots(),
             SlotSets.subtract(Scalars.getSlots(value), node.getProducedSlots()));
     this.hasSideEffects = node.hasSideEffects() || Scalars.isVolatile(value);
+  }
+
+  /** See {@link #mayBeSemiJoin()}. */
+  public static Subquery createExists(LogicalNode node, boolean mayBeSemiJoin) {
+    Subquery subquery = new Subquery(Subplan.Kind.EXISTS, Types.BOOL, node, Constant.TRUE);
+    subquery.mayBeSemiJoin = mayBeSemiJoin;
+    return subquery;
+  }
+
+  /** Returns whether the subquery has a syntax that PostgreSQL rechecks as a join. */
+  boolean mayBeSemiJoin() {
+    return mayBeSemiJoin;
   }
 
   /** Returns a copy that runs once for each value of {@code runCounter}, whatever it calls. */

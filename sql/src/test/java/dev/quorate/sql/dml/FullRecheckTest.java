@@ -3,12 +3,15 @@ package dev.quorate.sql.dml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A READ COMMITTED statement keeps its snapshot whatever changes. The rows are PostgreSQL 15's. */
 class FullRecheckTest extends DatabaseTest {
@@ -56,6 +59,88 @@ class FullRecheckTest extends DatabaseTest {
         "UPDATE stock SET id = id + 10; UPDATE stock SET id = id - 9, quantity = 40 - quantity",
         "MERGE INTO stock USING (VALUES (22)) v (bound) ON quantity + random() < bound WHEN MATCHED THEN DELETE");
     assertThat(other.query("SELECT id FROM stock")).containsExactly("2", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "5 IS NULL OR EXISTS (SELECT FROM category WHERE kind = s.kind)",
+        "id > 0 AND (1 = 0 OR kind IN (SELECT kind FROM category))",
+        "NOT (kind NOT IN (SELECT a.id FROM category a JOIN category b ON a.bound <= b.bound))",
+        "EXISTS (WITH c AS (SELECT * FROM category) SELECT FROM c WHERE kind = s.kind)",
+        "EXISTS (SELECT FROM (SELECT * FROM category WHERE kind = s.kind) c)",
+        "EXISTS (SELECT FROM category WHERE kind = s.kind AND random() < 2)"
+      })
+  void subqueryThatIsNoSemiJoinMayMatchAnotherRow(String condition) {
+    assertThat(
+            queryAfterWait(
+                "UPDATE stock SET kind = 3 - kind",
+                "DELETE FROM stock s WHERE " + condition + " RETURNING id"))
+        .containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s.kind IN (SELECT kind FROM category)",
+        "EXISTS (SELECT FROM category WHERE kind = s.kind)"
+      })
+  void subqueryOfAnOuterJoinRunsAgain(String condition) {
+    assertThat(
+            queryAfterWait(
+                "UPDATE stock SET kind = kind + 1",
+                "SELECT s.id, bound FROM stock s LEFT JOIN category c ON c.id = s.id AND %s FOR UPDATE OF s"
+                    .formatted(condition)))
+        .containsExactly("1|15", "2|NULL", "3|NULL");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          generate_series(1, 1) ! 7 7 7
+          unnest(ARRAY[NULL::int]) ! 7 7 7
+          generate_series(s.id, 1) ! 7 NULL NULL
+          (SELECT) e, category WHERE id = s.id ! 7 7 NULL
+          (SELECT) e WHERE quantity > 0 ! 7 7 7
+          """)
+  void lateralValueIsComputedAgainIfItsRowWasPresent(String source, String expectedRows) {
+    session.execute("UPDATE stock SET quantity = NULL");
+    assertThat(
+            queryAfterWait(
+                "UPDATE stock SET quantity = 7",
+                "SELECT total FROM stock s LEFT JOIN LATERAL (SELECT quantity AS total FROM %s) c ON true FOR UPDATE OF s"
+                    .formatted(source)))
+        .containsExactly(expectedRows.split(" "));
+  }
+
+  @Test
+  void mergeSkipsADeletedRowWhoseKeyAnotherTargetTook() {
+    queryAfterWait(
+        "DELETE FROM stock WHERE id = 2; UPDATE stock SET id = 2 WHERE id = 1",
+        "MERGE INTO stock s USING category c ON s.kind = c.kind WHEN MATCHED THEN UPDATE SET quantity = quantity + 1");
+    assertThat(other.query("SELECT id, quantity FROM stock")).containsExactly("2|11", "3|30");
+  }
+
+  @Test
+  @ExpectedToFail("a row with a label that the plan lacks reruns the statement on a new snapshot")
+  void newEnumLabelKeepsTheSnapshot() {
+    session.execute(
+        "CREATE TYPE state AS ENUM ('open'); ALTER TABLE stock ADD state state DEFAULT 'open'");
+    session.execute(BEGIN + "UPDATE stock SET quantity = 0 WHERE id = 1");
+    CompletableFuture<List<String>> rows =
+        runInBackground(
+            () -> other.query(BEGIN + "DELETE FROM stock WHERE state IS NOT NULL RETURNING id"));
+    waitUntilBlocked(rows);
+    try (TestSession migration = database.connect()) {
+      migration.execute("ALTER TYPE state ADD VALUE 'held'");
+      migration.execute(
+          "UPDATE stock SET state = 'held' WHERE id = 2; INSERT INTO stock VALUES (4)");
+    }
+    session.execute("COMMIT");
+
+    assertThat(rows.join()).containsExactly("1", "2", "3");
   }
 
   private List<String> queryAfterWait(String first, String second) {

@@ -52,6 +52,20 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       LockMode mode,
       long revealedMask,
       Predicate<byte[]> mayLock) {
+    // The statement may have written another row, which moved to the key of this deleted one.
+    if (isWrittenByStatement(key)
+        && LaterVersions.isDeletedWithoutMove(statements.getSnapshot(), key)) {
+      return null;
+    }
+    return followAndLockRow(key, snapshotValue, mode, revealedMask, mayLock);
+  }
+
+  private @Nullable LockedRow followAndLockRow(
+      byte[] key,
+      byte[] snapshotValue,
+      LockMode mode,
+      long revealedMask,
+      Predicate<byte[]> mayLock) {
     Snapshot current = statements.getSnapshot();
     Version removal = LaterVersions.followMoves(current, key);
     while (true) {
@@ -80,7 +94,8 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
     byte[] value = get(key, ColumnMasks.NONE);
-    LockedRow row = value == null ? null : lockRow(key, value, mode, revealedMask, _ -> true);
+    LockedRow row =
+        value == null ? null : followAndLockRow(key, value, mode, revealedMask, _ -> true);
     return row != null && Arrays.equals(row.key(), key) ? row.value() : null;
   }
 

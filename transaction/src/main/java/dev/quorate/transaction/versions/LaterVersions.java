@@ -63,6 +63,12 @@ public final class LaterVersions {
     return lastRemoval;
   }
 
+  /** Returns whether the row that the position has under {@code key} was deleted under that key. */
+  public static boolean isDeletedWithoutMove(Snapshot snapshot, byte[] key) {
+    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
+    return removal != null && !removal.isMove;
+  }
+
   /**
    * Returns the first committed deletion in {@code entry} after {@code move}, or else the position.
    */

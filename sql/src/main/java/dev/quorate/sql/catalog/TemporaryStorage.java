@@ -164,8 +164,13 @@ public final class TemporaryStorage {
           }
         });
     added.forEach((oid, use) -> {
-      transaction.getForUpdate(
-          KeySpace.CATALOG.getPrefix(oid), LockMode.KEY_SHARE, ColumnMasks.ALL);
+      byte[] key = KeySpace.CATALOG.getPrefix(oid);
+      byte[] resolvedRecord = transaction.get(key, ColumnMasks.NONE);
+      if (!Arrays.equals(
+          resolvedRecord, transaction.getForUpdate(key, LockMode.KEY_SHARE, ColumnMasks.ALL))) {
+        // This reruns the statement, whose names were resolved before the change.
+        transaction.refreshSnapshot();
+      }
       transaction.put(new Claim(processId, oid).toKey(), new byte[] {use.kind}, ColumnMasks.ALL);
     });
   }

@@ -47,6 +47,7 @@ public sealed interface TableConstraint {
       List<String> referencedColumns,
       boolean matchFull,
       ReferentialAction onDelete,
+      List<String> onDeleteColumns,
       ReferentialAction onUpdate,
       Deferral deferral,
       boolean notValid)

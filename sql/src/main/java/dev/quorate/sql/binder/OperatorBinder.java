@@ -12,6 +12,7 @@ import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
+import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -100,12 +101,23 @@ final class OperatorBinder {
     } else {
       left = List.of(expressions.bind(expr.left()));
       right = List.of(expressions.bind(expr.right()));
+      // A comparison with the NULL literal needs no equality operator. IS NULL differs for a row.
+      Scalar operand = isNullLiteral(expr.left()) ? right.getFirst() : left.getFirst();
+      if ((isNullLiteral(expr.left()) || isNullLiteral(expr.right()))
+          && !operand.type().is(Types.RECORD)
+          && !operand.type().is(Types.UNKNOWN)) {
+        return new NullTest(operand, !expr.negated());
+      }
     }
     List<Scalar> differences = new ArrayList<>();
     for (int i = 0; i < left.size(); i++) {
       differences.add(Constructs.createDistinctTest(resolveEquality(left.get(i), right.get(i))));
     }
     return expr.negated() ? new Not(Junction.or(differences)) : Junction.or(differences);
+  }
+
+  private static boolean isNullLiteral(Expr expr) {
+    return expr instanceof Expr.Literal literal && literal.kind() == Expr.LiteralKind.NULL;
   }
 
   Scalar bindBetween(Expr.Between expr) {

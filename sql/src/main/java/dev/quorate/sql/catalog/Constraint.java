@@ -1,8 +1,10 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A named constraint of a table. NOT NULL is a property of a {@link Column}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -48,6 +50,8 @@ public sealed interface Constraint extends CatalogObject {
    * A FOREIGN KEY constraint.
    *
    * @param referencedIndexOid the unique index on {@code referencedColumns}
+   * @param onDeleteColumns the columns that {@code onDelete} sets, or null for all. A list needs
+   *     {@link ClusterVersion#V3}
    * @param validated false if existing rows were not checked (NOT VALID)
    */
   record ForeignKey(
@@ -60,6 +64,7 @@ public sealed interface Constraint extends CatalogObject {
       boolean matchFull,
       Action onUpdate,
       Action onDelete,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> onDeleteColumns,
       Timing timing,
       boolean validated)
       implements Constraint {
@@ -87,6 +92,7 @@ public sealed interface Constraint extends CatalogObject {
           matchFull,
           onUpdate,
           onDelete,
+          onDeleteColumns,
           newTiming,
           newValidated);
     }

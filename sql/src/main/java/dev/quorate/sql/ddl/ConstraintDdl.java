@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
@@ -16,6 +17,7 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -267,11 +269,33 @@ final class ConstraintDdl {
             definition.matchFull(),
             Constraint.Action.valueOf(definition.onUpdate().name()),
             Constraint.Action.valueOf(definition.onDelete().name()),
+            resolveOnDeleteColumns(context, table, definition),
             toTiming(definition.deferral()),
             false);
     checkGeneratedColumns(table, foreignKey);
     var _ = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
     addAndValidate(context, table, foreignKey, definition.notValid());
+  }
+
+  private static @Nullable List<Integer> resolveOnDeleteColumns(
+      DdlContext context, Table table, TableConstraint.ForeignKey definition) {
+    if (definition.onDeleteColumns().isEmpty()) {
+      return null;
+    }
+    context
+        .getCatalog()
+        .requireClusterVersion(ClusterVersion.V3, "an ON DELETE action with a column list");
+    Set<Integer> positions = new LinkedHashSet<>();
+    for (String name : definition.onDeleteColumns()) {
+      positions.add(resolveKeyColumn(table, name, "referenced in foreign key constraint"));
+      if (!definition.columns().contains(name)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "column \"%s\" referenced in ON DELETE SET action must be part of foreign key"
+                .formatted(name));
+      }
+    }
+    return List.copyOf(positions);
   }
 
   /** Throws 42601 if an action of {@code foreignKey} would assign to a generated column. */

@@ -83,7 +83,7 @@ final class ForeignKeyEnforcer {
   private final EndAction<PendingCheck> checkAction = this::runOrDeferChecks;
 
   // Compiled on first use, because foreign keys may form cycles.
-  private final Map<Action, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
+  private final Map<Boolean, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
   private volatile @Nullable RowDeleter childDeleter;
 
   ForeignKeyEnforcer(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
@@ -243,7 +243,8 @@ final class ForeignKeyEnforcer {
             ? castToChild(context, newParentRow)
             : new Object[0];
     RowUpdater updater =
-        childUpdaters.computeIfAbsent(action, _ -> createChildUpdater(context, action));
+        childUpdaters.computeIfAbsent(
+            newParentRow == null, isDeletion -> createChildUpdater(context, action, isDeletion));
     // A cascade keeps a child with its parent, but a default or another key can name one that is
     // removed next.
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
@@ -311,11 +312,16 @@ final class ForeignKeyEnforcer {
   }
 
   /** For CASCADE, the updater's frame is the result of {@link #castToChild}. */
-  private RowUpdater createChildUpdater(ExecutionContext context, Action action) {
+  private RowUpdater createChildUpdater(
+      ExecutionContext context, Action action, boolean isDeletion) {
+    List<Integer> listedPositions = isDeletion ? mapping.constraint.onDeleteColumns() : null;
     TableExpressions expressions = new TableExpressions(context, mapping.child);
     SortedMap<Integer, Scalar> assignments = new TreeMap<>();
     for (int index = 0; index < mapping.childPositions.length; index++) {
       int position = mapping.childPositions[index];
+      if (listedPositions != null && !listedPositions.contains(position)) {
+        continue;
+      }
       DataType type = mapping.child.columns().get(position).type();
       assignments.put(
           position,

@@ -108,10 +108,14 @@ final class ConstraintParser {
       tokens.refuse("partial", "MATCH PARTIAL");
       matchFull = tokens.expectEither("full", "simple");
     }
+    ReferentialAction onUpdate = parseUpdateAction();
     ReferentialAction onDelete = parseAction("delete");
-    ReferentialAction onUpdate = parseAction("update");
-    if (onDelete == null) {
-      onDelete = parseAction("delete");
+    List<String> onDeleteColumns =
+        onDelete == ReferentialAction.SET_NULL || onDelete == ReferentialAction.SET_DEFAULT
+            ? tokens.parseOptionalNameList()
+            : List.of();
+    if (onUpdate == null) {
+      onUpdate = parseUpdateAction();
     }
     Attributes attributes = parseAttributes();
     return new TableConstraint.ForeignKey(
@@ -121,17 +125,21 @@ final class ConstraintParser {
         referencedColumns,
         matchFull,
         Objects.requireNonNullElse(onDelete, ReferentialAction.NO_ACTION),
+        onDeleteColumns,
         Objects.requireNonNullElse(onUpdate, ReferentialAction.NO_ACTION),
         attributes.deferral(),
         attributes.notValid());
   }
 
   private @Nullable ReferentialAction parseAction(String event) {
-    if (!tokens.accept("on", event)) {
-      return null;
+    return tokens.accept("on", event) ? tokens.expectKeywords(ReferentialAction.values()) : null;
+  }
+
+  private @Nullable ReferentialAction parseUpdateAction() {
+    ReferentialAction action = parseAction("update");
+    if (action != null) {
+      tokens.refuse("(", "an ON UPDATE action with a column list");
     }
-    ReferentialAction action = tokens.expectKeywords(ReferentialAction.values());
-    tokens.refuse("(", "a referential action with a column list");
     return action;
   }
 

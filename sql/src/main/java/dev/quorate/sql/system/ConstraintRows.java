@@ -78,15 +78,20 @@ final class ConstraintRows {
               rows.set("contype", unique.primary() ? "p" : "u")
                   .set("convalidated", true)
                   .set("conindid", unique.indexOid());
-          case Constraint.ForeignKey key ->
-              rows.set("contype", "f")
-                  .set("convalidated", key.validated())
-                  .set("conindid", key.referencedIndexOid())
-                  .set("confrelid", key.referencedTableOid())
-                  .setIntegers("confkey", toColumnNumbers(key.referencedColumns()), 1)
-                  .set("confupdtype", getActionCode(key.onUpdate()))
-                  .set("confdeltype", getActionCode(key.onDelete()))
-                  .set("confmatchtype", key.matchFull() ? "f" : "s");
+          case Constraint.ForeignKey key -> {
+            rows.set("contype", "f")
+                .set("convalidated", key.validated())
+                .set("conindid", key.referencedIndexOid())
+                .set("confrelid", key.referencedTableOid())
+                .setIntegers("confkey", toColumnNumbers(key.referencedColumns()), 1)
+                .set("confupdtype", getActionCode(key.onUpdate()))
+                .set("confdeltype", getActionCode(key.onDelete()))
+                .set("confmatchtype", key.matchFull() ? "f" : "s");
+            List<Integer> onDeleteColumns = key.onDeleteColumns();
+            if (onDeleteColumns != null) {
+              rows.setIntegers("confdelsetcols", toColumnNumbers(onDeleteColumns), 1);
+            }
+          }
         }
       }
     }

@@ -156,6 +156,7 @@ final class DefinitionPrinter {
 
   private String printForeignKey(Table table, Constraint.ForeignKey key) {
     Table referenced = catalog.get(Table.class, key.referencedTableOid());
+    List<Integer> onDeleteColumns = key.onDeleteColumns();
     return "FOREIGN KEY "
         + printColumns(table, key.columns())
         + " REFERENCES "
@@ -164,6 +165,7 @@ final class DefinitionPrinter {
         + (key.matchFull() ? " MATCH FULL" : "")
         + printAction(" ON UPDATE ", key.onUpdate())
         + printAction(" ON DELETE ", key.onDelete())
+        + (onDeleteColumns == null ? "" : " " + printColumns(table, onDeleteColumns))
         + printTiming(key.timing())
         + (key.validated() ? "" : " NOT VALID");
   }

@@ -9,6 +9,7 @@ import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -130,7 +131,19 @@ public final class CatalogEditor {
 
   /** Returns a new OID or storage ID. */
   public int allocateId() {
-    return Math.toIntExact(transaction.allocateObjectId());
+    try {
+      return Math.toIntExact(transaction.allocateObjectId());
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.SEQUENCE_EXHAUSTED) {
+        throw e;
+      }
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the cluster has used all object IDs up to " + Integer.MAX_VALUE)
+          .with(
+              SqlException.Field.HINT,
+              "IDs are not reused. Copy the database to a new cluster with pg_dump.");
+    }
   }
 
   /** Returns the session's temporary schema, which exists only while it has an object. */

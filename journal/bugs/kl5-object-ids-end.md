@@ -1,0 +1,18 @@
+# Object IDs end at 2^31 and are never reused
+
+Status: open
+
+**Found by** a reading of the code (a model): KL5.
+
+**Symptom.** Once they are used up, each statement that needs one fails, `CREATE TEMP TABLE` and `TRUNCATE` included. At 100 IDs a
+second, that takes 249 days. Existing tables stay readable and writable.
+
+**Cause.** IDs come from one sequence. They are also key prefixes, and the cleanup of dropped and temporary storage relies on
+their never being reused.
+
+**Fix.** Only the error: it was 2200H, "nextval: reached maximum value of sequence", and is now 54000 with the cause and the
+remedy. docs/limits.md lists the limit. Reuse was not attempted, since a late cleanup could then delete a new table's rows.
+
+**Cost.** None.
+
+**Test.** `ObjectIdExhaustionTest`, whose `newTableGetsAnUnusedId` is expected to fail.

@@ -1,18 +1,18 @@
-# The documented size of a transaction was above the real limit
+# A transaction of the size that the docs promised gets 54000
 
-Status: fixed
+Status: open
 
-**Found by** an independent tester (a model), with `transaction_limit_below_documented.py`, and as X6.
+**Found by** an independent tester (a model): `transaction_limit_below_documented.py`.
 
-**Symptom.** At `--memory 2g`, transactions of 90% of the sizes in docs/compatibility.md got 54000.
+**Symptom.** At `--memory 2g`, transactions of 90% of the sizes in docs/compatibility.md got 54000. Per GiB, those were 900,000
+narrow rows, 140 MB inserted and 95 MB updated (X6).
 
-**Cause.** Those figures contradicted the formula in docs/limits.md, which the code follows, and the figures in the
-changelog.
+**Cause.** The code follows the formula in docs/limits.md, which allows less.
 
-**Fix.** Only the page changed, so the script still fails. It now has sizes that were measured to commit at `2g`: per
-GiB, 750,000 narrow rows, 115 MB inserted and 78 MB updated. The limit is already 90% of the budget, so the old figures
-would need memory that keeps the node alive. That promise wins.
+**Fix.** None. The page now has sizes that were measured to commit at `2g`: per GiB, 750,000 narrow rows, 115 MB inserted and 78
+MB updated. That lowers the promise, and the script still fails. The limit is already 90% of the budget, so the old figures need a
+smaller representation of writes, or memory that keeps the node alive.
 
 **Cost.** None.
 
-**Test.** The script with the new figures. No test was added, since no code changed.
+**Test.** `TransactionSizeTest.sizeThatAnEarlierReleaseDocumentedCommits`, expected to fail.

@@ -4,15 +4,19 @@ Status: open
 
 **Found by** an independent tester (a model), with `failover_breaks_sequence_lock_order.py`.
 
-**Symptom.** If another transaction takes that lock during the failover, the IDs are out of lock order.
+**Symptom.** If another transaction took that lock during the failover, the IDs were out of lock order.
 
-**Cause.** `ReplayRecord.markAllUnsent` looks for locks in the syntax tree, which shows neither. The successor has no
-stamps of the earlier term.
+**Cause.** `ReplayRecord.markAllUnsent` looked for locks in the syntax tree, which shows neither.
 
-**Fix.** None was built. Counting every INSERT as a lock would give 40001 to each transaction that has seen a serial
-key. The successor should instead report a key that was locked in its own term, and a reply should say whether a view
-locked a row.
+**Fix.** A statement's recording now marks a lock in a view, so later values are drawn again. It also has the last
+`LockStamps` entry of the absent keys that it locked, and a replay that finds another entry gets 40001. The script
+passes. Counting every INSERT as a lock was rejected, and so was counting one of a reused key: both give 40001 to
+uncontended transactions that have seen a serial key. Still open: a holder of the inserted key is missed if it committed
+and deleted the key before the failover, since stamps end with their term, or if a hash collision has replaced its
+stamp.
 
-**Cost.** None.
+**Cost.** One stamp lookup for each lock of an absent key. Not measured.
 
-**Test.** `SequenceOrderTest.valueFollowsAHolderOfItsInsertedKeyInAFailover`, which is expected to fail.
+**Test.** `SequenceOrderTest.valueFollowsAHolderOfItsInsertedKeyInAFailover`, `valueFollowsTheLockOfAViewInAFailover`
+and `lostChannelFailsAnInsertOnlyIfItsKeyHadALaterHolder`. `valueFollowsAHolderOfItsInsertedKeyBeforeAFailover` is
+expected to fail.

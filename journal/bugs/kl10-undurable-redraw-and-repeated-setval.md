@@ -13,7 +13,8 @@ only from the reply, and `CoordinatorLink.recover` ignored it anyway.
 
 **Fix.** The [sequence barrier](replay-reuses-undurable-row-id.md) covers every waiver. `RemoteBackend.abandonRequest`
 marks an irreversible effect if the text of a lost request calls `setval`, `pg_cancel_backend` or
-`pg_terminate_backend`, and `recover` then reports 40001. A call inside a view or a column default is not seen.
+`pg_terminate_backend`, and `recover` then reports 40001. A call inside a view or a column default is
+[announced instead](stored-setval-runs-twice.md).
 
 **Cost.** Such a statement gets 40001 after a lost channel even if it had not run.
 

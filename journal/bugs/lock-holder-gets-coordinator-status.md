@@ -13,4 +13,4 @@ forwards all of its statements.
 
 **Cost.** That call does not check the lock.
 
-**Test.** Only the script. The suite has no test of it yet.
+**Test.** `MaintenanceIT.showsOpenTransactionsAndRefusesBadRequests`.

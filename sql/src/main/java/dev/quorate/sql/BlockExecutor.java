@@ -76,6 +76,12 @@ final class BlockExecutor {
     try {
       executeBody(block.body());
     } catch (SqlException e) {
+      if (e.getState() == SqlState.READ_ONLY_SQL_TRANSACTION
+          && transaction.isReadOnly()
+          && !session.isReadOnly()) {
+        // The client allows the write, so the session must learn that the replica refused it.
+        throw e;
+      }
       BlockStatement.Handler handler =
           findHandler(block, e.getState().getCode()).orElseThrow(() -> e);
       transaction.undoSubstatements(start);

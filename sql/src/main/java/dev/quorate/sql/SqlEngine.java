@@ -239,6 +239,21 @@ public final class SqlEngine {
             .allMatch(view -> !isWriting(view) && classifier.isPure(view));
   }
 
+  /** Finds the effects of the rows of {@code query}, those in its views included. */
+  public RowEffects findRowEffects(
+      SqlStatement query, SessionState session, Transaction transaction) {
+    CompiledStatement compiled = getPlan(query, createContext(session, transaction));
+    if (compiled.needsCoordinator()
+        && compiled.viewQueries().stream()
+            .anyMatch(view -> SqlStatement.countRowEffectCalls(view) > 0)) {
+      return RowEffects.ANYWHERE;
+    }
+    if (!query.hasEffectsForEachRow()) {
+      return RowEffects.NONE;
+    }
+    return query.hasEffectsOnlyInOutputs() ? RowEffects.IN_OUTPUTS : RowEffects.ANYWHERE;
+  }
+
   /**
    * Returns what a {@link StatementKind#SETTING} statement sets if that is a mode of the running
    * transaction, which the caller then applies, and otherwise null.

@@ -127,25 +127,39 @@ public final class SqlStatement {
     return IRREVERSIBLE_CALL.matcher(getText()).find();
   }
 
+  /** Returns whether this is a query without a data-modifying WITH. */
+  public boolean isQueryWithoutWrites() {
+    return getSyntaxTree() instanceof Query
+        && (kind == StatementKind.READ || !getLockDeferral().hasNestedWrite());
+  }
+
   /**
-   * Returns whether this is a query each of whose rows may draw a value or take an advisory lock.
+   * Returns whether the text may call a function that writes rows, as none of PostgreSQL's does.
    */
-  public boolean hasEffectsForEachRow() {
+  public boolean mayCallRowWritingFunction() {
+    return Trees.findAll(getSyntaxTree(), Expr.FunctionCall.class).stream()
+        .anyMatch(call -> call.name().name().startsWith("quorate_"));
+  }
+
+  /**
+   * Returns whether this is a query whose text may draw a value or take an advisory lock for each
+   * row.
+   */
+  boolean hasEffectsForEachRow() {
     return kind == StatementKind.WRITE
         && getSyntaxTree() instanceof Query query
         && ROW_EFFECT_CALL.matcher(getText()).find()
-        && !getLockDeferral().hasNestedWrite()
         && !Trees.findAll(query, FromItem.class).isEmpty();
   }
 
   /** Returns whether a query that {@link #hasEffectsForEachRow} has none in finding a row. */
-  public boolean hasEffectsOnlyInOutputs() {
+  boolean hasEffectsOnlyInOutputs() {
     return getSyntaxTree() instanceof Query query
         && query.body() instanceof Query.Select select
         && countRowEffectCalls(select.items()) == countRowEffectCalls(query);
   }
 
-  private static long countRowEffectCalls(Object tree) {
+  static long countRowEffectCalls(Object tree) {
     return Trees.findAll(tree, Expr.FunctionCall.class).stream()
         .filter(call -> ROW_EFFECT_CALL.matcher(call.name().name() + "(").matches())
         .count();

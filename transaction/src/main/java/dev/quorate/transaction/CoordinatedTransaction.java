@@ -23,6 +23,12 @@ public interface CoordinatedTransaction extends Transaction {
   boolean repeatAccesses(byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention);
 
   /**
+   * Returns a number for the last commit of this term that is known to have locked a key which the
+   * running attempt has locked and found absent, or 0.
+   */
+  long getAbsentKeyStamp();
+
+  /**
    * Declares that no successful reply leaves the server before the commit, which is about to
    * follow. Small writes then wait for the commit record, and locks go to whichever commit is ready
    * to use them.

@@ -65,6 +65,9 @@ public interface LocalTransaction extends Transaction {
    */
   void supplySequenceStates(Map<Long, long[]> encodedStates);
 
+  /** Supplies the result of {@link #getRewindCount}, which came with the sequence's last values. */
+  void supplyRewindCount(long sequenceId, int rewindCount);
+
   /** Discards every write, and moves the snapshot to what this replica has applied by now. */
   void restart();
 

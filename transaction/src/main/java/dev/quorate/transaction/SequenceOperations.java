@@ -21,7 +21,19 @@ public interface SequenceOperations {
   long nextCachedSequenceValue(
       long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache);
 
-  void setSequenceState(long sequenceId, SequenceState state);
+  /** Sets the state without counting a rewind. */
+  default void setSequenceState(long sequenceId, SequenceState state) {
+    setSequenceState(sequenceId, state, 0);
+  }
+
+  /** Sets the state, and counts a rewind if that moves it against the sign of {@code increment}. */
+  void setSequenceState(long sequenceId, SequenceState state, long increment);
+
+  /**
+   * Returns how often a sequence was rewound. A value that was drawn at another count may be issued
+   * again.
+   */
+  int getRewindCount(long sequenceId);
 
   /**
    * Returns the state of a sequence, or null if it was never used. A read-only transaction sees the

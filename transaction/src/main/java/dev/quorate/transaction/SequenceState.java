@@ -12,6 +12,14 @@ public record SequenceState(long value, boolean called) {
     return state == null ? new long[] {0} : new long[] {state.value, state.called ? 1 : 0};
   }
 
+  /** Returns whether steps of {@code increment} reach this position before {@code other}. */
+  public boolean precedes(SequenceState other, long increment) {
+    return increment != 0
+        && (value == other.value
+            ? !called && other.called
+            : (value < other.value) == (increment > 0));
+  }
+
   public static @Nullable SequenceState decode(long[] encoded) {
     return encoded.length == 1 ? null : new SequenceState(encoded[0], encoded[1] != 0);
   }

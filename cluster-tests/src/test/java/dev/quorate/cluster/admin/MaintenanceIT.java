@@ -12,6 +12,7 @@ import dev.quorate.server.NodeStatus;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,15 @@ class MaintenanceIT {
       }
       try (Connection connection = cluster.connect(followerId);
           Statement statement = connection.createStatement()) {
+        statement.execute("SELECT pg_advisory_lock(1)");
+        try (ResultSet status =
+            statement.executeQuery("SELECT quorate_status()::json ->> 'node_id'")) {
+          status.next();
+          assertThat(status.getInt(1))
+              .as("the node of a lock holder's status")
+              .isEqualTo(followerId);
+        }
+        statement.execute("SELECT pg_advisory_unlock(1)");
         connection.setAutoCommit(false);
         statement.execute("SELECT quorate_status()");
         statement.execute("SELECT quorate_switchover(" + listFollowerIds(cluster).getLast() + ")");

@@ -143,7 +143,7 @@ final class ActivityExtension implements Extension {
   }
 
   private boolean signal(ExecutionContext context, int processId, boolean terminates) {
-    context.startIrreversibleEffect();
+    context.startUnrepeatableEffect();
     int nodeId = inspector.getNodeId(processId);
     ClusterInspector.SignalResult result =
         inspector.listNodeIds(context).contains(nodeId)

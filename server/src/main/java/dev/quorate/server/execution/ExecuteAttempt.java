@@ -3,12 +3,12 @@ package dev.quorate.server.execution;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
+import dev.quorate.sql.RowEffects;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
@@ -22,6 +22,7 @@ import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
@@ -66,7 +67,9 @@ final class ExecuteAttempt extends ResultEncoder {
   private boolean mayBufferMore;
   private long rowCount;
   private boolean isCopyOutput;
+  private boolean isEffectAnnounced;
   private boolean isPauseDue;
+  private RowEffects rowEffects = RowEffects.NONE;
 
   ExecuteAttempt(
       Execute request, SqlStatement statement, Transaction transaction, RunningStatement running) {
@@ -86,8 +89,12 @@ final class ExecuteAttempt extends ResultEncoder {
     VolatileValues volatileValues = session.getVolatileValues();
     volatileValues.startAttempt(
         suppliedValues, transaction instanceof LocalTransaction && !transaction.isReadOnly());
+    session.setEffectListener(this::announceEffect);
     try {
       Reply reply = execute(engine, session);
+      if (transaction instanceof CoordinatedTransaction coordinated) {
+        volatileValues.addMarker(VolatileValues.ABSENT_KEY_MARKER, coordinated.getAbsentKeyStamp());
+      }
       long[] recording = volatileValues.getRecording();
       return recording == null
               || transaction.isReadOnly()
@@ -96,7 +103,16 @@ final class ExecuteAttempt extends ResultEncoder {
           : reply.withDetail(new Reply.Recording(recording));
     } finally {
       volatileValues.endAttempt();
+      session.setEffectListener(null);
     }
+  }
+
+  /** The session's node finds a call in the text by itself, but none in a view or a default. */
+  private void announceEffect() {
+    if (!isEffectAnnounced && !statement.mayHaveIrreversibleEffect()) {
+      running.announceStart();
+    }
+    isEffectAnnounced = true;
   }
 
   /** Returns whether a replay that gives the same reply has the effects that the client expects. */
@@ -139,6 +155,9 @@ final class ExecuteAttempt extends ResultEncoder {
         WriterExclusion.lockTargetTables(
             engine.createContext(session, transaction), statement.getSyntaxTree());
       }
+      if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
+        rowEffects = engine.findRowEffects(statement, session, transaction);
+      }
       String tag = engine.execute(statement, session, transaction, parameters, this).getTag();
       if (isCopyOutput) {
         BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);
@@ -149,7 +168,8 @@ final class ExecuteAttempt extends ResultEncoder {
       if (!isStoppable()) {
         throw stopped;
       }
-      return createFinalReply("SELECT " + rowCount);
+      return createFinalReply(
+          rowEffects == RowEffects.NONE ? "SELECT " + rowCount : Reply.SUSPENDED_TAG);
     } finally {
       if (output.capacity() > MAX_RETAINED_BUFFER_BYTES) {
         BUFFERS.remove();
@@ -200,9 +220,9 @@ final class ExecuteAttempt extends ResultEncoder {
 
   private void addRowAndPause(Object[] values) {
     super.addRow(values);
-    if (++rowCount % request.rowLimit() != 0) {
+    if (++rowCount % request.rowLimit() != 0 || rowEffects == RowEffects.NONE) {
       sendFullChunk();
-    } else if (statement.hasEffectsOnlyInOutputs()) {
+    } else if (rowEffects == RowEffects.IN_OUTPUTS) {
       // If no row follows, the statement ends instead, and so can be replayed.
       isPauseDue = true;
     } else {
@@ -220,15 +240,12 @@ final class ExecuteAttempt extends ResultEncoder {
 
   private void pause() {
     transaction.forbidRerun();
-    running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
-    running.awaitFollowUp();
+    running.pause(this::takeOutput);
   }
 
   /** As in PostgreSQL, a query that writes no rows runs only as far as its rows are read. */
   private boolean isStoppable() {
-    return statement.getKind() == StatementKind.READ
-        || (statement.getSyntaxTree() instanceof Query
-            && !statement.getLockDeferral().hasNestedWrite());
+    return statement.getKind() == StatementKind.READ || statement.isQueryWithoutWrites();
   }
 
   private void sendFullChunk() {

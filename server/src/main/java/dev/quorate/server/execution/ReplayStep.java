@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
@@ -79,6 +80,13 @@ public record ReplayStep(
             writesRows,
             true)
         : this;
+  }
+
+  /** Returns whether its execution may have excluded other writers from a row that exists. */
+  public boolean mayLockStoredRows() {
+    SqlStatement statement = request.findStatement();
+    return (statement != null && statement.getLockDeferral().mayLockStoredRows())
+        || VolatileValues.findMarker(volatileValues, VolatileValues.VIEW_LOCK_MARKER) != 0;
   }
 
   /** See {@link VolatileValues#hasOrderedValue}. */

@@ -44,7 +44,7 @@ final class Replayer {
 
   private boolean hasNewValues;
 
-  /** Whether the last executed step drew from other sequences, as after a restart of one. */
+  /** Whether the last executed step drew from other sequences, as after a restart or a rewind. */
   private boolean hasOtherSequences;
 
   /** Whether any step has sequence or clock values, which must follow the order of its locks. */
@@ -166,7 +166,13 @@ final class Replayer {
             execute.source(),
             isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS),
             statement -> {
-              if (accessLog != null && transaction.repeatAccesses(accessLog, acceptsContention)) {
+              if (accessLog != null
+                  && !VolatileValues.hasRewoundValue(step.volatileValues(), transaction)
+                  && transaction.repeatAccesses(accessLog, acceptsContention)) {
+                // The rewind may have come just before the step got its table lock.
+                if (VolatileValues.hasRewoundValue(step.volatileValues(), transaction)) {
+                  throw Reply.MISMATCH_ERROR;
+                }
                 // The reply is that of a durable snapshot, whichever pending commits survive.
                 statement.waiveReplyBarrier();
                 return REPEATED;
@@ -209,12 +215,26 @@ final class Replayer {
       long[] ids = listVisibleSequenceIds(values);
       hasSameDrawCount = ids.length == earlierIds.length;
       hasOtherSequences = !Arrays.equals(ids, earlierIds);
+      hasLostInsertionRace |= isAnswered && hasLostAbsentKey(step);
     } else {
       hasOtherSequences = true;
     }
     if (isAnswered && !(hasSameDrawCount && requireNonNull(step.expectedReply()).matches(reply))) {
       throw Reply.MISMATCH_ERROR;
     }
+  }
+
+  /**
+   * Returns whether another transaction has held an absent key of {@code step} since a coordinator
+   * executed it. A local write has no stamp to compare.
+   */
+  private boolean hasLostAbsentKey(ReplayStep step) {
+    long stamp = transaction.getAbsentKeyStamp();
+    return stamp != 0
+        && !step.writesRows()
+        && step.accessLog() == null
+        && stamp
+            != VolatileValues.findMarker(step.volatileValues(), VolatileValues.ABSENT_KEY_MARKER);
   }
 
   /** Omits row IDs, whose sequence has the OID of their table. */

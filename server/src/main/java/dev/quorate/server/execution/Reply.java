@@ -45,6 +45,9 @@ public record Reply(
   /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
   public static final String SUSPENDED_TAG = "SUSPENDED";
 
+  /** The tag of a {@link Status#PARTIAL} reply of a query that has paused at its row limit. */
+  public static final String PAUSED_TAG = "PAUSED";
+
   /** What only some kinds of request return. */
   public sealed interface Detail permits Analysis, Recording, Confirmation, Mismatch, DrawnValues {}
 

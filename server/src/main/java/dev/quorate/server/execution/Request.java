@@ -91,8 +91,9 @@ public sealed interface Request {
     public static final int EXCLUDE_WRITERS = 32;
 
     /**
-     * At each multiple of the row limit, the statement sends its rows and computes no more until it
-     * is continued. It needs cluster version 3.
+     * At each multiple of the row limit, a query whose rows have side effects sends its rows and
+     * computes no more until it is continued. Any other ignores the limit. It needs cluster version
+     * 3.
      */
     public static final int PAUSE_AT_ROW_LIMIT = 64;
 

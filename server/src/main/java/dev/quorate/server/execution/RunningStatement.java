@@ -48,6 +48,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile StartQueue.@Nullable Slot startSlot;
   private volatile @Nullable Thread worker;
   private long sliceStartNanos;
+  private boolean hasTakenFollowUp;
 
   /** False if the statement is on a worker only for work that all statements share. */
   private boolean isLong;
@@ -150,8 +151,41 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     streamingError = error;
   }
 
+  /**
+   * Sends {@code output} and waits to be continued. If too many statements are paused, it stops the
+   * statement instead.
+   */
+  void pause(Supplier<byte[]> output) {
+    if (!workers.pausePermits.tryAcquire()) {
+      throw STOPPED;
+    }
+    try {
+      sendIntermediate(Reply.Status.PARTIAL, output.get(), Reply.PAUSED_TAG);
+      awaitFollowUp();
+    } finally {
+      workers.pausePermits.release();
+    }
+  }
+
+  /**
+   * Waits until the session has had an intermediate reply, after which it never sends the statement
+   * again.
+   */
+  void announceStart() {
+    if (followUp == null) {
+      sendIntermediate(Reply.Status.PARTIAL, Reply.NO_OUTPUT);
+    }
+    if (!hasTakenFollowUp) {
+      awaitFollowUp();
+    }
+  }
+
   /** Sends {@code output} once the session has asked for it, and returns without waiting more. */
   void sendIntermediate(Reply.Status status, byte[] output) {
+    sendIntermediate(status, output, "");
+  }
+
+  private void sendIntermediate(Reply.Status status, byte[] output, String tag) {
     if (streamingError != null) {
       throw streamingError;
     }
@@ -166,7 +200,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     CompletableFuture<Reply> reply = Objects.requireNonNull(awaitedReply);
     awaitedReply = null;
     followUp = new CompletableFuture<>();
-    eventLoop.execute(() -> reply.complete(new Reply(status, output, "", 0, null, null)));
+    eventLoop.execute(() -> reply.complete(new Reply(status, output, tag, 0, null, null)));
   }
 
   /** Sends {@code output}, which ends with CopyInResponse, and returns the client's data. */
@@ -207,6 +241,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private Request takeFollowUp() {
     FollowUp next = Objects.requireNonNull(followUp, "followUp").join();
     awaitedReply = next.reply();
+    hasTakenFollowUp = true;
     return next.request();
   }
 

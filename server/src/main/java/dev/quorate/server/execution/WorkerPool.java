@@ -6,6 +6,7 @@ import dev.quorate.transaction.HeapMonitor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -17,11 +18,16 @@ import java.util.function.Supplier;
  */
 public final class WorkerPool implements Executor, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 1_024;
+
+  /** Portals that wait for idle clients must leave workers for other sessions. */
+  public static final int MAX_PAUSED_COUNT = MAX_THREAD_COUNT / 2;
+
   private static final long IDLE_SECONDS = 30;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final WorkerThrottle throttle =
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+  final Semaphore pausePermits = new Semaphore(MAX_PAUSED_COUNT);
   private final StartQueue startQueue;
   private final ExecutorService threads;
 

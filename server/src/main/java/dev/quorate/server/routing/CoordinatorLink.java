@@ -16,7 +16,6 @@ import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.List;
 import java.util.Objects;
@@ -369,7 +368,7 @@ final class CoordinatorLink {
           }
           if (record.hasProvisionalValues()) {
             // The lost reply may have replaced them, and currval must not give a value of no row.
-            session.setSequenceValues(SequenceValues.EMPTY);
+            session.setSequenceValues(record.removeProvisionalValues(session.getSequenceValues()));
           }
           return completedFuture(outcome);
         });

@@ -21,6 +21,7 @@ import dev.quorate.sql.settings.LocalExecutionMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -327,8 +328,13 @@ final class LocalExecution {
           if (!(reply.detail() instanceof Reply.DrawnValues(long[] drawn))) {
             return completedFuture(isUnavailable(reply) ? new Answered(reply) : handOver(step));
           }
+          transaction.supplyRewindCount(
+              demand.sequenceId(), drawn.length > demand.count() ? (int) drawn[demand.count()] : 0);
           long[] values =
-              VolatileValues.appendDraws(step.volatileValues(), demand.sequenceId(), drawn);
+              VolatileValues.appendDraws(
+                  step.volatileValues(),
+                  VolatileValues.getSource(demand.sequenceId(), transaction),
+                  Arrays.copyOf(drawn, demand.count()));
           return fetchValues(
               request, addValues(step, values, effects), effects, demandIndex + 1, fetchCount);
         });

@@ -1,11 +1,12 @@
 package dev.quorate.server.routing;
 
 import dev.quorate.server.execution.ReplayStep;
-import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -105,12 +106,8 @@ final class ReplayRecord {
   boolean markAllUnsent() {
     boolean followsLostLock = false;
     for (int index = 0; index < steps.size(); index++) {
-      SqlStatement statement = steps.get(index).request().findStatement();
       followsLostLock =
-          followsLostLock
-              || (index < sentCount
-                  && statement != null
-                  && statement.getLockDeferral().mayLockStoredRows());
+          followsLostLock || (index < sentCount && steps.get(index).mayLockStoredRows());
       if (followsLostLock) {
         steps.set(index, steps.get(index).withLostLock());
         hasProvisionalValues |= steps.get(index).hasProvisionalValues();
@@ -153,6 +150,15 @@ final class ReplayRecord {
   /** See {@link ReplayStep#hasProvisionalValues}. */
   boolean hasProvisionalValues() {
     return hasProvisionalValues;
+  }
+
+  /** Returns {@code values} without those that a replay of the unsent steps may replace. */
+  SequenceValues removeProvisionalValues(SequenceValues values) {
+    return values.withoutDraws(
+        getUnsentSteps().stream()
+            .filter(ReplayStep::hasProvisionalValues)
+            .flatMapToLong(step -> Arrays.stream(step.volatileValues()))
+            .toArray());
   }
 
   /** Returns whether an unsent step has changed a stored row, which others may be changing too. */

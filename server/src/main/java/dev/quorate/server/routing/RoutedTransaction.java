@@ -15,6 +15,7 @@ import dev.quorate.server.execution.TransactionPacer.Work;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -48,7 +49,7 @@ public final class RoutedTransaction {
     LOCAL,
     /**
      * The hand-over failed, as when rows that the transaction had read have changed. It has not
-     * written, and can still end as a read-only transaction at its snapshot.
+     * written, and continues at its snapshot as in {@code READ_ONLY}.
      */
     STALE,
     /** Each request goes to the coordinator. */
@@ -81,7 +82,7 @@ public final class RoutedTransaction {
   /** Whether the last reply was intermediate, and no request has followed it yet. */
   private boolean isStatementSuspended;
 
-  /** Whether the coordinator got the last statement of state {@code READ_ONLY}. */
+  /** Whether the coordinator got the last statement of state {@code READ_ONLY} or {@code STALE}. */
   private boolean isReadForwarded;
 
   private boolean isFirstTransaction = true;
@@ -167,12 +168,11 @@ public final class RoutedTransaction {
     }
     return switch (state) {
       case IDLE, COMMITTING -> completedFuture(Reply.createLost());
-      case READ_ONLY -> submitReadOnly(request);
+      case READ_ONLY, STALE -> submitReadOnly(request);
       case LOCAL ->
           mayRunLocally
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
               : handOver(ReplayStep.of(request, session));
-      case STALE -> submitToStaleSnapshot(request);
       case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session));
     };
   }
@@ -378,12 +378,19 @@ public final class RoutedTransaction {
       if (link.hasLostTransaction()) {
         return completedFuture(Reply.createLost());
       }
-      isReadForwarded = session.isReadOnly() && needsCoordinator(request);
+      isReadForwarded = (state == State.STALE || session.isReadOnly()) && needsCoordinator(request);
+      session.setCoordinatorState(link.getTransactionId(), link.holdsSessionLocks());
     }
-    return isReadForwarded
-        ? link.send(ReplayStep.of(request, session))
-            .whenComplete((_, _) -> link.getRecord().forbidReplay())
-        : replicaBackend.submit(request);
+    if (!isReadForwarded) {
+      return state == State.STALE ? submitToStaleSnapshot(request) : replicaBackend.submit(request);
+    }
+    // A savepoint of state LOCAL precedes everything that the coordinator has run.
+    Request forwarded =
+        request instanceof Request.RollbackToSavepoint(int savepoint) && savepoint < 0
+            ? new Request.RollbackToSavepoint(0)
+            : request;
+    return link.send(ReplayStep.of(forwarded, session))
+        .whenComplete((_, _) -> link.getRecord().forbidReplay());
   }
 
   /** A query that needs the transaction's snapshot stays here, where it cannot lock. */
@@ -393,9 +400,13 @@ public final class RoutedTransaction {
     }
     SqlStatement statement = request.findStatement();
     return statement != null
-        && statement.getKind() == StatementKind.WRITE
         && statement.isDataStatement()
-        && (!session.isSerializable() || statement.isQueryWithoutTables());
+        && (session.isSerializable()
+            ? statement.getKind() == StatementKind.WRITE
+                && statement.isQueryWithoutTables()
+                // Its writes would commit without a validation of the stale reads.
+                && !(state == State.STALE && statement.mayCallRowWritingFunction())
+            : statement.getKind() == StatementKind.WRITE || link.holdsSessionLocks());
   }
 
   private CompletableFuture<Reply> startReadWrite(Request request) {
@@ -423,8 +434,12 @@ public final class RoutedTransaction {
 
   private CompletableFuture<Reply> handOver(ReplayStep step) {
     SqlStatement statement = step.request().findStatement();
-    boolean isRead = statement == null || statement.getKind() == StatementKind.READ;
-    if (!isRead || link.getRecord().hasWrites() || !link.isUnopened()) {
+    boolean mayWriteNoRows =
+        statement == null
+            || statement.getKind() == StatementKind.READ
+            || statement.isQueryWithoutTables()
+            || statement.getSyntaxTree() instanceof UtilityStatement.Do;
+    if (!mayWriteNoRows || link.getRecord().hasWrites() || !link.isUnopened()) {
       leaveLocalState(State.FORWARDED);
       return forward(step);
     }
@@ -438,8 +453,9 @@ public final class RoutedTransaction {
             requireNonNull(local).continueReadOnly();
             state = State.STALE;
             SqlException reason = link.getInterruptReason();
+            forwardsNextTransaction |= reason != null;
             return reason == null
-                ? submitToStaleSnapshot(step.request())
+                ? submitReadOnly(step.request())
                 : completedFuture(Reply.createFailure(Status.FAILED, reason));
           }
           leaveLocalState(State.FORWARDED);

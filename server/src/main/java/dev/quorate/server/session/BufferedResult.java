@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -54,10 +55,6 @@ final class BufferedResult implements AutoCloseable {
     return isRunning;
   }
 
-  void setPausing(boolean isPausing) {
-    this.isPausing = isPausing;
-  }
-
   /** The rows are not needed, but a statement that writes must still run to its end. */
   CompletableFuture<?> abandon() {
     if (isPausing) {
@@ -97,14 +94,22 @@ final class BufferedResult implements AutoCloseable {
     if (rows.size() > 0) {
       spool.append(rows.toByteArray(), reply.countRows());
     }
-    isComplete = !isRunning;
     tag = reply.tag();
+    isPausing |= tag.equals(Reply.PAUSED_TAG);
+    isComplete = !isRunning && !tag.equals(Reply.SUSPENDED_TAG);
   }
 
   /** Runs the statement until it has produced {@code rowCount} rows in all, or has ended. */
   CompletableFuture<?> fill(long rowCount) {
     if (isComplete || spool.getRowCount() >= rowCount) {
       return Steps.DONE;
+    }
+    if (tag.equals(Reply.SUSPENDED_TAG)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the portal was stopped at its row limit, because the coordinator had its limit of "
+              + WorkerPool.MAX_PAUSED_COUNT
+              + " paused portals");
     }
     if (!isRunning) {
       throw new SqlException(

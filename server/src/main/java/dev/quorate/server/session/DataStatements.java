@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.execution.Pipeline;
@@ -18,8 +19,11 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,12 +108,12 @@ final class DataStatements {
             && session.transaction.isStarted()
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
-    boolean pauses =
+    boolean mayPause =
         rowLimit != 0
-            && getStatement(portal).hasEffectsForEachRow()
+            && getStatement(portal).isQueryWithoutWrites()
             && session.transaction.supportsPause();
-    int flags = options.describeFlags() | (pauses ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
-    CompletableFuture<Reply> firstReply = start(portal, flags, pauses ? rowLimit : 0, false);
+    int flags = options.describeFlags() | (mayPause ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
+    CompletableFuture<Reply> firstReply = start(portal, flags, mayPause ? rowLimit : 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);
     }
@@ -121,9 +125,7 @@ final class DataStatements {
       if (isWhole) {
         return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
       }
-      BufferedResult result = attachResult(portal, reply, false);
-      result.setPausing(pauses);
-      return resume(result, rowLimit).thenAccept(_ -> {});
+      return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
     });
   }
 
@@ -151,12 +153,28 @@ final class DataStatements {
     };
   }
 
+  /** Is {@link #resume} for a declared cursor, whose buffered rows may have both formats. */
+  CompletableFuture<?> resumeCursor(Portal cursor, BufferedResult result, int rowLimit) {
+    List<Column> columns =
+        Objects.requireNonNull(Objects.requireNonNull(cursor.prepared.getDescription()).columns());
+    Formats formats = cursor.resultFormats;
+    return sendRows(
+        result,
+        rowLimit,
+        row ->
+            DataRows.writeConverted(
+                session.output.getBuffer(), row, columns, formats, formats, session.state));
+  }
+
   /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */
   CompletableFuture<?> resume(BufferedResult result, int rowLimit) {
+    return sendRows(result, rowLimit, row -> session.output.getBuffer().writeBytes(row));
+  }
+
+  private CompletableFuture<?> sendRows(
+      BufferedResult result, int rowLimit, Consumer<ByteBuffer> sink) {
     return result
-        .readForward(
-            rowLimit == 0 ? Long.MAX_VALUE : rowLimit,
-            row -> session.output.getBuffer().writeBytes(row))
+        .readForward(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, sink)
         .thenAccept(rowCount -> {
           session.meter.setRowCount(rowCount);
           writeTag(

@@ -24,6 +24,9 @@ final class Portal {
   /** The order of creation in the session, which decides what a rollback closes. */
   long number;
 
+  /** Whether DECLARE created it. */
+  boolean isCursor;
+
   /** Whether it is a WITH HOLD cursor. */
   boolean isHoldable;
 

@@ -271,6 +271,7 @@ final class SessionCommands {
           Portal cursor =
               new Portal(
                   query, portal.parameters, declare.binary() ? Formats.BINARY : Formats.TEXT);
+          cursor.isCursor = true;
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
@@ -301,17 +302,19 @@ final class SessionCommands {
         .thenAccept(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
   }
 
+  /** Runs the {@link Portal#postponedStart} of {@code cursor}. */
+  CompletableFuture<?> startPostponedCursor(Portal cursor) {
+    Supplier<CompletableFuture<?>> start = Objects.requireNonNull(cursor.postponedStart);
+    cursor.postponedStart = null;
+    return Steps.runAfter(
+        session.prepareForStatement(), () -> dataStatements.runWithBoundSearchPath(cursor, start));
+  }
+
   private CompletableFuture<?> fetch(
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
     Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
-    Supplier<CompletableFuture<?>> start = cursor.postponedStart;
-    if (start != null) {
-      cursor.postponedStart = null;
-      return Steps.runAfter(
-          Steps.runAfter(
-              session.prepareForStatement(),
-              () -> dataStatements.runWithBoundSearchPath(cursor, start)),
-          () -> fetch(fetch, portal, options));
+    if (cursor.postponedStart != null) {
+      return Steps.runAfter(startPostponedCursor(cursor), () -> fetch(fetch, portal, options));
     }
     BufferedResult result = cursor.result;
     List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());

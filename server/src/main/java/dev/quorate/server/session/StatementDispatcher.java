@@ -225,6 +225,11 @@ final class StatementDispatcher {
       return Steps.DONE;
     }
     session.block.checkAllowed(statement);
+    if (portal.postponedStart != null) {
+      session.block.startStatement(options.isInScript());
+      return Steps.runAfter(
+          sessionCommands.startPostponedCursor(portal), () -> execute(portal, options));
+    }
     session.meter.start(portal);
     // COMMIT and ROLLBACK must end the transaction even if they are interrupted.
     if (statement.getKind() != StatementKind.TRANSACTION_CONTROL) {
@@ -288,7 +293,9 @@ final class StatementDispatcher {
 
   private CompletableFuture<?> resume(Portal portal, int rowLimit) {
     if (portal.result != null) {
-      return dataStatements.resume(portal.result, rowLimit);
+      return portal.isCursor
+          ? dataStatements.resumeCursor(portal, portal.result, rowLimit)
+          : dataStatements.resume(portal.result, rowLimit);
     }
     String tag = Objects.requireNonNull(portal.completedTag);
     if (!tag.startsWith("SELECT ") && !tag.startsWith("FETCH ") && !tag.equals("SHOW")) {

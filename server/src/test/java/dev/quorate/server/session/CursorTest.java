@@ -24,6 +24,20 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void executeMessageReturnsEachColumnOnce() throws IOException {
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT 'item'::regclass, 1");
+    assertThat(client.execute("c", 1).sync()).isEqualTo("D(item,1) s Z(T)");
+  }
+
+  @Test
+  void executeMessageStartsAPostponedCursorOnce() throws IOException {
+    client.query("CREATE SEQUENCE s; BEGIN");
+    client.query("DECLARE c CURSOR FOR SELECT nextval('s') FROM generate_series(1, 3)");
+    assertThat(client.execute("c", 1).sync()).isEqualTo("D(1) s Z(T)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(2) D(3) C(FETCH 2) Z(T)");
+  }
+
+  @Test
   void refusesWhatPostgresRefuses() throws IOException {
     for (String definition :
         List.of(

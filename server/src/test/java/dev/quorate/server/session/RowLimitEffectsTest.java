@@ -117,7 +117,6 @@ class RowLimitEffectsTest {
   }
 
   @Test
-  @ExpectedToFail("Only a call in the statement's own text makes its portal pause")
   void laterRowsOfAViewDrawNoSequenceValues() throws IOException {
     client.query("CREATE VIEW ticket AS SELECT nextval('s') FROM job");
     client.query("BEGIN");

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An advisory lock function reaches the coordinator or fails, and a lost lock ends its session. */
@@ -19,13 +20,19 @@ class AdvisoryLockRoutingTest extends ScriptedClusterTest {
   }
 
   @Test
-  void transactionWithAStaleSnapshotCannotLock() {
+  void transactionWithAStaleSnapshotLocksOnTheCoordinator() {
     ClientConnection session = connect(FOLLOWER);
-    session.query("BEGIN; TABLE job");
+    session.query("BEGIN; TABLE job; SAVEPOINT a");
     queryInOtherSession("UPDATE job SET owner = 'other'");
     session.query("SELECT pg_sleep(0)");
 
-    assertThat(session.query("SELECT pg_advisory_xact_lock(1)")).isEqualTo("E(40001)");
+    assertThat(session.query("SELECT pg_advisory_xact_lock(1)")).endsWith("C(SELECT 1)");
+    assertThat(queryInOtherSession(TRY_LOCK)).startsWith("D(f)");
+    session.query("ROLLBACK TO a");
+    assertThat(queryInOtherSession(TRY_LOCK)).startsWith("D(t)");
+    assertThat(session.query(TRY_LOCK)).startsWith("D(t)");
+    failOver(true);
+    assertThat(session.query("TABLE job")).isEqualTo("E(40001)");
   }
 
   @ParameterizedTest
@@ -77,6 +84,18 @@ class AdvisoryLockRoutingTest extends ScriptedClusterTest {
     electSuccessor(true);
 
     assertThat(session.query("COMMIT")).isEqualTo("E(57P01)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, FROM job", "3, FROM job", "3, ''", "3, 'FROM job, generate_series(1, 1000)'"})
+  void lossOfALockThatACursorTookEndsTheSession(int nodeId, String fromClause) {
+    ClientConnection session = connect(nodeId);
+    session.query(
+        "BEGIN; DECLARE c CURSOR FOR SELECT pg_try_advisory_lock(1), repeat('x', 10000) "
+            + fromClause);
+    assertThat(session.query("FETCH c")).startsWith("D(t,");
+    electSuccessor(true);
+    assertThat(session.query("FETCH c")).isEqualTo("E(57P01)");
   }
 
   @Test

@@ -57,6 +57,28 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
   }
 
   @Test
+  void replicaKnowsTheAssignedId() {
+    String idReply = session.query(BEGIN + "; SELECT txid_current()");
+    assertThat(session.query("SELECT txid_current_if_assigned() FROM item")).isEqualTo(idReply);
+    assertThat(session.query("COMMIT; SELECT txid_current_if_assigned() IS NULL"))
+        .startsWith("D(t)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SERIALIZABLE, SELECT pg_advisory_unlock(id) FROM item, E(25006)",
+    "SERIALIZABLE, SELECT pg_advisory_unlock_all() FROM item, E(25006)",
+    "SERIALIZABLE, TABLE unlocked, E(25006)",
+    "READ COMMITTED, TABLE unlocked, D(t)"
+  })
+  void unlockReachesTheCoordinatorOrFails(String isolation, String sql, String expectedReply) {
+    session.query("CREATE VIEW unlocked AS SELECT pg_advisory_unlock(1)");
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    session.query("SELECT pg_advisory_lock(1)");
+    assertThat(session.query(sql)).startsWith(expectedReply);
+  }
+
+  @Test
   @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
   void queryOfATableCanLock() {
     assertThat(session.query(BEGIN + "; " + LOCK + " FROM item")).isEqualTo(GRANTED);

@@ -77,6 +77,48 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     assertThat(session.query(query)).startsWith("D(1,f)");
     queryInOtherSession("SELECT nextval('counter'), nextval('counter')");
     assertThat(session.query(query)).startsWith("D(2,t)");
-    assertThat(session.query("SELECT nextval('counter')")).isEqualTo("E(40001)");
+    assertThat(session.query("SELECT nextval('counter')")).startsWith("D(3)");
+    assertThat(session.query(query)).startsWith("D(3,t)");
+    assertThat(session.query(UPDATE)).isEqualTo("E(40001)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT txid_current()",
+        "SELECT nextval('account_id_seq')",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "DO $$ BEGIN PERFORM 1 FROM account; END $$"
+      })
+  void statementThatWritesNoRowsKeepsAStaleSnapshot(String sql) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query(sql + "; " + SUM)).startsWith("D(1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanLockAfterAStaleRead() {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query("SELECT pg_try_advisory_xact_lock(id) FROM account WHERE id = 2"))
+        .startsWith("D(t)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPDATE,
+        "SELECT quorate_set_idempotency_key('key')",
+        "SELECT pg_advisory_xact_lock(id) FROM account WHERE id = 2",
+        "DO $$ BEGIN " + UPDATE + "; EXCEPTION WHEN OTHERS THEN NULL; END $$"
+      })
+  void writeFailsOnAStaleSnapshot(String sql) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    session.query("SELECT pg_sleep(0)");
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
   }
 }

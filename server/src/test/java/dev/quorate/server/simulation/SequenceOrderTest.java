@@ -2,9 +2,11 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -15,6 +17,8 @@ class SequenceOrderTest extends ScriptedClusterTest {
   private static final String LOCK = "SELECT FROM stream WHERE id = 1 FOR UPDATE";
   private static final String APPEND_FIRST = "INSERT INTO event (writer) VALUES ('first')";
   private static final String APPEND_SECOND = "INSERT INTO event (writer) VALUES ('second')";
+  private static final String INSERT_KEY = "INSERT INTO stream VALUES (2, 0); ";
+  private static final String DELETE_KEY = "; DELETE FROM stream WHERE id = 2";
   private static final String LIST_WRITERS = "SELECT writer FROM event ORDER BY id";
 
   private ClientConnection session;
@@ -75,26 +79,61 @@ class SequenceOrderTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
-  @Test
-  @ExpectedToFail("A replay does not know that the INSERT held a lock, which the failover released")
-  void valueFollowsAHolderOfItsInsertedKeyInAFailover() {
-    String insert = "INSERT INTO stream VALUES (2, 0); ";
-    session.query("BEGIN; " + insert + APPEND_SECOND);
+  @ParameterizedTest
+  @ValueSource(strings = {"always", "off"})
+  void valueFollowsAHolderOfItsInsertedKeyInAFailover(String mode) {
+    session.query("SET quorate.local_execution = " + mode);
+    session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND);
     failOver(true);
-    other.query(insert + APPEND_FIRST + "; DELETE FROM stream WHERE id = 2");
-    session.query("COMMIT");
-
+    other.query(INSERT_KEY + APPEND_FIRST + DELETE_KEY);
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
     assertThat(session.query(LIST_WRITERS)).startsWith("D(first)");
   }
 
   @Test
-  @ExpectedToFail("A replay does not check whether setval has rewound a recorded value")
-  void valueThatSetvalRewoundUnderATableLockIsNotStoredTwice() {
-    session.query("BEGIN; " + APPEND_FIRST);
-    other.query("BEGIN; LOCK TABLE event; SELECT setval('event_id_seq', 1, false); COMMIT");
+  @ExpectedToFail("A successor does not know which keys were locked in earlier terms")
+  void valueFollowsAHolderOfItsInsertedKeyBeforeAFailover() {
+    session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND);
+    other.query(INSERT_KEY + APPEND_FIRST + DELETE_KEY);
+    failOver(true);
     session.query("COMMIT");
+    assertThat(session.query(LIST_WRITERS)).startsWith("D(first)");
+  }
 
-    assertThat(other.query(APPEND_SECOND)).isEqualTo("C(INSERT 0 1)");
+  @ParameterizedTest
+  @CsvSource({"false, C(COMMIT)", "true, E(40001)"})
+  void lostChannelFailsAnInsertOnlyIfItsKeyHadALaterHolder(
+      boolean hasLaterHolder, String expectedReply) {
+    other.query(INSERT_KEY + DELETE_KEY);
+    session.query("SET quorate.local_execution = off");
+    session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND + " RETURNING id");
+    List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
+    if (hasLaterHolder) {
+      connect(1).query(INSERT_KEY + APPEND_FIRST + DELETE_KEY);
+    }
+    assertThat(session.query("COMMIT")).isEqualTo(expectedReply);
+  }
+
+  @Test
+  void valueFollowsTheLockOfAViewInAFailover() {
+    session.query("CREATE VIEW locked_stream AS TABLE stream FOR UPDATE");
+    session.query("BEGIN; TABLE locked_stream; " + APPEND_SECOND);
+    failOver(true);
+    other.query("TABLE locked_stream; " + APPEND_FIRST);
+    assertThat(session.query("COMMIT; " + LIST_WRITERS)).startsWith("D(first) D(second)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "ALTER SEQUENCE event_id_seq RESTART 50"})
+  void lostCommitReplyUndefinesOnlyARedrawnCurrval(String setupSql) {
+    session.query("CREATE SEQUENCE tokens; SELECT nextval('tokens'); " + setupSql);
+    session.query("BEGIN; " + UPDATE + "; COMMIT");
+    session.query("BEGIN; " + UPDATE + "; " + APPEND_SECOND);
+    other.query(UPDATE + "; " + APPEND_FIRST);
+    cluster.connections.forEach(connection -> connection.replies.cut());
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(session.query("SELECT currval('event_id_seq')")).isEqualTo("E(55000)");
+    assertThat(session.query("SELECT currval('tokens')")).startsWith("D(1)");
   }
 
   @Test

@@ -68,6 +68,29 @@ class UndurableSequenceValueTest extends ScriptedClusterTest {
     assertThat(session.query("ROLLBACK; SELECT currval('shipment_id_seq')")).isEqualTo("E(55000)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE reset_view",
+        "BEGIN; TABLE reset_view",
+        "INSERT INTO reset_log DEFAULT VALUES"
+      })
+  void storedSetvalWhoseReplyIsLostDoesNotRunAgain(String sql) {
+    String expression = "setval('shipment_id_seq', 100) || pg_advisory_xact_lock(1)::text";
+    ClientConnection other = connect(1);
+    other.query("CREATE VIEW reset_view AS SELECT " + expression + " AS result");
+    other.query("CREATE TABLE reset_log (result text DEFAULT (" + expression + "))");
+    other.query("SELECT pg_advisory_lock(1)");
+    ClientConnection session = connect(FOLLOWER);
+    var pending = session.sendQuery(sql);
+    cluster.loop.runFor(REQUEST_MICROS);
+    cluster.connections.forEach(connection -> connection.replies.cut());
+    assertThat(other.query("SELECT pg_advisory_unlock(1); " + INSERT)).startsWith("D(101)");
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(40001)");
+    assertThat(other.query(INSERT)).startsWith("D(102)");
+    assertThat(session.query("ROLLBACK; " + sql)).contains("C(");
+  }
+
   @Test
   void idleTransactionDoesNotKeepAnUndurableRedraw() {
     String update = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";

@@ -1,6 +1,7 @@
 package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -11,6 +12,7 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
@@ -91,7 +93,7 @@ public final class SequenceFunctions implements Extension {
         .getSession()
         .getVolatileValues()
         .getNext(
-            sequence.storageId(),
+            VolatileValues.getSource(sequence.storageId(), context.getTransaction()),
             () ->
                 context
                     .getTransaction()
@@ -138,10 +140,15 @@ public final class SequenceFunctions implements Extension {
           "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
               .formatted(value, sequence.name(), range.minimum(), range.maximum()));
     }
-    context.startIrreversibleEffect();
+    context.startUnrepeatableEffect();
+    // A node of an earlier release would take a rewind count for a drawn value.
+    boolean countsRewinds = context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3);
     context
         .getTransaction()
-        .setSequenceState(sequence.storageId(), new SequenceState(value, isCalled));
+        .setSequenceState(
+            sequence.storageId(),
+            new SequenceState(value, isCalled),
+            countsRewinds ? range.increment() : 0);
     if (isCalled) {
       recordValue(context.getSession(), sequence, value, false);
     }

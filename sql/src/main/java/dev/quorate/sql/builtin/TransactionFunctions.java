@@ -32,7 +32,7 @@ public final class TransactionFunctions implements Extension {
     builder
         .define(currentName + "_if_assigned() " + idType)
         .markReplayableVolatile()
-        .asNary((context, _) -> findAssignedId(getTransaction(context)));
+        .asNary((context, _) -> findAssignedId(ExecutionContext.from(context)));
     builder
         .define(statusName + "(" + idType + ") text")
         .markVolatile()
@@ -43,7 +43,12 @@ public final class TransactionFunctions implements Extension {
     return ExecutionContext.from(context).getTransaction();
   }
 
-  private static @Nullable Long findAssignedId(Transaction transaction) {
+  private static @Nullable Long findAssignedId(ExecutionContext context) {
+    Transaction transaction = context.getTransaction();
+    if (transaction.isReadOnly()) {
+      long transactionId = context.getSession().getCoordinatorTransactionId();
+      return transactionId == 0 ? null : transactionId;
+    }
     return transaction.hasEffects() ? transaction.revealId() : null;
   }
 

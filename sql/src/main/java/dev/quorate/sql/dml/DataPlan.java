@@ -14,6 +14,7 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.TransactionException;
 import java.util.List;
@@ -70,8 +71,11 @@ public final class DataPlan implements StatementPlan {
     if (locksRows) {
       context.requireWritable("SELECT FOR UPDATE");
     }
-    if (locksOnlyInViews && context.getTransaction() instanceof LocalTransaction) {
-      throw TransactionException.createNeedsCoordinator();
+    if (locksOnlyInViews) {
+      if (context.getTransaction() instanceof LocalTransaction) {
+        throw TransactionException.createNeedsCoordinator();
+      }
+      context.getSession().getVolatileValues().addMarker(VolatileValues.VIEW_LOCK_MARKER, 1);
     }
     context.setRepeatsParentChecks(removesParents);
     Object[] frame = new Object[plan.frameSize()];

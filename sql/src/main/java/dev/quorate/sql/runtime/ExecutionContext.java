@@ -138,6 +138,15 @@ public final class ExecutionContext implements QueryContext {
     session.markIrreversibleEffect();
   }
 
+  /**
+   * Is {@link #startIrreversibleEffect} for an effect that must not be repeated even if the
+   * statement's reply is lost.
+   */
+  public void startUnrepeatableEffect() {
+    startIrreversibleEffect();
+    session.announceEffect();
+  }
+
   /** Returns the position of the sequence with {@code storageId}, or null if it was never used. */
   public @Nullable SequenceState readSequenceState(int storageId) {
     if (!transaction.isReadOnly()) {
@@ -456,7 +465,9 @@ public final class ExecutionContext implements QueryContext {
   public long nextSequenceValue(long sequenceId, SequenceRange range) {
     return session
         .getVolatileValues()
-        .getNext(sequenceId, () -> transaction.nextSequenceValue(sequenceId, range));
+        .getNext(
+            VolatileValues.getSource(sequenceId, transaction),
+            () -> transaction.nextSequenceValue(sequenceId, range));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.quorate.sql.runtime;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** The immutable values that {@code currval} and {@code lastval} return in one session. */
@@ -45,10 +47,36 @@ public final class SequenceValues {
 
   /** Drops the values of the sequences whose OIDs fail {@code exists}, but not that of lastval. */
   public SequenceValues retainSequences(IntPredicate exists) {
+    return filterEntries(oid -> oid == entries[0] || exists.test(oid));
+  }
+
+  /**
+   * Drops the values of the sequences in {@code recording}, an array of {@link VolatileValues}. The
+   * ID of a restarted sequence is not its OID, so its entry is found by its value.
+   */
+  public SequenceValues withoutDraws(long[] recording) {
+    Set<Integer> droppedOids = new HashSet<>();
+    Set<Long> droppedValues = new HashSet<>();
+    for (int index = 0; index < recording.length; index += 2) {
+      if (recording[index] < 0) {
+        continue;
+      }
+      int sequenceId = (int) recording[index];
+      if (findCurrentValue(sequenceId).isPresent()) {
+        droppedOids.add(sequenceId);
+      } else {
+        droppedValues.add(recording[index + 1]);
+      }
+    }
+    return filterEntries(oid ->
+        !droppedOids.contains(oid) && !droppedValues.contains(findCurrentValue(oid).orElseThrow()));
+  }
+
+  private SequenceValues filterEntries(IntPredicate keepsOid) {
     long[] kept = entries.clone();
     int keptLength = 1;
     for (int index = 1; index < entries.length; index += 2) {
-      if (entries[index] == entries[0] || exists.test((int) entries[index])) {
+      if (keepsOid.test((int) entries[index])) {
         kept[keptLength++] = entries[index];
         kept[keptLength++] = entries[index + 1];
       }

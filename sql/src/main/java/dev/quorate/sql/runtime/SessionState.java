@@ -42,6 +42,9 @@ public final class SessionState implements TypeContext {
 
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
+  private @Nullable Runnable effectListener;
+  private long coordinatorTransactionId;
+  private boolean holdsCoordinatorLocks;
   private SessionSettings settings;
   private String isolationName;
   private boolean readOnly;
@@ -135,6 +138,34 @@ public final class SessionState implements TypeContext {
   /** Returns whether running the transaction again would repeat an effect. */
   public boolean hasIrreversibleEffect() {
     return hasIrreversibleEffect;
+  }
+
+  /** Sets what {@link #announceEffect} runs, for one attempt at a statement. */
+  public void setEffectListener(@Nullable Runnable listener) {
+    effectListener = listener;
+  }
+
+  /** Blocks until the session's node knows that it must not send the running statement again. */
+  void announceEffect() {
+    if (effectListener != null) {
+      effectListener.run();
+    }
+  }
+
+  /** Tells the statements that run on a replica what the session has on the coordinator. */
+  public void setCoordinatorState(long transactionId, boolean holdsSessionLocks) {
+    coordinatorTransactionId = transactionId;
+    holdsCoordinatorLocks = holdsSessionLocks;
+  }
+
+  /** On a replica, returns the ID that the coordinator has given the transaction, or 0. */
+  public long getCoordinatorTransactionId() {
+    return coordinatorTransactionId;
+  }
+
+  /** On a replica, returns whether the session holds a session-level advisory lock. */
+  public boolean holdsCoordinatorLocks() {
+    return holdsCoordinatorLocks;
   }
 
   /** Starts a transaction, explicit or not, in which {@code now()} is {@code timestamp}. */

@@ -1,6 +1,7 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.function.VolatileSource;
+import dev.quorate.transaction.SequenceOperations;
 import dev.quorate.transaction.TransactionException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * recorded so that a replay can supply them, and so give the same reply.
  *
  * <p>An array of values holds pairs of source and value, in the order of use. A source is a
- * sequence's ID, or negative for a {@link VolatileSource}.
+ * sequence's ID with its rewind count in the upper 32 bits, or negative for a {@link
+ * VolatileSource} or a marker of the statement's locks.
  */
 public final class VolatileValues {
   public static final long[] NONE = {};
+
+  /** Marks a statement that locks rows through a view. */
+  public static final long VIEW_LOCK_MARKER = Long.MIN_VALUE;
+
+  /** Marks the result of {@code CoordinatedTransaction.getAbsentKeyStamp}. */
+  public static final long ABSENT_KEY_MARKER = Long.MIN_VALUE + 1;
 
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
@@ -82,15 +90,48 @@ public final class VolatileValues {
             .toArray();
   }
 
+  /** Returns whether a sequence of {@code values} was rewound after they were drawn. */
+  public static boolean hasRewoundValue(long[] values, SequenceOperations sequences) {
+    for (int index = 0; index < values.length; index += 2) {
+      int sequenceId = (int) values[index];
+      if (values[index] >= 0 && values[index] != getSource(sequenceId, sequences)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the value of {@code marker} in {@code values}, or 0. */
+  public static long findMarker(long[] values, long marker) {
+    for (int index = 0; index < values.length; index += 2) {
+      if (values[index] == marker) {
+        return values[index + 1];
+      }
+    }
+    return 0;
+  }
+
+  /** Records {@code value} for {@link #findMarker}, unless it is 0. */
+  public void addMarker(long marker, long value) {
+    if (isReplayable && value != 0) {
+      record(marker, value);
+    }
+  }
+
+  /** Returns the source of a sequence's values since its last rewind. */
+  public static long getSource(long sequenceId, SequenceOperations sequences) {
+    return ((long) sequences.getRewindCount(sequenceId) << Integer.SIZE) | sequenceId;
+  }
+
   static long getSource(VolatileSource generator) {
     return -1L - generator.ordinal();
   }
 
-  /** Returns {@code values} followed by {@code drawn}, which are from {@code sequenceId}. */
-  public static long[] appendDraws(long[] values, long sequenceId, long[] drawn) {
+  /** Returns {@code values} followed by {@code drawn}, which are from {@code source}. */
+  public static long[] appendDraws(long[] values, long source, long[] drawn) {
     long[] extended = Arrays.copyOf(values, values.length + 2 * drawn.length);
     for (int index = 0; index < drawn.length; index++) {
-      extended[values.length + 2 * index] = sequenceId;
+      extended[values.length + 2 * index] = source;
       extended[values.length + 2 * index + 1] = drawn[index];
     }
     return extended;

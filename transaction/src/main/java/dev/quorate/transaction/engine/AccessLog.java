@@ -152,13 +152,11 @@ final class AccessLog {
 
   private static @Nullable LockContention findContention(
       LockStamps stamps, Key key, boolean wasAbsent, long knownLsn) {
-    if (knownLsn < 0) {
-      return LockContention.POSSIBLE;
-    }
-    if (!stamps.mayBeLockedAfter(key, knownLsn)) {
+    // Every stamp is later than a snapshot of another term.
+    if (knownLsn >= 0 && !stamps.mayBeLockedAfter(key, knownLsn)) {
       return null;
     }
-    return wasAbsent && stamps.hasOwnStamp(key)
+    return wasAbsent && stamps.findOwnStamp(key) != 0
         ? LockContention.INSERTION_RACE
         : LockContention.POSSIBLE;
   }

@@ -14,6 +14,7 @@ import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.versions.RangeRead;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   private final List<Write> writes = new ArrayList<>();
   private final AccessLog log = new AccessLog();
+  private final Map<Long, Integer> rewindCounts = new HashMap<>(0);
   private long id;
   private boolean isReadOnly;
   private Map<Long, long[]> suppliedStates = Map.of();
@@ -269,6 +271,16 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   @Override
   public void supplySequenceStates(Map<Long, long[]> encodedStates) {
     suppliedStates = encodedStates;
+  }
+
+  @Override
+  public void supplyRewindCount(long sequenceId, int rewindCount) {
+    rewindCounts.put(sequenceId, rewindCount);
+  }
+
+  @Override
+  public int getRewindCount(long sequenceId) {
+    return rewindCounts.getOrDefault(sequenceId, 0);
   }
 
   /** Counts the draw, and returns a placeholder that a stored row is unlikely to have. */

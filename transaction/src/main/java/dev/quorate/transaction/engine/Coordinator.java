@@ -32,6 +32,7 @@ import dev.quorate.transaction.versions.History;
 import dev.quorate.transaction.versions.RowTable;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -169,7 +170,7 @@ public final class Coordinator implements AutoCloseable {
   /**
    * Draws sequence values for a {@link LocalTransaction} that sees {@code schemaVersion}. The
    * result completes when they are durably reserved, and fails if a schema change may concern the
-   * sequence.
+   * sequence. The sequence's rewind count follows the values unless it is 0.
    */
   public CompletableFuture<long[]> drawSequenceValues(
       LocalTransaction.SequenceDemand demand, long schemaVersion) {
@@ -178,9 +179,11 @@ public final class Coordinator implements AutoCloseable {
       return readSequenceState(demand.sequenceId());
     }
     checkSchemaStable(schemaVersion);
-    long[] values = new long[demand.count()];
+    int rewindCount = sequences.getRewindCount(demand.sequenceId());
+    long[] values = new long[demand.count() + (rewindCount == 0 ? 0 : 1)];
+    Arrays.fill(values, demand.count(), values.length, rewindCount);
     CompletableFuture<?> reservation = BaseTransaction.COMPLETED;
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < demand.count(); index++) {
       Sequences.Draw draw = sequences.draw(demand.sequenceId(), demand.range());
       values[index] = draw.value();
       reservation = draw.reservation().durability;

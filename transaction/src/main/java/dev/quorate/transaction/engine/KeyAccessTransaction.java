@@ -185,6 +185,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
       getStatements().draws.markLockTaken();
     }
+    if (mode != LockMode.KEY_SHARE && value == null) {
+      StatementRunner runner = getStatements();
+      runner.absentKeyStamp =
+          Math.max(runner.absentKeyStamp, coordinator.lockStamps.findOwnStamp(entry.key));
+    }
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
       current.recordKey(entry.key, revealedMask);

@@ -45,11 +45,10 @@ final class LockStamps {
         || (sequence > 0 && commitLsns.get((int) (sequence % LSN_COUNT)) > lsn);
   }
 
-  /**
-   * Returns whether the stamp that {@link #mayBeLockedAfter} reads is that of {@code key} itself.
-   */
-  boolean hasOwnStamp(Key key) {
-    return (stamps.get(getSlot(key)) & FINGERPRINT_MASK) == computeFingerprint(key);
+  /** Returns the last commit that held the lock of {@code key}, or 0 if none is remembered. */
+  long findOwnStamp(Key key) {
+    long stamp = stamps.get(getSlot(key));
+    return (stamp & FINGERPRINT_MASK) == computeFingerprint(key) ? stamp >> FINGERPRINT_BITS : 0;
   }
 
   private static int getSlot(Key key) {

@@ -377,7 +377,12 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
-  public void setSequenceState(long sequenceId, SequenceState state) {
+  public int getRewindCount(long sequenceId) {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void setSequenceState(long sequenceId, SequenceState state, long increment) {
     throw refuseWrite();
   }
 

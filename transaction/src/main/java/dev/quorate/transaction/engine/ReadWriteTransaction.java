@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
@@ -152,6 +153,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public long getAbsentKeyStamp() {
+    return statements.absentKeyStamp == 0
+        ? 0
+        : TransactionIds.of(coordinator.getTerm(), statements.absentKeyStamp);
+  }
+
+  @Override
   public void expectCommit() {
     statements.expectCommit();
   }
@@ -251,9 +259,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
-  public void setSequenceState(long sequenceId, SequenceState state) {
+  public int getRewindCount(long sequenceId) {
+    return coordinator.sequences.getRewindCount(sequenceId);
+  }
+
+  @Override
+  public void setSequenceState(long sequenceId, SequenceState state, long increment) {
     statements.draws.clear();
-    dependOnReservation(coordinator.sequences.setState(sequenceId, state, locks.getGroup()));
+    dependOnReservation(
+        coordinator.sequences.setState(sequenceId, state, increment, locks.getGroup()));
   }
 
   @Override

@@ -66,6 +66,9 @@ final class StatementRunner {
   /** The round of an earlier READ COMMITTED statement. */
   private @Nullable CompletableFuture<?> earlierConfirmation;
 
+  /** The newest of {@link LockStamps#findOwnStamp} for the absent keys that the attempt locked. */
+  long absentKeyStamp;
+
   private int substatementStart;
   private int statementCount;
 
@@ -106,6 +109,7 @@ final class StatementRunner {
       int lockCount = locks.held.getLockCount();
       substatementStart = statementStart;
       rerunForbidden = false;
+      absentKeyStamp = 0;
       try {
         startAttempt();
         T result = attempt.get();

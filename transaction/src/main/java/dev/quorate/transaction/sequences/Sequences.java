@@ -33,6 +33,9 @@ public final class Sequences {
   private static final int MIN_BLOCK_SIZE = 32;
   private static final int MAX_BLOCK_SIZE = 4_096;
 
+  /** A stored value and its flag. The rewind count follows unless it is 0. */
+  private static final int STATE_BYTES = Long.BYTES + 1;
+
   /** A value, the commit that reserved it, and the number of its sequence's draws up to it. */
   public record Draw(long sequenceId, long value, Commit reservation, long drawCount) {}
 
@@ -62,7 +65,11 @@ public final class Sequences {
     @GuardedBy("this")
     int blockSize = MIN_BLOCK_SIZE;
 
-    Sequence(@Nullable SequenceState state, Commit reservation) {
+    /** Changes only under the lock. */
+    volatile int rewindCount;
+
+    Sequence(@Nullable SequenceState state, int rewindCount, Commit reservation) {
+      this.rewindCount = rewindCount;
       this.state = state;
       this.reservation = reservation;
     }
@@ -83,6 +90,24 @@ public final class Sequences {
     return stored == null
         ? null
         : new SequenceState(ByteBuffer.wrap(stored).getLong(), stored[Long.BYTES] != 0);
+  }
+
+  private static int readRewindCount(RowSnapshot rows, long sequenceId) {
+    byte[] stored = rows.get(ReservedKeys.forSequence(sequenceId));
+    return stored == null || stored.length == STATE_BYTES
+        ? 0
+        : ByteBuffer.wrap(stored).getInt(STATE_BYTES);
+  }
+
+  /** Does not load the sequence, which may have been dropped. */
+  public int getRewindCount(long sequenceId) {
+    Sequence sequence = sequences.get(sequenceId);
+    if (sequence != null) {
+      return sequence.rewindCount;
+    }
+    try (View view = history.acquireView()) {
+      return readRewindCount(view.rows, sequenceId);
+    }
   }
 
   public Draw draw(long sequenceId, SequenceRange range) {
@@ -131,7 +156,10 @@ public final class Sequences {
       if (sequence.remainingCount <= extraCount || !range.equals(sequence.blockRange)) {
         long stepCount = countSteps(value, range, Math.max(sequence.blockSize - 1, extraCount));
         sequence.reservation =
-            store(sequenceId, new SequenceState(value + stepCount * range.increment(), true));
+            store(
+                sequenceId,
+                new SequenceState(value + stepCount * range.increment(), true),
+                sequence.rewindCount);
         sequence.blockRange = range;
         sequence.remainingCount = stepCount + 1;
         sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
@@ -141,11 +169,17 @@ public final class Sequences {
     }
   }
 
-  /** Returns the commit that makes the new state durable. Other sessions keep their caches. */
-  public Commit setState(long sequenceId, SequenceState state, LockGroup session) {
+  /**
+   * Returns the commit that makes the new state durable. Other sessions keep their caches. A move
+   * against the sign of {@code increment} counts as a rewind.
+   */
+  public Commit setState(long sequenceId, SequenceState state, long increment, LockGroup session) {
     Sequence sequence = load(sequenceId);
     synchronized (sequence) {
-      sequence.reservation = store(sequenceId, state);
+      boolean isRewind = sequence.state != null && state.precedes(sequence.state, increment);
+      int rewindCount = (sequence.rewindCount + (isRewind ? 1 : 0)) & Integer.MAX_VALUE;
+      sequence.reservation = store(sequenceId, state, rewindCount);
+      sequence.rewindCount = rewindCount;
       sequence.state = state;
       sequence.remainingCount = 0;
       sequence.caches.remove(session);
@@ -178,17 +212,20 @@ public final class Sequences {
     }
     try (View view = history.acquireView()) {
       return sequences.computeIfAbsent(
-          sequenceId, id -> new Sequence(readState(view.rows, id), view.base));
+          sequenceId,
+          id -> new Sequence(readState(view.rows, id), readRewindCount(view.rows, id), view.base));
     }
   }
 
-  private Commit store(long sequenceId, SequenceState state) {
-    byte[] value =
-        ByteBuffer.allocate(Long.BYTES + 1)
+  private Commit store(long sequenceId, SequenceState state, int rewindCount) {
+    ByteBuffer value =
+        ByteBuffer.allocate(STATE_BYTES + (rewindCount == 0 ? 0 : Integer.BYTES))
             .putLong(state.value())
-            .put((byte) (state.called() ? 1 : 0))
-            .array();
-    return committer.apply(Change.put(ReservedKeys.forSequence(sequenceId), value));
+            .put((byte) (state.called() ? 1 : 0));
+    if (rewindCount != 0) {
+      value.putInt(rewindCount);
+    }
+    return committer.apply(Change.put(ReservedKeys.forSequence(sequenceId), value.array()));
   }
 
   private static long getNextValue(@Nullable SequenceState state, SequenceRange range) {

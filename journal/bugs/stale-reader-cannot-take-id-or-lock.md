@@ -1,0 +1,20 @@
+# A reader gets 40001 for an ID, a sequence value or an advisory lock
+
+Status: open
+
+**Found by** an independent tester (a model), as a lead without a script.
+
+**Symptom.** After a long query whose rows had changed, `txid_current()`, `nextval`, an advisory lock and a DO block
+that only reads got 40001.
+
+**Cause.** A regression of [keeping long reads local](reader-fails-after-hand-over.md): these count as writes, so their
+hand-over failed when it repeated the read.
+
+**Fix.** The transaction keeps its snapshot as a READ ONLY one does. A query without tables runs in a [companion
+transaction](kl19-read-only-locks.md), and a DO block on the snapshot. Still open: 40001 comes if the query also reads a
+table, or if the hand-over follows a `txid_current()` that ran locally. The retry runs on the coordinator and succeeds.
+
+**Cost.** Not measured.
+
+**Test.** `ReadingTransactionTest.statementThatWritesNoRowsKeepsAStaleSnapshot`. `queryOfATableCanLockAfterAStaleRead`
+is expected to fail.

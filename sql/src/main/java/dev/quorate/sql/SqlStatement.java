@@ -114,6 +114,14 @@ public final class SqlStatement {
         && !getLockDeferral().hasNestedWrite();
   }
 
+  /** Returns false for a query that leaves no row lock or transaction-level advisory lock. */
+  public boolean mayTakeTransactionLock() {
+    return !isQueryWithoutTables()
+        || mayCallRowWritingFunction()
+        || Trees.findAll(getSyntaxTree(), Expr.FunctionCall.class).stream()
+            .anyMatch(call -> call.name().name().contains("advisory_xact_lock"));
+  }
+
   public boolean mayChangeSchema() {
     return getSyntaxTree() instanceof DdlStatement
         || getSyntaxTree() instanceof UtilityStatement.Do;

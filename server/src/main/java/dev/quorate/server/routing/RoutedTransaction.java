@@ -389,8 +389,20 @@ public final class RoutedTransaction {
         request instanceof Request.RollbackToSavepoint(int savepoint) && savepoint < 0
             ? new Request.RollbackToSavepoint(0)
             : request;
+    SqlStatement statement = request.findStatement();
+    // A transaction there that holds nothing would only make this one fail in a failover.
+    boolean mayEndAtOnce =
+        link.isUnopened()
+            && statement != null
+            && !statement.mayTakeTransactionLock()
+            && !request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     return link.send(ReplayStep.of(forwarded, session))
-        .whenComplete((_, _) -> link.getRecord().forbidReplay());
+        .thenCompose(reply -> {
+          link.getRecord().forbidReplay();
+          return mayEndAtOnce && reply.status() == Status.COMPLETE && link.getTransactionId() == 0
+              ? link.rollback().thenApply(_ -> reply)
+              : completedFuture(reply);
+        });
   }
 
   /** A query that needs the transaction's snapshot stays here, where it cannot lock. */

@@ -56,6 +56,14 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     assertThat(session.query(sql)).isEqualTo("E(40001)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT pg_sequence_last_value('s')", "SELECT pg_advisory_unlock_all()"})
+  void transactionWithoutALockOrAnIdSurvivesAFailover(String sql) {
+    assertThat(session.query(BEGIN + "; " + sql)).endsWith("C(SELECT 1)");
+    failOver(false);
+    assertThat(session.query("TABLE item; " + sql + "; COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
   @Test
   void replicaKnowsTheAssignedId() {
     String idReply = session.query(BEGIN + "; SELECT txid_current()");

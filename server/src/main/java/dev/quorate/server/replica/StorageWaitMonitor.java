@@ -1,5 +1,6 @@
 package dev.quorate.server.replica;
 
+import java.util.concurrent.TimeUnit;
 import dev.quorate.transaction.engine.Database;
 import java.time.Duration;
 
@@ -7,11 +8,15 @@ import java.time.Duration;
 final class StorageWaitMonitor {
   static final Duration INTERVAL = Duration.ofMillis(50);
 
+  /** A busy host delays samples. A longer gap is a pause of the process, which is no stall. */
+  private static final long MAX_INTERVAL_MILLIS = 200;
+
   /** Longer than for the log, because busy disks can delay reads on every node at once. */
   private static final long READ_STALL_MILLIS = 500;
 
   private final Database database;
   private final ProtocolThread protocolThread;
+  private long lastSampleNanos = System.nanoTime();
   private volatile boolean isReadStalled;
 
   StorageWaitMonitor(Database database, ProtocolThread protocolThread) {
@@ -24,7 +29,10 @@ final class StorageWaitMonitor {
   }
 
   void reportWaits() {
-    long stallMillis = database.getReadMonitor().sampleStallMillis(INTERVAL.toMillis());
+    long nowNanos = System.nanoTime();
+    long elapsedMillis = Math.min(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastSampleNanos), MAX_INTERVAL_MILLIS);
+    lastSampleNanos = nowNanos;
+    long stallMillis = database.getReadMonitor().sampleStallMillis(elapsedMillis);
     isReadStalled = stallMillis >= READ_STALL_MILLIS;
     protocolThread.submitInput(
         replica -> replica.onStorageWaits(stallMillis, database.hasApplierWaiters()));

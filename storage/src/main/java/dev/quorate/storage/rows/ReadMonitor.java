@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Finds the reads that wait for a hung disk. A long call alone proves nothing, since its thread may
  * be starved of CPU or be skipping millions of tombstones. So a read counts only if the kernel has
- * shown its thread asleep, and it uses almost no CPU time.
+ * shown its thread asleep, and it completes no I/O and uses almost no CPU time.
  */
 public final class ReadMonitor {
   private static final Path OWN_TASK_LINK = Path.of("/proc/thread-self");
@@ -32,7 +32,7 @@ public final class ReadMonitor {
   private Reader addReader() {
     try {
       Path task = OWN_TASK_LINK.resolveSibling(Files.readSymbolicLink(OWN_TASK_LINK));
-      Reader reader = new Reader(task.resolve("stat"));
+      Reader reader = new Reader(task);
       readers.removeIf(other -> !other.thread.isAlive());
       readers.add(reader);
       return reader;
@@ -49,8 +49,7 @@ public final class ReadMonitor {
   }
 
   /**
-   * Returns for how long the oldest read has been blocked, or 0. One thread calls it, every {@code
-   * intervalMillis}. Time is counted in calls, so that a pause of the process is no stall.
+   * Returns for how long the oldest read has been blocked, or 0. One thread calls it, {@code intervalMillis} after its previous call.
    */
   public long sampleStallMillis(long intervalMillis) {
     long stallMillis = 0;
@@ -63,7 +62,7 @@ public final class ReadMonitor {
   /** The reads of one thread. */
   static final class Reader implements AutoCloseable {
     private final Thread thread = Thread.currentThread();
-    private final Path statFile;
+    private final Path taskDirectory;
 
     /** Odd during a read. */
     private final AtomicLong sequence = new AtomicLong();
@@ -72,10 +71,11 @@ public final class ReadMonitor {
     private long sampledSequence;
     private long ageMillis;
     private long startCpuMillis;
+    private String startIoCounters = "";
     private boolean hasSlept;
 
-    private Reader(Path statFile) {
-      this.statFile = statFile;
+    private Reader(Path taskDirectory) {
+      this.taskDirectory = taskDirectory;
     }
 
     @Override
@@ -96,8 +96,10 @@ public final class ReadMonitor {
       }
 
       String stat;
+      String ioCounters;
       try {
-        stat = Files.readString(statFile, ISO_8859_1);
+        stat = Files.readString(taskDirectory.resolve("stat"), ISO_8859_1);
+ ioCounters = Files.readString(taskDirectory.resolve("io"), ISO_8859_1);
       } catch (IOException _) {
         return 0; // The thread has just ended.
       }
@@ -105,7 +107,8 @@ public final class ReadMonitor {
       long cpuMillis =
           (Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[USER_TIME_INDEX + 1]))
               * MILLIS_PER_CLOCK_TICK;
-      if (!hasSlept) {
+      if (!hasSlept || !ioCounters.equals(startIoCounters)) {
+        startIoCounters = ioCounters;
         hasSlept = !fields[0].equals("R");
         startCpuMillis = cpuMillis;
         ageMillis = 0;

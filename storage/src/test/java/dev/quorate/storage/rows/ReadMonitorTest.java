@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -27,11 +28,13 @@ class ReadMonitorTest {
   void reportsTheAgeOfASleepingReadUntilItEnds() throws Exception {
     Pipe pipe = Pipe.open();
     Thread reader = startRead(() -> pipe.source().read(ByteBuffer.allocate(1)));
-    long stallMillis;
+    long previousMillis;
+    long stallMillis = 0;
     do {
+      previousMillis = stallMillis;
       stallMillis = sampleStallMillis();
-    } while (stallMillis == 0);
-    assertThat(sampleStallMillis()).isEqualTo(stallMillis + INTERVAL_MILLIS);
+    } while (stallMillis < 5 * INTERVAL_MILLIS);
+    assertThat(stallMillis).isEqualTo(previousMillis + INTERVAL_MILLIS);
 
     pipe.sink().close();
     reader.join();
@@ -55,6 +58,28 @@ class ReadMonitorTest {
     }
 
     assertThat(stallMillis).isZero();
+  }
+
+  @Test
+  void ignoresACallWhoseSlowReadsComplete() throws Exception {
+    Pipe pipe = Pipe.open();
+    Semaphore completedReads = new Semaphore(0);
+    startRead(() -> {
+      try (Pipe.SourceChannel source = pipe.source()) {
+        while (source.read(ByteBuffer.allocate(1)) > 0) {
+          completedReads.release();
+        }
+      }
+      return null;
+    });
+
+    try (Pipe.SinkChannel sink = pipe.sink()) {
+      for (int count = 0; count < 20; count++) {
+        sink.write(ByteBuffer.allocate(1));
+        completedReads.acquire();
+        assertThat(sampleStallMillis()).isLessThanOrEqualTo(INTERVAL_MILLIS);
+      }
+    }
   }
 
   private Thread startRead(Callable<?> read) {

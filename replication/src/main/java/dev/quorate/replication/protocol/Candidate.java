@@ -164,7 +164,7 @@ final class Candidate implements ReplicaRole {
 
   private void sendToElectorate(MessageBody request) {
     node.sendToVoters(node.getConfiguration(), request);
-    preVoters.getWitnessIds().forEach(witnessId -> node.send(witnessId, request));
+    node.getWitnessIds().forEach(witnessId -> node.send(witnessId, request));
   }
 
   /** Returns true if all replies are in, and a commit would have to wait for a snapshot. */

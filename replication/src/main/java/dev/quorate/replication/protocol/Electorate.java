@@ -6,15 +6,11 @@ import dev.quorate.replication.MessageBody.Ballot;
 import dev.quorate.replication.PeerMessage;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The votes or pre-votes of one candidate, and the rules by which they elect it. */
 final class Electorate {
-  /** From this size on, two lost disks and one new voter are no majority of the next size. */
-  private static final int MIN_VOTERS_WITHOUT_WITNESSES = 5;
-
   private record Support(Ballot ballot, IncarnationVector incarnations) {}
 
   private final ReplicaContext node;
@@ -66,22 +62,13 @@ final class Electorate {
    */
   private boolean mayBeObsolete(Configuration configuration) {
     int voterCount = configuration.getVoterCount();
-    // Three voters and a fourth tolerate one lost disk, and then one of the three objects.
-    int maxMissingCount = voterCount == 3 ? 1 : 0;
     return node.lacksReportedCommits(node.log.getEnd())
-        || listMissingWitnessIds().size() > maxMissingCount
+        || !node.areWitnessesSatisfied(this::isInformedSupporter)
         || (voterCount < 3 && node.recovery != null && node.recovery.isListening());
   }
 
-  /** Returns the nodes other than the voters whose support a unanimous election needs. */
-  Set<Integer> getWitnessIds() {
-    return node.getConfiguration().getVoterCount() < MIN_VOTERS_WITHOUT_WITNESSES
-        ? node.getPossibleVoterIds()
-        : Set.of();
-  }
-
   List<Integer> listMissingWitnessIds() {
-    return getWitnessIds().stream().filter(id -> !isInformedSupporter(id)).toList();
+    return node.getWitnessIds().stream().filter(id -> !isInformedSupporter(id)).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.Append;
@@ -34,6 +35,9 @@ final class Recovery {
   /** The incarnation of each proven node that has replied. */
   private final Map<Integer, Long> registrations = new TreeMap<>();
 
+  /** From the last reply of each node, proven or not. */
+  private final Map<Integer, LogPosition> logEndsByNode = new TreeMap<>();
+
   private @Nullable RecoveryReply bestReply;
   private boolean registered;
   private long nextRequestMillis;
@@ -51,8 +55,12 @@ final class Recovery {
 
   void tick(long pauseMillis) {
     listeningEndMillis += pauseMillis;
-    if (!registered && node.nowMillis >= nextRequestMillis) {
-      nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+    if (node.nowMillis < nextRequestMillis) {
+      return;
+    }
+    nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
+    node.getWitnessIds().forEach(witnessId -> node.send(witnessId, new RecoveryRequest()));
+    if (!registered) {
       Configuration configuration = getConfiguration();
       node.sendToVoters(configuration, new RecoveryRequest());
       int coordinatorId = node.getRole().getCoordinatorId();
@@ -101,11 +109,30 @@ final class Recovery {
     return node.state.isDurable(evidenceVersion);
   }
 
+  /**
+   * Returns true if a candidate may share a configuration that this old disk has outlived. An intact
+   * laggard has no reason to doubt its own, so its voters must.
+   */
+  boolean mayShareObsoleteConfiguration(int candidateId, LogPosition candidateLogEnd) {
+    // A blank ballot is not among the majority with data, and a reported commit is the better test.
+    return node.getConfiguration().isVoter(candidateId)
+        && !node.getBallot().blank()
+        && node.state.getEvidence().commitLsn() == 0
+        && !node.areWitnessesSatisfied(witnessId -> {
+          LogPosition logEnd = logEndsByNode.get(witnessId);
+          return logEnd != null && logEnd.compareTo(candidateLogEnd) <= 0;
+        });
+  }
+
   void onReply(PeerMessage message, RecoveryReply reply) {
-    if (!node.isAddressedToThisIncarnation(message) || !reply.ballot().proven()) {
+    if (!node.isAddressedToThisIncarnation(message)) {
       return;
     }
     int senderId = message.senderId();
+    logEndsByNode.put(senderId, reply.ballot().logEnd());
+    if (!reply.ballot().proven()) {
+      return;
+    }
     registrations.put(senderId, node.getIncarnation(senderId));
     if (bestReply == null || reply.ballot().logEnd().compareTo(bestReply.ballot().logEnd()) > 0) {
       bestReply = reply;

@@ -1,5 +1,6 @@
 package dev.quorate.replication.protocol;
 
+import java.util.function.IntPredicate;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.LogPosition;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaContext {
   /** An incarnation is a millisecond count above random bits, which make it unique. */
   private static final int INCARNATION_RANDOM_BITS = 20;
+
+  /** From this size on, two lost disks and one new voter are no majority of the next size. */
+  private static final int MIN_VOTERS_WITHOUT_WITNESSES = 5;
 
   final int nodeId;
   final ReplicaSettings settings;
@@ -183,11 +187,11 @@ final class ReplicaContext {
 
   /**
    * Returns the nodes that are no voters in this node's configuration, and may be in a later one
-   * that an old or partly copied log lacks. A proven node has none.
+   * that an old or partly copied log lacks. A proven node, or one of a large configuration, needs none.
    */
-  SortedSet<Integer> getPossibleVoterIds() {
+  SortedSet<Integer> getWitnessIds() {
     SortedSet<Integer> nodeIds = new TreeSet<>();
-    if (recovery != null) {
+    if (recovery != null && getConfiguration().getVoterCount() < MIN_VOTERS_WITHOUT_WITNESSES) {
       Configuration configuration = getConfiguration();
       nodeIds.addAll(state.getEvidence().nodeIds());
       Stream.of(configuration, recovery.getConfiguration(), startup.initialConfiguration())
@@ -196,6 +200,13 @@ final class ReplicaContext {
       nodeIds.removeIf(id -> id == nodeId || configuration.isVoter(id));
     }
     return nodeIds;
+  }
+
+  /** Returns true if enough of the witnesses meet {@code condition}. */
+  boolean areWitnessesSatisfied(IntPredicate condition) {
+    // Three voters and a fourth tolerate one lost disk, and then one of the three objects.
+    int maxMissingCount = getConfiguration().getVoterCount() == 3 ? 1 : 0;
+    return getWitnessIds().stream().filter(id -> !condition.test(id)).count() <= maxMissingCount;
   }
 
   /** Makes this node defer to healthier ones for a while. */

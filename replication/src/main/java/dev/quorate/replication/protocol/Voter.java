@@ -36,7 +36,7 @@ final class Voter {
       // The candidate may defer to this node, which therefore has to campaign now.
       follower.startElection("node " + candidateId + " has no coordinator either", Member.NO_NODE);
     }
-    boolean granted = isElectable(request.logEnd());
+    boolean granted = isElectable(candidateId, request.logEnd());
     if (node.getRole() instanceof Candidate candidate && candidate.prefersOthersTo(candidateId)) {
       granted = false;
     }
@@ -47,7 +47,7 @@ final class Voter {
     int votedFor = node.state.getVotedFor();
     if ((votedFor != Member.NO_NODE && votedFor != candidateId)
         || node.getRole().getCoordinatorId() != Member.NO_NODE
-        || !isElectable(request.logEnd())) {
+        || !isElectable(candidateId, request.logEnd())) {
       return;
     }
     if (votedFor == Member.NO_NODE) {
@@ -66,8 +66,8 @@ final class Voter {
         candidateId, node.createMessage(new Vote(node.getBallot(), undecided)));
   }
 
-  private boolean isElectable(LogPosition candidateLogEnd) {
-    return isAtLeastAsComplete(candidateLogEnd) && !node.lacksReportedCommits(candidateLogEnd);
+  private boolean isElectable(int candidateId, LogPosition candidateLogEnd) {
+    return isAtLeastAsComplete(candidateLogEnd) && !node.lacksReportedCommits(candidateLogEnd) && (node.recovery == null || !node.recovery.mayShareObsoleteConfiguration(candidateId, candidateLogEnd));
   }
 
   private boolean isAtLeastAsComplete(LogPosition candidateLogEnd) {

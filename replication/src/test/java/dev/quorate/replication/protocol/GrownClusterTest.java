@@ -1,5 +1,6 @@
 package dev.quorate.replication.protocol;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,6 +121,39 @@ class GrownClusterTest {
     scenario.network.partition(1, 2, 3);
     scenario.getNode(3).start();
     assertFirstNodeWaitsAndRejoins();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void oldDiskDoesNotElectLaggardOfItsConfiguration(boolean isOtherEmpty, boolean hearsNewVoters) {
+    growth.growTo(3);
+    scenario.waitForConvergence(1, 2, 3);
+    SimulatedDisk firstImage = firstNode.getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    scenario.getNode(3).freezeCommandLine();
+    scenario.getNode(3).kill();
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    firstNode.restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    if (isOtherEmpty) {
+      scenario.getNode(2).wipeDisk();
+    }
+    scenario.runFor(100);
+    if (hearsNewVoters) {
+      List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).start());
+      scenario.runFor(1_000);
+    }
+    scenario.network.partition(1, 2, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(5_000);
+    assertThat(scenario.getElectionCount()).isEqualTo(1);
+
+    scenario.network.heal();
+    scenario.waitForConvergence(ALL_NODES);
   }
 
   @Test

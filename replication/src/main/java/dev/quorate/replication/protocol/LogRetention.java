@@ -153,6 +153,7 @@ final class LogRetention {
         Math.min(
             Math.min(flushedReplayLsn, index.findLsnRetaining(retainedBytes)),
             Math.max(heldLsn, index.findLsnRetaining(getLimitBytes())));
+    lsn = Math.min(lsn, log.getTrimLimitLsn());
     if (lsn > firstKeptLsn) {
       firstKeptLsn = lsn;
       index.advanceBase(lsn - 1);

@@ -51,6 +51,11 @@ final class ReplicatedLog {
   private long lastSyncId;
   private long lastReadId;
 
+  /** The lowest cut that may still be queued, until the sync with {@link #cutSyncId} completes. */
+  private long pendingCutLsn = NEVER;
+
+  private long cutSyncId;
+
   ReplicatedLog(RecoveredLog recovered, Effects effects) {
     this.settings = recovered.settings;
     this.effects = effects;
@@ -139,6 +144,8 @@ final class ReplicatedLog {
 
   void truncateAfter(long lsn) {
     if (lsn < writtenLsn) {
+      pendingCutLsn = Math.min(pendingCutLsn, lsn);
+      cutSyncId = lastSyncId + 1;
       effects.truncateLog(lsn);
     }
     index.truncateAfter(lsn);
@@ -185,7 +192,15 @@ final class ReplicatedLog {
     }
   }
 
+  /** A trim takes effect at once, so it must not remove the position of a queued cut. */
+  long getTrimLimitLsn() {
+    return pendingCutLsn;
+  }
+
   void onSynced(long syncId) {
+    if (syncId >= cutSyncId) {
+      pendingCutLsn = NEVER;
+    }
     while (!pendingSyncs.isEmpty() && pendingSyncs.getFirst().syncId <= syncId) {
       durableLsn = Math.max(durableLsn, pendingSyncs.removeFirst().lsn);
     }

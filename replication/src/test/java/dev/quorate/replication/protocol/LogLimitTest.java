@@ -75,6 +75,26 @@ class LogLimitTest {
     scenario.waitForConvergence(ALL_NODES);
   }
 
+  @Test
+  void trimDoesNotOvertakeACutThatWaitsForTheDisk() {
+    Scenario small =
+        Scenario.start(Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.ofFixedRetention(0, 5_000)));
+    small.network.partition(1);
+    small.begin(1).write().commit();
+    int coordinatorId = small.waitForCoordinator(2, 3, 4, 5);
+    small.getNode(1).setDiskStalled(true);
+    small.network.heal();
+    small.commitTransactions(coordinatorId, TRANSACTION_COUNT);
+    small.getProcess(coordinatorId).flushStore();
+    small.waitUntil(() -> small.getStatus(1).firstLsn() > TRANSACTION_COUNT);
+    small.commitTransactions(coordinatorId, 20);
+    small.runFor(200);
+
+    small.getNode(1).setDiskStalled(false);
+    small.waitForConvergence(ALL_NODES);
+    assertThat(small.cluster.getCounters()).containsKeys("truncations", "snapshots");
+  }
+
   private void reportFullDisk(int nodeId) {
     scenario.getNode(nodeId).submit(replica -> replica.onDiskUsage(0, 0));
   }

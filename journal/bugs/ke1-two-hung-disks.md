@@ -14,6 +14,8 @@ The old rule and the three seconds cannot both hold. After the first resignation
 over 2 s before them. A statement cannot avoid the stalled disk either, because the coordinator validates against its own rows. So G10's "only after 2.2 s" yields to the brief's B5.
 
 **Cost.** A stall of 1.5 to 2.2 s that blocks a statement now causes an election. The script's four rounds took 2.60, 2.64, 2.31 and 2.40 s, at a load average of about 150 on 32 cores.
+A later run failed with 3.0003 s, at about 180. A read's age was then counted in samples of a nominal 50 ms, which a busy host stretches. With the measured intervals, the rounds took
+2.25, 2.28, 2.17 and 2.13 s, at 100 to 180. That does not separate the change from the load, and such a host can still pass three seconds.
 
 `STALL_COORDINATOR_DISK` in the fault suite forbade any election in its 2 s. Its timing is unchanged, and it now excuses only a resignation for blocked statements that comes after the first 1.2 s.
 

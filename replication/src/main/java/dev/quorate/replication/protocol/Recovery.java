@@ -1,7 +1,7 @@
 package dev.quorate.replication.protocol;
 
-import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
@@ -110,8 +110,8 @@ final class Recovery {
   }
 
   /**
-   * Returns true if a candidate may share a configuration that this old disk has outlived. An intact
-   * laggard has no reason to doubt its own, so its voters must.
+   * Returns true if a candidate may share a configuration that this old disk has outlived. An
+   * intact laggard has no reason to doubt its own, so its voters must.
    */
   boolean mayShareObsoleteConfiguration(int candidateId, LogPosition candidateLogEnd) {
     // A blank ballot is not among the majority with data, and a reported commit is the better test.

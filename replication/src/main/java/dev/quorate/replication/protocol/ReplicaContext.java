@@ -1,6 +1,5 @@
 package dev.quorate.replication.protocol;
 
-import java.util.function.IntPredicate;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.LogPosition;
@@ -15,6 +14,7 @@ import dev.quorate.replication.Startup;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +187,8 @@ final class ReplicaContext {
 
   /**
    * Returns the nodes that are no voters in this node's configuration, and may be in a later one
-   * that an old or partly copied log lacks. A proven node, or one of a large configuration, needs none.
+   * that an old or partly copied log lacks. A proven node, or one of a large configuration, needs
+   * none.
    */
   SortedSet<Integer> getWitnessIds() {
     SortedSet<Integer> nodeIds = new TreeSet<>();

@@ -67,7 +67,10 @@ final class Voter {
   }
 
   private boolean isElectable(int candidateId, LogPosition candidateLogEnd) {
-    return isAtLeastAsComplete(candidateLogEnd) && !node.lacksReportedCommits(candidateLogEnd) && (node.recovery == null || !node.recovery.mayShareObsoleteConfiguration(candidateId, candidateLogEnd));
+    return isAtLeastAsComplete(candidateLogEnd)
+        && !node.lacksReportedCommits(candidateLogEnd)
+        && (node.recovery == null
+            || !node.recovery.mayShareObsoleteConfiguration(candidateId, candidateLogEnd));
   }
 
   private boolean isAtLeastAsComplete(LogPosition candidateLogEnd) {

@@ -1,6 +1,5 @@
 package dev.quorate.replication.protocol;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

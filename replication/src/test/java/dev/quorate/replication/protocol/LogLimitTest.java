@@ -78,7 +78,8 @@ class LogLimitTest {
   @Test
   void trimDoesNotOvertakeACutThatWaitsForTheDisk() {
     Scenario small =
-        Scenario.start(Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.ofFixedRetention(0, 5_000)));
+        Scenario.start(
+            Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.ofFixedRetention(0, 5_000)));
     small.network.partition(1);
     small.begin(1).write().commit();
     int coordinatorId = small.waitForCoordinator(2, 3, 4, 5);

@@ -1,8 +1,8 @@
 package dev.quorate.server.replica;
 
-import java.util.concurrent.TimeUnit;
 import dev.quorate.transaction.engine.Database;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Tells the state machine how statements wait for this node's storage, which no LSN shows. */
 final class StorageWaitMonitor {
@@ -30,7 +30,8 @@ final class StorageWaitMonitor {
 
   void reportWaits() {
     long nowNanos = System.nanoTime();
-    long elapsedMillis = Math.min(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastSampleNanos), MAX_INTERVAL_MILLIS);
+    long elapsedMillis =
+        Math.min(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastSampleNanos), MAX_INTERVAL_MILLIS);
     lastSampleNanos = nowNanos;
     long stallMillis = database.getReadMonitor().sampleStallMillis(elapsedMillis);
     isReadStalled = stallMillis >= READ_STALL_MILLIS;

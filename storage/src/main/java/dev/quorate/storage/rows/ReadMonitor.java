@@ -49,7 +49,8 @@ public final class ReadMonitor {
   }
 
   /**
-   * Returns for how long the oldest read has been blocked, or 0. One thread calls it, {@code intervalMillis} after its previous call.
+   * Returns for how long the oldest read has been blocked, or 0. One thread calls it, {@code
+   * intervalMillis} after its previous call.
    */
   public long sampleStallMillis(long intervalMillis) {
     long stallMillis = 0;
@@ -99,7 +100,7 @@ public final class ReadMonitor {
       String ioCounters;
       try {
         stat = Files.readString(taskDirectory.resolve("stat"), ISO_8859_1);
- ioCounters = Files.readString(taskDirectory.resolve("io"), ISO_8859_1);
+        ioCounters = Files.readString(taskDirectory.resolve("io"), ISO_8859_1);
       } catch (IOException _) {
         return 0; // The thread has just ended.
       }

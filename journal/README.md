@@ -134,22 +134,32 @@ current figures.
 ## Bugs
 
 Each entry has the finder, the symptom, the cause, the fix, its cost and its test.
+[cost-of-version-3](cost-of-version-3.md) has what the fixes cost together.
 
 | Entry | Bug | Status |
 |---|---|---|
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | open |
+| [kb11-time-zone-data-differs](bugs/kb11-time-zone-data-differs.md) | JDKs with different time zone data disagree on an index | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
+| [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
 | [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
 | [kd5-earlier-holes](bugs/kd5-earlier-holes.md) | An upgrade from 0.1.0 does not close its privilege holes by itself | open |
 | [ke10-read-committed-gets-40001](bugs/ke10-read-committed-gets-40001.md) | READ COMMITTED can get 40001 with no failover | open |
 | [ke13-resource-mix-latency](bugs/ke13-resource-mix-latency.md) | Short writes are slow beside several memory-hungry loads | open |
+| [ke2-failover-with-34000-connections](bugs/ke2-failover-with-34000-connections.md) | A failover under 34,000 connections can delay a client for over 3 s | open |
+| [ke4-schema-changes-on-starved-host](bugs/ke4-schema-changes-on-starved-host.md) | Schema changes wait over 3 s in failovers on a starved host | open |
+| [ke5-contended-writers-on-busy-host](bugs/ke5-contended-writers-on-busy-host.md) | Writers of contended rows wait over 3 s on a busy host | open |
+| [ke7-failover-after-large-commits](bugs/ke7-failover-after-large-commits.md) | A failover after large commits can take over 3 s | open |
+| [ke9-heavy-load-causes-election](bugs/ke9-heavy-load-causes-election.md) | A load that fills the heap can cause a false election | open |
 | [kl11-row-limit-runs-later-rows](bugs/kl11-row-limit-runs-later-rows.md) | Under a row limit, volatile functions also ran for later rows | open |
 | [kl19-read-only-locks](bugs/kl19-read-only-locks.md) | A READ ONLY transaction could take no ID or advisory lock after a query | open |
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
-| [replay-keeps-value-after-setval](bugs/replay-keeps-value-after-setval.md) | A replay stores a value that setval has rewound under a table lock | open |
-| [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal runs past its row limit if a view has the side effects | open |
+| [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
+| [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gives a READ COMMITTED statement a new snapshot | open |
+| [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
+| [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised gets 54000 | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
@@ -184,6 +194,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [currval-reveals-undurable-value](bugs/currval-reveals-undurable-value.md) | After a lost INSERT, currval returned a value that the successor issued again | fixed |
 | [currval-stale-after-redraw](bugs/currval-stale-after-redraw.md) | currval returned a discarded value after a redraw | fixed |
 | [currval-stale-after-replayed-merge](bugs/currval-stale-after-replayed-merge.md) | currval was stale after a MERGE inserted only in its replay | fixed |
+| [cursor-hides-advisory-lock-loss](bugs/cursor-hides-advisory-lock-loss.md) | A cursor was thought to hide the loss of an advisory lock | refuted |
 | [damaged-current-file-never-rebuilt](bugs/damaged-current-file-never-rebuilt.md) | A row store without its manifest was never quarantined | fixed |
 | [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
 | [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |
@@ -198,6 +209,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
 | [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
 | [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
+| [execute-of-cursor-returns-wrong-rows](bugs/execute-of-cursor-returns-wrong-rows.md) | An Execute message for a declared cursor returned wrong rows | fixed |
 | [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
 | [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
@@ -211,6 +223,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
+| [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
+| [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
 | [implicit-cast-differences](bugs/implicit-cast-differences.md) | NULLIF, CASE, VARIADIC and interval input resolved types differently | fixed |
@@ -229,6 +243,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [ke1-two-hung-disks](bugs/ke1-two-hung-disks.md) | A batch waited over three seconds when two coordinators' disks hung in a row | fixed |
 | [ke11-whole-table-write-beside-inserts](bugs/ke11-whole-table-write-beside-inserts.md) | An autocommit UPDATE or DELETE of a whole table never succeeded beside inserts | fixed |
 | [ke12-ready-while-behind](bugs/ke12-ready-while-behind.md) | A node that was behind reported ready, and a removed node was not told | fixed |
+| [ke15-documents-disagree](bugs/ke15-documents-disagree.md) | Pages of the manual contradicted one another | fixed |
 | [ke6-queue-timeouts-add-up](bugs/ke6-queue-timeouts-add-up.md) | The timeouts of the queues added up to 3.4 s | fixed |
 | [ke8-successor-resigns-on-slow-disks](bugs/ke8-successor-resigns-on-slow-disks.md) | On slow disks, a healthy successor resigned before its first commit | fixed |
 | [key-share-refused-after-commit](bugs/key-share-refused-after-commit.md) | FOR KEY SHARE NOWAIT could fail on the lock of a committed transaction | fixed |
@@ -243,6 +258,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl16-termination-during-copy](bugs/kl16-termination-during-copy.md) | pg_terminate_backend during COPY sent no 57P01 | fixed |
 | [kl17-archiver-dns-and-trimmer](bugs/kl17-archiver-dns-and-trimmer.md) | Three loops handled a failure for too long, or not long enough | fixed |
 | [kl18-definitions-break-dumps](bugs/kl18-definitions-break-dumps.md) | Two kinds of definition broke a dump | fixed |
+| [kl19-distinct-from-null](bugs/kl19-distinct-from-null.md) | `json IS DISTINCT FROM NULL` was refused | fixed |
+| [kl19-on-delete-column-list](bugs/kl19-on-delete-column-list.md) | `ON DELETE SET NULL (column)` was refused | fixed |
 | [kl2-old-disk-of-only-voter](bugs/kl2-old-disk-of-only-voter.md) | An old disk from the period with one voter elected itself | fixed |
 | [kl4-long-reads-keep-obsolete-files](bugs/kl4-long-reads-keep-obsolete-files.md) | The daily comparison and backups kept obsolete files without limit | fixed |
 | [kl6-leaks](bugs/kl6-leaks.md) | Sequences and log segments were leaked | fixed |
@@ -251,9 +268,11 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl9-prefetched-settings-applied-early](bugs/kl9-prefetched-settings-applied-early.md) | A prefetched reply changed the session's settings before its turn | fixed |
 | [kt10-tests-adapted-to-the-code](bugs/kt10-tests-adapted-to-the-code.md) | Tests were adapted to the default memory and to deferred locks | refuted |
 | [kt8-resource-inputs](bugs/kt8-resource-inputs.md) | The earlier resource faults had been run again only in part | refuted |
+| [laggard-elected-in-obsolete-configuration](bugs/laggard-elected-in-obsolete-configuration.md) | An old and an empty disk elected an intact laggard of their three-voter period | fixed |
 | [large-catalog-prevents-restart](bugs/large-catalog-prevents-restart.md) | A node could not restart once the catalog was over half of its heap | fixed |
 | [large-statement-hangs-session](bugs/large-statement-hangs-session.md) | A statement of over 128 KB hung behind a deferred lock wait | fixed |
 | [lastval-stale-after-sequence-reset](bugs/lastval-stale-after-sequence-reset.md) | lastval returned another sequence's value after a repeated draw | fixed |
+| [lateral-recheck-gives-nulls](bugs/lateral-recheck-gives-nulls.md) | A recheck took a lateral row for absent if no column of its source was read | fixed |
 | [like-copies-whole-row-reference](bugs/like-copies-whole-row-reference.md) | LIKE gave the wrong error for a check or index with a whole-row reference | fixed |
 | [lock-holder-gets-coordinator-status](bugs/lock-holder-gets-coordinator-status.md) | A session with an advisory lock got the coordinator's quorate_status() | fixed |
 | [lock-view-exhausts-heap](bugs/lock-view-exhausts-heap.md) | Queries of quorate_locks beside a transaction with wide keys ended the coordinator | fixed |
@@ -265,18 +284,22 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [long-catalog-string-stops-cluster](bugs/long-catalog-string-stops-cluster.md) | A definition with a string of over 20,000,000 characters stopped the cluster | fixed |
 | [long-writer-fails-on-unrelated-ddl](bugs/long-writer-fails-on-unrelated-ddl.md) | A long writer got 40001 after writes to unrelated key ranges | fixed |
 | [merge-cascade-deletes-moved-children](bugs/merge-cascade-deletes-moved-children.md) | A MERGE deleted the children of a surviving parent | fixed |
+| [merge-reused-key-gets-21000](bugs/merge-reused-key-gets-21000.md) | MERGE got 21000 for a deleted row whose key another target had taken | fixed |
 | [merge-skips-recheck-on-second-match](bugs/merge-skips-recheck-on-second-match.md) | MERGE did not recheck the second match of a changed row | fixed |
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |
+| [optional-filter-recheck-skips-row](bugs/optional-filter-recheck-skips-row.md) | A recheck took a subquery under OR or NOT for a semijoin | fixed |
+| [outer-join-recheck-drops-match](bugs/outer-join-recheck-drops-match.md) | A recheck took a subquery in an outer join's ON for a semijoin | fixed |
 | [p521-certificate-refused](bugs/p521-certificate-refused.md) | A valid P-521 certificate was refused | fixed |
 | [parallel-copy-limited-by-memory](bugs/parallel-copy-limited-by-memory.md) | Three large COPYs into empty tables at once got 53200 | fixed |
 | [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
 | [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
 | [paused-portal-prevents-replay](bugs/paused-portal-prevents-replay.md) | A one-row query of nextval with a row limit prevented a replay | fixed |
+| [paused-portals-exhaust-workers](bugs/paused-portals-exhaust-workers.md) | Idle paused portals took all of the coordinator's workers | fixed |
 | [pg-dump-fails-on-large-bytea](bugs/pg-dump-fails-on-large-bytea.md) | One large bytea value made pg_dump fail | fixed |
 | [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
@@ -291,6 +314,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
 | [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
 | [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
+| [read-only-sequence-reader-fails-in-failover](bugs/read-only-sequence-reader-fails-in-failover.md) | A READ ONLY transaction without a lock or an ID failed in a failover | fixed |
+| [read-only-unlock-keeps-lock](bugs/read-only-unlock-keeps-lock.md) | An unlock on a replica returned false and kept the lock | fixed |
 | [readded-member-unreachable-for-laggard](bugs/readded-member-unreachable-for-laggard.md) | A laggard never reached a member that had moved while it was down | fixed |
 | [reader-fails-after-hand-over](bugs/reader-fails-after-hand-over.md) | A transaction that only read got 40001 in a failover after a long query | fixed |
 | [reader-of-sequence-fails-when-stale](bugs/reader-of-sequence-fails-when-stale.md) | A transaction that only read got 40001 for a sequence's last_value | fixed |
@@ -307,6 +332,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [repeated-empty-group](bugs/repeated-empty-group.md) | A repeated empty group captured NULL | fixed |
 | [repeated-restore-splices-archive](bugs/repeated-restore-splices-archive.md) | The archiver joined the histories of two restores with one cluster ID | fixed |
 | [replace-is-not-repeatable](bugs/replace-is-not-repeatable.md) | member replace failed when it was repeated after its end | fixed |
+| [replay-keeps-value-after-setval](bugs/replay-keeps-value-after-setval.md) | A replay stored a value that setval had rewound under a table lock | fixed |
 | [replay-reuses-undurable-row-id](bugs/replay-reuses-undurable-row-id.md) | A replay used a row ID that no durable commit had reserved | fixed |
 | [rerun-keeps-sequence-value-without-lock](bugs/rerun-keeps-sequence-value-without-lock.md) | A statement that moved to a worker kept sequence values whose lock it had released | fixed |
 | [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
@@ -316,24 +342,29 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [rollup-nulls-parameter](bugs/rollup-nulls-parameter.md) | A parameter that was a ROLLUP key became NULL in other outputs | fixed |
 | [rollup-of-aliased-columns](bugs/rollup-of-aliased-columns.md) | ROLLUP treated two names of one column as one key | fixed |
 | [row-limit-discards-set-config](bugs/row-limit-discards-set-config.md) | set_config under a row limit reported success and set nothing | fixed |
+| [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal ran past its row limit if a view had the side effects | fixed |
 | [row-subquery-runs-per-column](bugs/row-subquery-runs-per-column.md) | A volatile row subquery ran once for each column | fixed |
 | [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
 | [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
+| [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |
 | [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |
 | [stalled-follower-keeps-row-locks](bugs/stalled-follower-keeps-row-locks.md) | A follower with a stalled disk kept its row locks | fixed |
+| [stored-setval-runs-twice](bugs/stored-setval-runs-twice.md) | A setval in a view or a default ran twice after a lost reply | fixed |
 | [streamed-locking-read-two-snapshots](bugs/streamed-locking-read-two-snapshots.md) | A streamed locking query might send rows of two snapshots | refuted |
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
+| [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |
 | [temporary-storage-survives-restart](bugs/temporary-storage-survives-restart.md) | A killed node's temporary tables stayed once its clients had reconnected | fixed |
 | [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
 | [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |
-| [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | The documented size of a transaction was above the real limit | fixed |
+| [tombstone-scan-deposes-coordinators](bugs/tombstone-scan-deposes-coordinators.md) | A slow scan of tombstones looked like a hung disk, and deposed three coordinators | fixed |
+| [trim-overtakes-queued-cut](bugs/trim-overtakes-queued-cut.md) | A trim overtook a cut that waited for a stalled log | fixed |
 | [trusted-node-without-data](bugs/trusted-node-without-data.md) | A single node that had lost its rows suggested trusting its empty disk | fixed |
 | [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
 | [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |
@@ -357,5 +388,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |
 | [wrapper-commit-drains-cursor](bugs/wrapper-commit-drains-cursor.md) | The wrapper's commit computed every unread row | fixed |
+| [wrapper-retries-consumed-reader](bugs/wrapper-retries-consumed-reader.md) | The wrapper retried a write with a consumed Reader | fixed |
 | [write-after-long-reads-times-out](bugs/write-after-long-reads-times-out.md) | A short write timed out because it repeated earlier long queries | fixed |
 | [write-with-obsolete-schema](bugs/write-with-obsolete-schema.md) | A statement repeated from a savepoint after 40001 wrote with an obsolete schema | fixed |

@@ -7,6 +7,7 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommitCuttingProxy.Cut;
+import java.io.StringReader;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -437,6 +438,24 @@ class JdbcWrapperIT {
         statement.cancel();
       }
       assertThat(write).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void autocommitWriteWithAConsumedReaderIsNotRetried() throws Exception {
+    executeDirectly(
+        "CREATE TABLE letter (id int PRIMARY KEY, body text); INSERT INTO letter VALUES (1, '')");
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Connection holder = cluster.connect(1);
+        Connection loser = connectWithDeferredLocks()) {
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("SELECT FROM letter FOR UPDATE; DELETE FROM letter");
+      PreparedStatement update = loser.prepareStatement("UPDATE letter SET body = ? WHERE id = 1");
+      update.setCharacterStream(1, new StringReader("x".repeat(55_000)));
+      Future<?> write = executor.submit(() -> assertSqlState("40001", update::executeUpdate));
+      waitForLockWait();
+      holder.commit();
+      write.get();
     }
   }
 

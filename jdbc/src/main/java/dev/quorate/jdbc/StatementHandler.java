@@ -1,6 +1,7 @@
 package dev.quorate.jdbc;
 
 import java.io.InputStream;
+import java.io.Reader;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.temporal.Temporal;
@@ -144,7 +145,9 @@ final class StatementHandler implements Invocation.Handler {
     }
     Object index = Objects.requireNonNull(call.getFirstArgument());
     Object value = call.arguments()[1];
-    if (value instanceof InputStream || value instanceof ByteStreamWriter) {
+    if (value instanceof InputStream
+        || value instanceof Reader
+        || value instanceof ByteStreamWriter) {
       streamParameters.add(index);
     } else {
       streamParameters.remove(index);

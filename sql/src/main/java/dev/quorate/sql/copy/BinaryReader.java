@@ -4,6 +4,8 @@ import static dev.quorate.sql.copy.RowReader.createFormatError;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.StatementMemory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -82,6 +84,7 @@ final class BinaryReader implements RowReader {
 
   private void readFields(Object[] values) throws IOException {
     long rowLength = 0;
+    long decodedBytes = 0;
     for (columnIndex = 0; columnIndex < values.length; columnIndex++) {
       int length = input.readInt();
       if (length < -1) {
@@ -91,6 +94,9 @@ final class BinaryReader implements RowReader {
       if (length >= 0) {
         rowLength += length;
         RowBuffer.checkLength(rowLength);
+        // Any type but bytea can contain text, which doubles in size as UTF-16.
+        decodedBytes += columns.get(columnIndex).type().equals(Types.BYTEA) ? length : 2L * length;
+        StatementMemory.reserveValue(decodedBytes);
         byte[] bytes = input.readNBytes(length);
         if (bytes.length < length) {
           throw new EOFException();

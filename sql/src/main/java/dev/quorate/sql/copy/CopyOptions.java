@@ -102,6 +102,19 @@ final class CopyOptions {
     }
   }
 
+  /** Estimates the largest array that {@link #decode} allocates for {@code length} bytes. */
+  long estimateDecodedBytes(byte[] bytes, int length) {
+    long nonAsciiCount = 0;
+    for (int index = 0; index < length; index++) {
+      nonAsciiCount += bytes[index] < 0 ? 1 : 0;
+    }
+    if (isUtf8()) {
+      return nonAsciiCount == 0 ? length : (long) Character.BYTES * length;
+    }
+    // Other encodings are converted to UTF-8 first, in which a non-ASCII byte takes up to three.
+    return Character.BYTES * (length + 2 * nonAsciiCount);
+  }
+
   /** Decodes text for an error message, replacing what is invalid. */
   String decodeLeniently(byte[] bytes, int length) {
     return new String(bytes, 0, length, charset).replace('\0', '\uFFFD');

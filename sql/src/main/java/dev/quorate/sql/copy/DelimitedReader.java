@@ -5,6 +5,7 @@ import static dev.quorate.sql.copy.RowReader.createFormatError;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.StatementMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the text and CSV formats. */
 final class DelimitedReader implements RowReader {
   private static final int MAX_SHOWN_LENGTH = 100;
+
+  /** Holds more than {@link #MAX_SHOWN_LENGTH} characters in any encoding. */
+  private static final int MAX_SHOWN_BYTES = 4 * (MAX_SHOWN_LENGTH + 1);
 
   private final LineReader lines;
   private final RowBuffer line;
@@ -90,7 +94,8 @@ final class DelimitedReader implements RowReader {
           + columns.get(columnIndex).name()
           + quote(String.valueOf(fields.get(columnIndex)));
     }
-    return hasLine ? quote(options.decodeLeniently(line.bytes, line.length)) : "";
+    int shownBytes = Math.min(line.length, MAX_SHOWN_BYTES);
+    return hasLine ? quote(options.decodeLeniently(line.bytes, shownBytes)) : "";
   }
 
   private static String quote(String text) {
@@ -123,6 +128,9 @@ final class DelimitedReader implements RowReader {
   /** Splits the line into at most one field more than there are columns. */
   private void splitLine() {
     fields.clear();
+    if (line.length >= StatementMemory.MIN_LARGE_BYTES) {
+      StatementMemory.reserveValue(options.estimateDecodedBytes(line.bytes, line.length));
+    }
     for (int start = 0; start <= line.length && fields.size() <= columns.size(); ) {
       field.length = 0;
       int end =

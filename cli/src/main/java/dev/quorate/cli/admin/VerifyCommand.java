@@ -5,6 +5,7 @@ import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.Verification;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.archive.LogArchive;
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -108,8 +109,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
+  /** An older node computes other index entries, and counts migrations that cannot start yet. */
   private static boolean isUpgraded(NodeStatus status) {
-    return status.clusterVersion() != null;
+    return status.clusterVersion() != null && status.members().stream().anyMatch(member -> member.nodeId() == status.nodeId() && member.supportsClusterVersion(ClusterVersion.NEWEST.getNumber()));
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

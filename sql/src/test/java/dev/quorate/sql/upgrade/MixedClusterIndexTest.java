@@ -62,6 +62,16 @@ class MixedClusterIndexTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Release 0.1.0 ignores an index only if it is invalid, and then pg_dump omits it",
+      withExceptions = AssertionError.class)
+  void firstReleaseDumpsAnIndexWhoseEntriesCanDiffer() {
+    createIndex(ClusterVersion.V1, "INDEX derived ON person ((rate::text))");
+    Index index = (Index) readCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, "derived");
+    assertThat(index.valid()).as("pg_index.indisvalid on 0.1.0").isTrue();
+  }
+
+  @Test
   void unchangedIndexServesQueriesThroughoutAnUpgradeFromVersionTwo() {
     createIndex(ClusterVersion.V2, "INDEX derived ON person (lower(name))");
     String explanation = "EXPLAIN SELECT id FROM person WHERE lower(name) = 'ann'";
@@ -78,11 +88,16 @@ class MixedClusterIndexTest {
     database.migrate();
   }
 
-  /** Applies the rule of the released planners to the stored catalog. */
-  private boolean isUsedByOlderMembers() {
+  private Catalog readCatalog() {
     Transaction reader = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
     Catalog catalog = reader.runStatement(() -> database.getEngine().getCatalog(reader));
     var _ = reader.rollback();
+    return catalog;
+  }
+
+  /** Applies the rule of the released planners to the stored catalog. */
+  private boolean isUsedByOlderMembers() {
+    Catalog catalog = readCatalog();
     Index index = (Index) catalog.findRelation(Catalog.PUBLIC_SCHEMA_OID, "derived");
     return index.valid()
         && !catalog.getUpgradeState().unverifiedStorageIds().contains(index.storageId());

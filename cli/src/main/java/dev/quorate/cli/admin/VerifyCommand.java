@@ -111,7 +111,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
   /** An older node computes other index entries, and counts migrations that cannot start yet. */
   private static boolean isUpgraded(NodeStatus status) {
-    return status.clusterVersion() != null && status.members().stream().anyMatch(member -> member.nodeId() == status.nodeId() && member.supportsClusterVersion(ClusterVersion.NEWEST.getNumber()));
+    return status.clusterVersion() != null
+        && status.members().stream()
+            .anyMatch(member ->
+                member.nodeId() == status.nodeId()
+                    && member.supportsClusterVersion(ClusterVersion.NEWEST.getNumber()));
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

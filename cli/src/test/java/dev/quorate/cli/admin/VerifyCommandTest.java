@@ -18,8 +18,14 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class VerifyCommandTest {
   @ParameterizedTest
-  @CsvSource({"old new, stale index, 1", "old new, '', 0", "old, '', 1",
-"version2 new, stale index, 1", "version2 new, '', 0", "version2, '', 1"})
+  @CsvSource({
+    "old new, stale index, 1",
+    "old new, '', 0",
+    "old, '', 1",
+    "version2 new, stale index, 1",
+    "version2 new, '', 0",
+    "version2, '', 1"
+  })
   void succeedsOnlyIfAnUpgradedNodeComparedTheIndexes(
       String hosts, String problems, int expectedExitCode) throws Exception {
     VerifyCommand command = new VerifyCommand();
@@ -51,7 +57,8 @@ class VerifyCommandTest {
           {"node_id":%d, "cluster_version":1,
            "members":[{"node_id":1, "supported_cluster_version":2},
                       {"node_id":2, "supported_cluster_version":%d}]}
-          """.formatted(host.equals("new") ? 2 : 1, ClusterVersion.NEWEST.getNumber());
+          """
+              .formatted(host.equals("new") ? 2 : 1, ClusterVersion.NEWEST.getNumber());
       return Json.parse(host.equals("old") ? "{}" : status, NodeStatus.class);
     }
 
@@ -61,7 +68,9 @@ class VerifyCommandTest {
         case "quorate_verification_status" -> Json.format(new Verification(1, List.of()));
         case "quorate_verify_table" -> problems;
         case "quorate_pending_migrations" -> {
-          assertThat(host).as("an older node's count stays above 0 in a mixed cluster").isEqualTo("new");
+          assertThat(host)
+              .as("an older node's count stays above 0 in a mixed cluster")
+              .isEqualTo("new");
           yield 0L;
         }
         default -> 0L;

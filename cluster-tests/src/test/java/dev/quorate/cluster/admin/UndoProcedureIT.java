@@ -25,7 +25,12 @@ class UndoProcedureIT {
             1,
             "CREATE TABLE ledger_entry (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount int)");
         runSql(cluster, 1, createInsert(10));
+        runSql(
+            cluster,
+            1,
+            "CREATE SCHEMA billing; CREATE TABLE billing.ledger_entry (id int PRIMARY KEY)");
       }
+      runSql(restored, 1, "INSERT INTO billing.ledger_entry SELECT generate_series(1, 7)");
       runSql(live, 1, "DELETE FROM ledger_entry; " + createInsert(5_000));
 
       String manual = Files.readString(Path.of("../docs/operations.md"));
@@ -41,6 +46,13 @@ class UndoProcedureIT {
 
       assertThat(runSql(live, 1, "SELECT count(*) FROM ledger_entry")).isEqualTo("5010");
       assertThat(runSql(live, 1, createInsert(1) + " RETURNING id > 5010")).isEqualTo("t");
+      assertThat(runSql(live, 1, "SELECT count(*) FROM billing.ledger_entry")).isEqualTo("0");
+
+      CommandResult.run(
+              new ProcessBuilder(
+                  "bash", "-o", "pipefail", "-c", command.replace("public", "billing")))
+          .assertSuccess();
+      assertThat(runSql(live, 1, "SELECT count(*) FROM billing.ledger_entry")).isEqualTo("7");
     }
   }
 

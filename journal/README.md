@@ -157,6 +157,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl19-read-only-locks](bugs/kl19-read-only-locks.md) | A READ ONLY transaction could take no ID or advisory lock after a query | open |
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
 | [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
+| [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gives a READ COMMITTED statement a new snapshot | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised gets 54000 | open |
@@ -339,6 +340,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
 | [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |
+| [rewind-reverses-ids](bugs/rewind-reverses-ids.md) | A concurrent setval reversed a transaction's serial IDs | fixed |
 | [rollup-nulls-parameter](bugs/rollup-nulls-parameter.md) | A parameter that was a ROLLUP key became NULL in other outputs | fixed |
 | [rollup-of-aliased-columns](bugs/rollup-of-aliased-columns.md) | ROLLUP treated two names of one column as one key | fixed |
 | [row-limit-discards-set-config](bugs/row-limit-discards-set-config.md) | set_config under a row limit reported success and set nothing | fixed |
@@ -369,6 +371,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
 | [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |
 | [undo-procedure-rewinds-sequence](bugs/undo-procedure-rewinds-sequence.md) | The documented undo procedure set the live sequences back | fixed |
+| [undo-skips-qualified-table](bugs/undo-skips-qualified-table.md) | The documented undo command copied no row of a table outside public | fixed |
 | [unknown-outcome-never-resolves](bugs/unknown-outcome-never-resolves.md) | The ID of an 08007 stayed "in progress" until the next election | fixed |
 | [unlock-reruns-without-advisory-lock](bugs/unlock-reruns-without-advisory-lock.md) | A statement that had released an advisory lock ran again without it | fixed |
 | [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
@@ -377,11 +380,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
 | [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |
 | [upgraded-whole-row-index-goes-stale](bugs/upgraded-whole-row-index-goes-stale.md) | ADD COLUMN corrupted a whole-row index that d28f5e9 had stored | fixed |
+| [verify-hangs-in-mixed-cluster](bugs/verify-hangs-in-mixed-cluster.md) | verify never ended in a rolling upgrade from cluster version 2 | fixed |
 | [verify-hangs-on-partitioned-member](bugs/verify-hangs-on-partitioned-member.md) | verify never ended while a member was cut off from the coordinator | fixed |
 | [verify-inherits-statement-timeout](bugs/verify-inherits-statement-timeout.md) | A default statement_timeout canceled verify | fixed |
 | [verify-skips-indexes-with-exit-0](bugs/verify-skips-indexes-with-exit-0.md) | verify passed without comparing any index | fixed |
 | [view-expansion-ends-node](bugs/view-expansion-ends-node.md) | A short query that named a large view many times ended its node | fixed |
 | [volatile-calls-merged](bugs/volatile-calls-merged.md) | Equal volatile calls shared one value | fixed |
+| [wide-copy-ends-node](bugs/wide-copy-ends-node.md) | One COPY field of 120 MiB ended the node | fixed |
 | [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
 | [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |

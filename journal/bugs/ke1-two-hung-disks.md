@@ -20,3 +20,6 @@ A later run failed with 3.0003 s, at about 180. A read's age was then counted in
 `STALL_COORDINATOR_DISK` in the fault suite forbade any election in its 2 s. Its timing is unchanged, and it now excuses only a resignation for blocked statements that comes after the first 1.2 s.
 
 **Test.** `BlockedSessionsTest.twoHungDisksInARowLeaveASecondOfSlack` and `stalledLogIsCutShortOnceAStatementWaitsForTheApplier`.
+
+Two independent checks (by models) found the first replacement of `STALL_COORDINATOR_DISK` too lenient. As the second proposed, it
+now allows one election, no earlier than 1.4 s into the stall, and only if a client's recorded write took that long.

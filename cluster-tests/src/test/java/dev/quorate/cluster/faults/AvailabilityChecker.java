@@ -34,7 +34,7 @@ final class AvailabilityChecker {
           .forEach(outage -> violations.add(Promise.WRITE_AVAILABILITY, "%s in %s", outage, round));
       if (round.isFailover()
           && round.fault().election == Fault.Election.FORBIDDEN
-          && !history.blockedTerms.contains(round.startTerm())) {
+          && !isHandoverForBlockedWrite(round)) {
         violations.add(Promise.NO_NEEDLESS_ELECTION, "%s", round);
       }
     }
@@ -152,5 +152,17 @@ final class AvailabilityChecker {
 
   private Stream<Round> findRounds(long startNanos, long endNanos) {
     return history.rounds.stream().filter(round -> round.overlaps(startNanos, endNanos));
+  }
+
+  /** A short stall may cause one election, and only if a client has seen it block a write. */
+  private boolean isHandoverForBlockedWrite(Round round) {
+    return history.blockedTerms.contains(round.startTerm())
+        && round.endTerm() == round.startTerm() + 1
+        && history.attempts.stream()
+            .anyMatch(attempt ->
+                attempt.kind() != Attempt.Kind.READ_ONLY
+                    && round.overlaps(attempt.startNanos(), attempt.endNanos())
+                    && attempt.endNanos() - attempt.startNanos()
+                        >= Duration.ofMillis(FaultInjector.TOLERATED_STALL_MILLIS).toNanos());
   }
 }

@@ -49,6 +49,21 @@ class AvailabilityCheckerTest extends HistoryFixture {
   }
 
   @Test
+  void allowsOneElectionAfterADiskStallThatBlockedAWrite() {
+    history.blockedTerms.add(1L);
+    history.rounds.add(
+        new History.Round(
+            Fault.STALL_COORDINATOR_DISK, Set.of(2), toNanos(0), toNanos(2), 1, 2, 0));
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+    addWrite(0, 1, 0, 2);
+    assertBroken();
+    history.rounds.add(
+        new History.Round(
+            Fault.STALL_COORDINATOR_DISK, Set.of(2), toNanos(0), toNanos(2), 1, 3, 0));
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
   void findsALostSessionOnAHealthyNode() {
     addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
     addAttempt(0, 1, Kind.READ_WRITE, UNKNOWN, "08006", null, null);

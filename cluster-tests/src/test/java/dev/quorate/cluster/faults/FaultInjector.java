@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 final class FaultInjector {
   private static final int SHORT_FAULT_MILLIS = 2_000;
-  private static final int TOLERATED_STALL_MILLIS = 1_200;
+  static final int TOLERATED_STALL_MILLIS = 1_400;
   private static final int LONG_FAULT_MILLIS = 4_000;
   private static final int HANG_MILLIS = 10_000;
   private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;

@@ -15,6 +15,8 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LockContention;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -43,6 +45,9 @@ final class Replayer {
   private boolean hasOtherWrites;
 
   private boolean hasNewValues;
+
+  /** The source, with its rewind count, of the answered steps' values from each sequence. */
+  private final Map<Integer, Long> sourcesBySequenceId = new HashMap<>();
 
   /** Whether the last executed step drew from other sequences, as after a restart or a rewind. */
   private boolean hasOtherSequences;
@@ -115,7 +120,8 @@ final class Replayer {
       backend.createReplayedSavepoint(transaction);
       return completedFuture(Reply.COMPLETE);
     }
-    if (hasLostInsertionRace && step.hasOrderedValues() && !step.hasProvisionalValues()) {
+    if (hasRewindBetweenDraws(step)
+        || (hasLostInsertionRace && step.hasOrderedValues() && !step.hasProvisionalValues())) {
       return completedFuture(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
     }
     SequenceValues sequenceValues = session.getSequenceValues();
@@ -279,5 +285,15 @@ final class Replayer {
     backend.getReplayCounters().mismatches().increment();
     return Reply.createFailure(Status.ABORTED, Reply.MISMATCH_ERROR)
         .withDetail(new Reply.Mismatch(stepIndex));
+  }
+
+  /** Only the values from before a rewind are drawn again, which would reverse their order. */
+  private boolean hasRewindBetweenDraws(ReplayStep step) {
+    for (long source : VolatileValues.listSequenceIds(step.volatileValues())) {
+      if (sourcesBySequenceId.computeIfAbsent((int) source, _ -> source) != source) {
+        return true;
+      }
+    }
+    return false;
   }
 }

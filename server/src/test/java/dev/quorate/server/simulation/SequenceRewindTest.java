@@ -69,4 +69,14 @@ class SequenceRewindTest extends ScriptedClusterTest {
     failOver(true);
     assertThat(session.query("COMMIT")).isEqualTo(expectedReply);
   }
+
+  @Test
+  void rewindBetweenTwoDrawsFailsTheirTransaction() {
+    session.query("BEGIN; " + INSERT);
+    queryInOtherSession(REWIND);
+    session.query(INSERT);
+
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.query("SELECT count(*) FROM event")).startsWith("D(1)");
+  }
 }

@@ -14,3 +14,6 @@ before the rewind again, and kept the later one.
 **Cost.** That 40001, and a map lookup for each replayed value; not measured.
 
 **Test.** `SequenceRewindTest.rewindBetweenTwoDrawsFailsTheirTransaction`.
+
+The script reuses its session after the 40001, and then hangs with no verdict, as it does on d28f5e9. With a new session for each
+trial, it fails 5 of 5 without the fix and passes with it.

@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,10 @@ public record NodeStatus(
       @Nullable Integer supportedClusterVersion) {
     public boolean supportsClusterVersion(int number) {
       return supportedClusterVersion != null && supportedClusterVersion >= number;
+    }
+
+    public boolean supportsNewestVersion() {
+      return supportsClusterVersion(ClusterVersion.NEWEST.getNumber());
     }
   }
 }

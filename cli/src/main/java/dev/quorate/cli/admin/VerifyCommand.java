@@ -5,7 +5,6 @@ import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.Verification;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.archive.LogArchive;
-import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -113,9 +112,8 @@ public final class VerifyCommand implements Callable<Integer> {
   private static boolean isUpgraded(NodeStatus status) {
     return status.clusterVersion() != null
         && status.members().stream()
-            .anyMatch(member ->
-                member.nodeId() == status.nodeId()
-                    && member.supportsClusterVersion(ClusterVersion.NEWEST.getNumber()));
+            .anyMatch(
+                member -> member.nodeId() == status.nodeId() && member.supportsNewestVersion());
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

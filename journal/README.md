@@ -140,7 +140,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 |---|---|---|
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | open |
-| [kb11-time-zone-data-differs](bugs/kb11-time-zone-data-differs.md) | JDKs with different time zone data disagree on an index | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
 | [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
@@ -233,6 +232,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [ka2-restored-high-water-mark](bugs/ka2-restored-high-water-mark.md) | A high-water mark that was restored with its disk proved an old state current | fixed |
 | [ka5-unknown-outcome-drops-temporary-tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md) | After 08007 a session continued without its temporary tables | fixed |
 | [kb1-sequence-order-behind-inserted-key](bugs/kb1-sequence-order-behind-inserted-key.md) | Sequence values ignored the order of the lock of an inserted key | fixed |
+| [kb11-time-zone-data-differs](bugs/kb11-time-zone-data-differs.md) | JDKs with different time zone data disagree on an index | fixed |
 | [kb12-prepared-literals](bugs/kb12-prepared-literals.md) | A prepared statement never read its literals again | fixed |
 | [kb4-read-committed-reruns](bugs/kb4-read-committed-reruns.md) | READ COMMITTED reran a statement where PostgreSQL rechecks one row | fixed |
 | [kc1-wide-rows-exceed-memory](bugs/kc1-wide-rows-exceed-memory.md) | Concurrent reads of wide rows took the process past its memory limit | fixed |

@@ -21,11 +21,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link Migration} while this node coordinates, and publishes its notices on every node.
- * Its thread ends when the cluster has the newest version and no notice remains.
+ * Any term can bring new work, since coordinators may differ in their time zone data.
  */
 public final class DataMigrator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataMigrator.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Applies while nothing remains. A new term ends the wait. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMinutes(1);
 
   /** A term in which this node coordinates, with its set from {@link VerifiedIndexes#reset}. */
   private record Term(Coordinator coordinator, Set<Integer> verifiedStorageIds) {}
@@ -69,10 +72,11 @@ public final class DataMigrator implements AutoCloseable {
           replica.setUpgradeNotices(notices);
         }
         Term term = currentTerm;
-        if (notices.isEmpty() && catalog.getClusterVersion() == ClusterVersion.NEWEST) {
-          return;
-        } else if (term != null && !notices.isEmpty()) {
+        if (term != null && (!notices.isEmpty() || Migration.hasOtherTimeZoneData(catalog))) {
           migrate(term);
+        } else if (notices.isEmpty() && catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+          LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
+          continue;
         }
       } catch (TransactionException | CompletionException e) {
         LOGGER.debug("the migration was interrupted; the next attempt follows", e);
@@ -110,5 +114,6 @@ public final class DataMigrator implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    LockSupport.unpark(thread);
   }
 }

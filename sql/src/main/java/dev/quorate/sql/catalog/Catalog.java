@@ -134,8 +134,33 @@ public final class Catalog {
     return ClusterVersion.fromNumber(getUpgradeState().clusterVersion());
   }
 
-  /** Below the newest version, a member with other function results may write any index. */
+  public TimeZoneData getTimeZoneData() {
+    TimeZoneData data = find(TimeZoneData.class, TimeZoneData.OID);
+    return data == null ? TimeZoneData.UNKNOWN : data;
+  }
+
+  /** Returns whether this node's time zone rules give other entries than {@code index} has. */
+  public boolean hasOtherTimeZoneRules(Index index) {
+    return getClusterVersion() == ClusterVersion.NEWEST
+        && getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
+  }
+
+  /** Returns how far this node can rely on {@code index}. */
   public IndexState getIndexState(Index index) {
+    IndexState state = getMigrationState(index);
+    if (state != IndexState.TRUSTED || !index.valid()) {
+      return state;
+    }
+    // No migration sees a temporary index, so its entries may be from any time zone data.
+    boolean mayDiffer =
+        index.isTemporary()
+            ? TimeZoneData.UNKNOWN.differsFor(index, TimeZoneData.LOCAL)
+            : hasOtherTimeZoneRules(index);
+    return mayDiffer ? IndexState.UNVERIFIED : state;
+  }
+
+  /** Below the newest version, a member with other function results may write any index. */
+  public IndexState getMigrationState(Index index) {
     return getClusterVersion() == ClusterVersion.NEWEST
             || PortableExpressions.isPortable(this, index)
         ? getUpgradeState().getIndexState(index)

@@ -56,7 +56,8 @@ final class CatalogCodec {
           DatabaseDefinition.class,
           DefaultPrivileges.class,
           UpgradeState.class,
-          SettingDefaults.class);
+          SettingDefaults.class,
+          TimeZoneData.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);
@@ -83,7 +84,9 @@ final class CatalogCodec {
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     output.write(
-        record instanceof UpgradeState || findVersionedFeature(record) != null
+        record instanceof UpgradeState
+                || record instanceof TimeZoneData
+                || findVersionedFeature(record) != null
             ? VERSIONED_FORMAT_VERSION
             : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
     output.write(KINDS.indexOf(record.getClass()));

@@ -76,6 +76,12 @@ public final class CatalogReads {
         transaction.markAltered(oid);
       } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {
         markEnumChange(transaction, before, oldType, newType);
+      } else if (newObject instanceof TimeZoneData data) {
+        // A local transaction may have computed their entries with the previous data.
+        before
+            .getTimeZoneData()
+            .listDifferingIndexes(before, data)
+            .forEach(index -> transaction.markAltered(index.tableOid()));
       } else if (oldObject instanceof Schema
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {

@@ -71,6 +71,7 @@ public final class CatalogStore {
     // Jackson takes hundreds of milliseconds to initialize, which must not stall an event loop.
     Table emptyTable = new Table(0, 0, "", Acl.PUBLIC_READ, 0, List.of(), List.of(), List.of(), -1);
     CatalogCodec.decode(CatalogCodec.encode(emptyTable), initialCatalog);
+    CatalogCodec.decode(CatalogCodec.encode(TimeZoneData.LOCAL), initialCatalog);
   }
 
   /** Returns the catalog as the running statement of {@code transaction} sees it. */

@@ -38,7 +38,9 @@ public record UpgradeState(
   public UpgradeState withUnverifiedIndex(int storageId) {
     Set<Integer> storageIds = new HashSet<>(unverifiedStorageIds);
     storageIds.add(storageId);
-    return new UpgradeState(clusterVersion, storageIds, defectsByStorageId, unverifiedTableOids);
+    Map<Integer, String> defects = new HashMap<>(defectsByStorageId);
+    defects.remove(storageId);
+    return new UpgradeState(clusterVersion, storageIds, defects, unverifiedTableOids);
   }
 
   public UpgradeState withRepairedTable(int tableOid) {

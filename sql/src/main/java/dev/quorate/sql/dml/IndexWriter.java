@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TimeZoneData;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
@@ -17,8 +18,10 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +54,8 @@ public final class IndexWriter {
   /** Is {@link #untrusted}, and is also set for an invalid index, whose entries may be stale. */
   private final @Nullable UntrustedIndex duplicateFinder;
 
+  private final boolean hasOtherTimeZoneRules;
+
   public IndexWriter(TableExpressions expressions, Index index) {
     this.table = expressions.getTable();
     this.index = index;
@@ -65,6 +70,7 @@ public final class IndexWriter {
         index.predicate() == null
             ? null
             : expressions.compileIndexPredicate(Parser.parseExpression(index.predicate()));
+    hasOtherTimeZoneRules = expressions.getCatalog().hasOtherTimeZoneRules(index);
     IndexState state = expressions.getCatalog().getIndexState(index);
     untrusted = state == IndexState.TRUSTED ? null : new UntrustedIndex(this, table, state);
     duplicateFinder =
@@ -110,6 +116,9 @@ public final class IndexWriter {
 
   /** Returns the entry of {@code row}, or null if it is outside a partial index. */
   public @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
+    if (hasOtherTimeZoneRules) {
+      throw createTimeZoneError(context);
+    }
     if (predicate != null && !predicate.test(row, context.forStoredExpressions())) {
       return null;
     }
@@ -117,6 +126,18 @@ public final class IndexWriter {
     byte[] key = checkLength(codec.encode(values));
     boolean isUnique = index.isUnique() && isConstrained(values);
     return new Entry(isUnique ? key : TableLayout.concatenate(key, locator), isUnique);
+  }
+
+  /**
+   * A coordinator meets this only until it has stored its own time zone data, early in its term.
+   */
+  private TransactionException createTimeZoneError(ExecutionContext context) {
+    return context.getTransaction() instanceof LocalTransaction
+        ? TransactionException.createNeedsCoordinator()
+        : new TransactionException(
+            TransactionException.Reason.SERIALIZATION_FAILURE,
+            "index \"%s\" was computed with other time zone data than this node's, %s"
+                .formatted(index.name(), TimeZoneData.LOCAL.version()));
   }
 
   /** Returns whether uniqueness applies to {@code row}, which it does not with a distinct NULL. */

@@ -118,7 +118,8 @@ public final class TimeZones {
     return CHANGING_ABBREVIATIONS.containsKey(name);
   }
 
-  static @Nullable ZoneId find(String name) {
+  /** Is {@link #parse}, but returns null for an unknown {@code name}. */
+  public static @Nullable ZoneId find(String name) {
     String key = name.toLowerCase(Locale.ROOT);
     if (ABBREVIATIONS.containsKey(key)) {
       return ABBREVIATIONS.get(key);

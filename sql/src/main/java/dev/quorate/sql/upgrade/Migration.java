@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.PortableExpressions;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TimeZoneData;
 import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.IndexWriter;
@@ -60,6 +61,27 @@ public final class Migration {
                 .filter(table -> GeneratedColumns.existIn(table) || mayViolateChecks(table))
                 .map(Table::oid)
                 .collect(Collectors.toSet())));
+    if (version == ClusterVersion.NEWEST) {
+      editor.put(TimeZoneData.LOCAL);
+    }
+  }
+
+  /** Returns whether this node, as coordinator, has to replace the stored time zone data. */
+  public static boolean hasOtherTimeZoneData(Catalog catalog) {
+    return catalog.getClusterVersion() == ClusterVersion.NEWEST
+        && !catalog.getTimeZoneData().version().equals(TimeZoneData.LOCAL.version());
+  }
+
+  /** Queries never use an invalid index, and its writers expect stale entries. */
+  private static void storeLocalTimeZoneData(CatalogEditor editor) {
+    Catalog catalog = editor.getCatalog();
+    for (Index index :
+        catalog.getTimeZoneData().listDifferingIndexes(catalog, TimeZoneData.LOCAL)) {
+      if (index.valid()) {
+        editor.put(editor.getCatalog().getUpgradeState().withUnverifiedIndex(index.storageId()));
+      }
+    }
+    editor.put(TimeZoneData.LOCAL);
   }
 
   private static boolean mayViolateChecks(Table table) {
@@ -83,6 +105,13 @@ public final class Migration {
     if (tableCount > 0) {
       notices.add("the generated columns or checks of " + tableCount + " tables await migration");
     }
+    if (hasOtherTimeZoneData(catalog)) {
+      for (Index index :
+          catalog.getTimeZoneData().listDifferingIndexes(catalog, TimeZoneData.LOCAL)) {
+        notices.add(
+            TableVerifier.describeProblem(catalog, index, TableVerifier.OTHER_TIME_ZONE_RULES));
+      }
+    }
     return notices;
   }
 
@@ -101,6 +130,10 @@ public final class Migration {
   public void run(Set<Integer> verifiedStorageIds) {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
     boolean isEveryMemberUpgraded = catalog.getClusterVersion() == ClusterVersion.NEWEST;
+    if (hasOtherTimeZoneData(catalog)) {
+      transactions.editCatalog(Migration::storeLocalTimeZoneData);
+      catalog = transactions.read(ExecutionContext::getCatalog);
+    }
     if (!listExposedIndexes(catalog).isEmpty()) {
       transactions.editCatalog(Migration::hideExposedIndexes);
       catalog = transactions.read(ExecutionContext::getCatalog);
@@ -261,7 +294,7 @@ public final class Migration {
   private static List<Index> listIndexes(Catalog catalog, IndexState state) {
     return catalog.list(Table.class).stream()
         .flatMap(table -> table.indexes().stream())
-        .filter(index -> catalog.getIndexState(index) == state)
+        .filter(index -> catalog.getMigrationState(index) == state)
         .sorted(Comparator.comparing(index -> !index.isUnique()))
         .toList();
   }

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TimeZoneData;
 import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.IndexWriter;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the indexes, generated columns and checks of a table with its rows, in one snapshot. */
 public final class TableVerifier {
+  static final String OTHER_TIME_ZONE_RULES =
+      "this node can neither use nor verify it, since its time zone data, %s, is not the coordinator's"
+          .formatted(TimeZoneData.LOCAL.version());
+
   private final ExecutionContext context;
   private final Table table;
   private final TableLayout layout;
@@ -68,6 +73,9 @@ public final class TableVerifier {
         continue;
       }
       String problem = state.defectsByStorageId().get(index.storageId());
+      if (problem == null && context.getCatalog().hasOtherTimeZoneRules(index)) {
+        problem = OTHER_TIME_ZONE_RULES;
+      }
       if (problem == null
           && (index.valid()
               || context.getCatalog().getIndexState(index) == IndexState.UNVERIFIED)) {

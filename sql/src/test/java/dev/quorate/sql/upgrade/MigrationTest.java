@@ -10,11 +10,9 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.KeySpace;
-import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -238,7 +236,8 @@ class MigrationTest {
   @Test
   void viewThatNoLongerBindsCanStillBeDumped() {
     session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
-    replaceInRecord(
+    CatalogRecords.replaceText(
+        database,
         Integer.parseInt(session.query("SELECT 'period'::regclass::oid").getFirst()),
         "1 day",
         "1 2");
@@ -314,23 +313,8 @@ class MigrationTest {
   }
 
   private void replaceInExpressions(String oldText, String newText) {
-    replaceInRecord(read(context -> getTable(context.getCatalog()).oid()), oldText, newText);
-  }
-
-  private void replaceInRecord(int oid, String oldText, String newText) {
-    byte[] key = KeySpace.CATALOG.getPrefix(oid);
-    commitChange(transaction -> {
-      transaction.lockSchema();
-      String record =
-          new String(transaction.get(key, ColumnMasks.ALL), StandardCharsets.ISO_8859_1);
-      assertThat(record).contains(oldText);
-      transaction.put(
-          key,
-          record.replace(oldText, newText).getBytes(StandardCharsets.ISO_8859_1),
-          ColumnMasks.ALL);
-      transaction.markSchemaChanged();
-    });
-    database.failOver();
+    CatalogRecords.replaceText(
+        database, read(context -> getTable(context.getCatalog()).oid()), oldText, newText);
   }
 
   private void commitChange(Consumer<Transaction> change) {

@@ -7,8 +7,6 @@ import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.transaction.Isolation;
-import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,7 +65,9 @@ class MixedClusterIndexTest {
       withExceptions = AssertionError.class)
   void firstReleaseDumpsAnIndexWhoseEntriesCanDiffer() {
     createIndex(ClusterVersion.V1, "INDEX derived ON person ((rate::text))");
-    Index index = (Index) readCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, "derived");
+    Index index =
+        (Index)
+            CatalogRecords.readCatalog(database).findRelation(Catalog.PUBLIC_SCHEMA_OID, "derived");
     assertThat(index.valid()).as("pg_index.indisvalid on 0.1.0").isTrue();
   }
 
@@ -88,16 +88,9 @@ class MixedClusterIndexTest {
     database.migrate();
   }
 
-  private Catalog readCatalog() {
-    Transaction reader = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
-    Catalog catalog = reader.runStatement(() -> database.getEngine().getCatalog(reader));
-    var _ = reader.rollback();
-    return catalog;
-  }
-
   /** Applies the rule of the released planners to the stored catalog. */
   private boolean isUsedByOlderMembers() {
-    Catalog catalog = readCatalog();
+    Catalog catalog = CatalogRecords.readCatalog(database);
     Index index = (Index) catalog.findRelation(Catalog.PUBLIC_SCHEMA_OID, "derived");
     return index.valid()
         && !catalog.getUpgradeState().unverifiedStorageIds().contains(index.storageId());

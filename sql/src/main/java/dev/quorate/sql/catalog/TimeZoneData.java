@@ -1,0 +1,122 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.type.TimeZones;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a JDK's time zone rules. The stored one is that with which every trusted index entry
+ * was computed: a node neither reads nor writes an index for which its own rules differ.
+ *
+ * @param version the release of the IANA database, such as 2026a
+ * @param checksumsByZoneId a checksum of the rules of each zone, so that a new release affects only
+ *     the indexes on the zones that it changes
+ */
+public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
+    implements CatalogObject {
+  static final int OID = 7;
+
+  /** Stands for the data of a catalog that has none stored, and differs from all other data. */
+  static final TimeZoneData UNKNOWN = new TimeZoneData("", Map.of());
+
+  /** The data of this process. */
+  public static final TimeZoneData LOCAL = readLocal();
+
+  private static TimeZoneData readLocal() {
+    Map<String, Long> checksums = new TreeMap<>();
+    for (String id : TimeZones.listNames()) {
+      checksums.put(id, computeChecksum(ZoneId.of(id).getRules()));
+    }
+    return new TimeZoneData(ZoneRulesProvider.getVersions("UTC").lastKey(), checksums);
+  }
+
+  /** The result is stored, so it uses no hash code that the JDK leaves unspecified. */
+  private static long computeChecksum(ZoneRules rules) {
+    long checksum = rules.getOffset(Instant.MIN).getTotalSeconds();
+    for (ZoneOffsetTransition transition : rules.getTransitions()) {
+      checksum = mix(checksum, transition.toEpochSecond());
+      checksum = mix(checksum, transition.getOffsetAfter().getTotalSeconds());
+    }
+    return mix(checksum, rules.getTransitionRules().toString().hashCode());
+  }
+
+  private static long mix(long checksum, long value) {
+    return Long.rotateLeft((checksum ^ value) * 0x9e3779b97f4a7c15L, Integer.SIZE);
+  }
+
+  /** Returns the indexes of {@code catalog} for which this data differs from {@code other}. */
+  public List<Index> listDifferingIndexes(Catalog catalog, TimeZoneData other) {
+    return catalog.list(Table.class).stream()
+        .flatMap(table -> table.indexes().stream())
+        .filter(index -> differsFor(index, other))
+        .toList();
+  }
+
+  /** Returns whether {@code other} can give other entries of {@code index} than this data does. */
+  boolean differsFor(Index index, TimeZoneData other) {
+    return !version.equals(other.version)
+        && index.getExpressions().stream()
+            .flatMap(text -> listZoneArguments(text).stream())
+            .anyMatch(zone -> differsFor(zone, other));
+  }
+
+  private boolean differsFor(Expr zoneArgument, TimeZoneData other) {
+    ZoneId zone = findConstantZone(zoneArgument);
+    if (zone instanceof ZoneOffset) {
+      return false;
+    }
+    Long checksum = zone == null ? null : checksumsByZoneId.get(zone.getId());
+    return zone == null
+        || checksum == null
+        || !checksum.equals(other.checksumsByZoneId.get(zone.getId()));
+  }
+
+  /** Covers every immutable function that takes the name of a zone. */
+  private static List<Expr> listZoneArguments(String expression) {
+    try {
+      return Trees.findAll(Parser.parseExpression(expression), Expr.FunctionCall.class).stream()
+          .<Expr>mapMulti((call, zones) -> {
+            List<Expr> arguments = call.arguments();
+            if (call.name().name().equals("timezone") && arguments.size() == 2) {
+              zones.accept(arguments.getFirst());
+            } else if (call.name().name().equals("date_trunc") && arguments.size() == 3) {
+              zones.accept(arguments.getLast());
+            }
+          })
+          .toList();
+    } catch (SqlException _) {
+      return List.of(); // The uses of the expression report the error.
+    }
+  }
+
+  private static @Nullable ZoneId findConstantZone(Expr argument) {
+    return switch (argument) {
+      case Expr.Literal literal -> TimeZones.find(literal.text());
+      case Expr.Cast cast when cast.type().name().name().equals("text") ->
+          findConstantZone(cast.operand());
+      default -> null;
+    };
+  }
+
+  @Override
+  public int oid() {
+    return OID;
+  }
+
+  @Override
+  public String name() {
+    return "time zone data";
+  }
+}

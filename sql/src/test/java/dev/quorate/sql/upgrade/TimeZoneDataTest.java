@@ -1,0 +1,108 @@
+package dev.quorate.sql.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.TimeZoneData;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A JDK with other rules is simulated by editing the catalog: the entries are computed for Tokyo,
+ * which then becomes Tehran, and the stored checksum of Tehran changes.
+ */
+class TimeZoneDataTest {
+  private static final String LOOKUP =
+      "SELECT id FROM event WHERE happened AT TIME ZONE 'Asia/Tehran' = '2024-01-01 03:30'";
+
+  private TestDatabase database;
+  private TestSession session;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    database = new TestDatabase(directory);
+    session = database.connect();
+    session.execute(
+        """
+        CREATE TABLE event (id int PRIMARY KEY, happened timestamptz, zone text DEFAULT 'UTC');
+        INSERT INTO event SELECT id, timestamptz '2024-01-01 00:00Z' + id * interval '1 day' FROM generate_series(0, 500) id
+        """);
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    session.close();
+    database.close();
+  }
+
+  @Test
+  void indexWithOtherRulesIsUnusedUntilItIsRepaired() {
+    session.execute(
+        "CREATE UNIQUE INDEX local_time ON event ((happened AT TIME ZONE 'Asia/Tokyo'))");
+    int tableOid = Integer.parseInt(session.query("SELECT 'event'::regclass::oid").getFirst());
+    CatalogRecords.replaceText(database, tableOid, "Tokyo", "Tehran");
+    storeOtherRulesForTehran();
+    String duplicate = "INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')";
+
+    assertThat(session.query(LOOKUP)).containsExactly("0");
+    assertThat(session.getSqlState(duplicate)).isEqualTo("40001");
+
+    database.migrate();
+    assertThat(session.query("EXPLAIN " + LOOKUP)).asString().contains("local_time");
+    assertThat(session.query(LOOKUP)).containsExactly("0");
+    assertThat(session.getSqlState(duplicate)).isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          (((happened AT TIME ZONE 'asia/tehran')::date))              | true
+          (date_trunc('day', happened, 'Asia/Tehran'))                 | true
+          (id) WHERE happened AT TIME ZONE 'Asia/Tehran' > '2024-06-01' | true
+          ((happened AT TIME ZONE zone))                               | true
+          ((happened AT TIME ZONE 'Europe/Paris'))                     | false
+          ((happened AT TIME ZONE 'UTC'))                              | false
+          (happened)                                                   | false
+          """)
+  void otherRulesAffectOnlyTheIndexesThatCanUseThem(String definition, boolean expectedNotice) {
+    session.execute("CREATE INDEX local_time ON event " + definition);
+    storeOtherRulesForTehran();
+    Catalog catalog = CatalogRecords.readCatalog(database);
+    assertThat(Migration.listNotices(catalog)).hasSize(expectedNotice ? 1 : 0);
+
+    database.migrate();
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
+  void temporaryIndexOnANamedZoneOnlyEnforcesUniqueness() {
+    session.execute(
+        """
+        CREATE TEMPORARY TABLE event AS SELECT * FROM event;
+        CREATE UNIQUE INDEX local_time ON event ((happened AT TIME ZONE 'Asia/Tehran'))
+        """);
+    assertThat(session.query("EXPLAIN " + LOOKUP)).asString().doesNotContain("local_time");
+    assertThat(session.getSqlState("INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')"))
+        .isEqualTo("23505");
+  }
+
+  private void storeOtherRulesForTehran() {
+    TimeZoneData local = TimeZoneData.LOCAL;
+    CatalogRecords.replaceText(database, local.oid(), '"' + local.version() + '"', "\"1999a\"");
+    CatalogRecords.replaceText(
+        database,
+        local.oid(),
+        "Tehran\":" + local.checksumsByZoneId().get("Asia/Tehran"),
+        "Tehran\":1");
+  }
+}

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The votes or pre-votes of one candidate, and the rules by which they elect it. */
 final class Electorate {
@@ -48,7 +49,7 @@ final class Electorate {
   boolean isUnanimous() {
     Configuration configuration = node.getConfiguration();
     if (configuration.countVoters(this::isInformedSupporter) < configuration.getVoterCount()
-        || mayBeObsolete(configuration)) {
+        || mayBeObsolete()) {
       return false;
     }
     return countBallots(ballot -> !ballot.blank()) >= getMajority()
@@ -60,15 +61,22 @@ final class Electorate {
    * A few voters can agree on a configuration that the cluster has outgrown, because two of them
    * may have old disks. Only the nodes that have joined since can object.
    */
-  private boolean mayBeObsolete(Configuration configuration) {
-    int voterCount = configuration.getVoterCount();
+  private boolean mayBeObsolete() {
     return node.lacksReportedCommits(node.log.getEnd())
-        || !node.areWitnessesSatisfied(this::isInformedSupporter)
-        || (voterCount < 3 && node.recovery != null && node.recovery.isListening());
+        || (node.recovery != null
+            && !node.recovery.witnesses.permitOwnElection(this::isInformedSupporter));
   }
 
+  /** Returns the witnesses that this node awaits, as a candidate or as a voter. */
   List<Integer> listMissingWitnessIds() {
-    return node.getWitnessIds().stream().filter(id -> !isInformedSupporter(id)).toList();
+    List<Integer> awaitedIds =
+        node.recovery == null ? List.of() : node.recovery.witnesses.getAwaitedIds();
+    return Stream.concat(
+            node.getWitnessIds().stream().filter(id -> !isInformedSupporter(id)),
+            awaitedIds.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
-import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
@@ -30,13 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
 
+  final Witnesses witnesses;
+
   private final ReplicaContext node;
 
   /** The incarnation of each proven node that has replied. */
   private final Map<Integer, Long> registrations = new TreeMap<>();
-
-  /** From the last reply of each node, proven or not. */
-  private final Map<Integer, LogPosition> logEndsByNode = new TreeMap<>();
 
   private @Nullable RecoveryReply bestReply;
   private boolean registered;
@@ -48,8 +46,9 @@ final class Recovery {
   /** The version of the metadata that has the evidence's commit LSN. */
   private long evidenceVersion;
 
-  Recovery(ReplicaContext node) {
+  Recovery(ReplicaContext node, Configuration commandLine) {
     this.node = node;
+    witnesses = new Witnesses(node, commandLine);
     listeningEndMillis = node.nowMillis + 2 * node.settings.electionTimeoutMillis();
   }
 
@@ -109,27 +108,12 @@ final class Recovery {
     return node.state.isDurable(evidenceVersion);
   }
 
-  /**
-   * Returns true if a candidate may share a configuration that this old disk has outlived. An
-   * intact laggard has no reason to doubt its own, so its voters must.
-   */
-  boolean mayShareObsoleteConfiguration(int candidateId, LogPosition candidateLogEnd) {
-    // A blank ballot is not among the majority with data, and a reported commit is the better test.
-    return node.getConfiguration().isVoter(candidateId)
-        && !node.getBallot().blank()
-        && node.state.getEvidence().commitLsn() == 0
-        && !node.areWitnessesSatisfied(witnessId -> {
-          LogPosition logEnd = logEndsByNode.get(witnessId);
-          return logEnd != null && logEnd.compareTo(candidateLogEnd) <= 0;
-        });
-  }
-
   void onReply(PeerMessage message, RecoveryReply reply) {
     if (!node.isAddressedToThisIncarnation(message)) {
       return;
     }
     int senderId = message.senderId();
-    logEndsByNode.put(senderId, reply.ballot().logEnd());
+    witnesses.onReply(message, reply);
     if (!reply.ballot().proven()) {
       return;
     }

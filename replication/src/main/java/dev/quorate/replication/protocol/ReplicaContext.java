@@ -11,20 +11,14 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.Startup;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state that outlives a role, and the operations that all roles share. */
 final class ReplicaContext {
   /** An incarnation is a millisecond count above random bits, which make it unique. */
   private static final int INCARNATION_RANDOM_BITS = 20;
-
-  /** From this size on, two lost disks and one new voter are no majority of the next size. */
-  private static final int MIN_VOTERS_WITHOUT_WITNESSES = 5;
 
   final int nodeId;
   final ReplicaSettings settings;
@@ -121,7 +115,7 @@ final class ReplicaContext {
     if (diskTrusted) {
       markProven("the operator vouched for the disk, although " + reason);
     } else {
-      recovery = new Recovery(this);
+      recovery = new Recovery(this, startup.initialConfiguration());
       effects.logNotice("recovering, because " + reason);
     }
   }
@@ -185,29 +179,9 @@ final class ReplicaContext {
     return logEnd.lsn() < state.getEvidence().commitLsn();
   }
 
-  /**
-   * Returns the nodes that are no voters in this node's configuration, and may be in a later one
-   * that an old or partly copied log lacks. A proven node, or one of a large configuration, needs
-   * none.
-   */
-  SortedSet<Integer> getWitnessIds() {
-    SortedSet<Integer> nodeIds = new TreeSet<>();
-    if (recovery != null && getConfiguration().getVoterCount() < MIN_VOTERS_WITHOUT_WITNESSES) {
-      Configuration configuration = getConfiguration();
-      nodeIds.addAll(state.getEvidence().nodeIds());
-      Stream.of(configuration, recovery.getConfiguration(), startup.initialConfiguration())
-          .flatMap(listed -> listed.members().stream())
-          .forEach(member -> nodeIds.add(member.nodeId()));
-      nodeIds.removeIf(id -> id == nodeId || configuration.isVoter(id));
-    }
-    return nodeIds;
-  }
-
-  /** Returns true if enough of the witnesses meet {@code condition}. */
-  boolean areWitnessesSatisfied(IntPredicate condition) {
-    // Three voters and a fourth tolerate one lost disk, and then one of the three objects.
-    int maxMissingCount = getConfiguration().getVoterCount() == 3 ? 1 : 0;
-    return getWitnessIds().stream().filter(id -> !condition.test(id)).count() <= maxMissingCount;
+  /** Returns the {@link Witnesses} of this node's candidacy. A proven node needs none. */
+  Set<Integer> getWitnessIds() {
+    return recovery == null ? Set.of() : recovery.witnesses.getOwnIds();
   }
 
   /** Makes this node defer to healthier ones for a while. */

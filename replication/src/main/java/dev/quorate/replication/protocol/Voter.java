@@ -70,7 +70,7 @@ final class Voter {
     return isAtLeastAsComplete(candidateLogEnd)
         && !node.lacksReportedCommits(candidateLogEnd)
         && (node.recovery == null
-            || !node.recovery.mayShareObsoleteConfiguration(candidateId, candidateLogEnd));
+            || node.recovery.witnesses.permitVote(candidateId, candidateLogEnd));
   }
 
   private boolean isAtLeastAsComplete(LogPosition candidateLogEnd) {

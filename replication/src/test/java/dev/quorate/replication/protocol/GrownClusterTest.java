@@ -156,6 +156,62 @@ class GrownClusterTest {
     scenario.waitForConvergence(ALL_NODES);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskDoesNotElectLaggardOfALaterConfiguration(boolean hasUpdatedCommandLine) {
+    growth.growTo(3);
+    scenario.waitForConvergence(1, 2, 3);
+    SimulatedDisk image = firstNode.getDisk().copy();
+    if (!hasUpdatedCommandLine) {
+      firstNode.freezeCommandLine();
+    }
+    scenario.getNode(3).kill();
+    growth.addLearner();
+    growth.promoteLearner(4);
+    growth.addLearner();
+    scenario.waitForConvergence(1, 2, 4, 5);
+    scenario.blockEventsTo(2);
+    growth.promoteLearner(5);
+    scenario.commitTransaction(1);
+    firstNode.cutPower();
+    firstNode.restoreDisk(image);
+    scenario.getNode(4).wipeDisk();
+    assertNoElectionWithout(5);
+  }
+
+  @Test
+  void commitLsnInAnOldImageDoesNotConfirmItsConfiguration() {
+    growth.growTo(3);
+    scenario.commitTransactions(1, 30);
+    SimulatedNode secondNode = scenario.getNode(2);
+    secondNode.wipeDisk();
+    copyLogUpTo(2, scenario.getStatus(1).lastLsn() - 10);
+    SimulatedDisk image = secondNode.getDisk().copy();
+    scenario.network.heal();
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.getNode(3).kill();
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    firstNode.wipeDisk();
+    secondNode.restoreDisk(image);
+    assertNoElectionWithout(4, 5);
+  }
+
+  private void assertNoElectionWithout(Integer... absentIds) {
+    int electionCount = scenario.getElectionCount();
+    scenario.network.partition(absentIds);
+    scenario.runFor(100);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(5_000);
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+
+    scenario.network.heal();
+    scenario.waitForConvergence(ALL_NODES);
+  }
+
   @Test
   void onlyVoterResumesAfterRebootOnceItsLearnerConfirmsItsLog() {
     growth.addLearner();

@@ -9,6 +9,7 @@ import dev.quorate.replication.simulation.SimulatedNetwork.Conditions;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
  * throughout. Odd seeds allow any faults that spare a majority's state. Both end by repairing
  * everything, after which all members must converge.
  */
-public final class Simulation {
+public final class Simulation implements SeededRun {
   public static final long MAX_OUTAGE_MILLIS = 3_000;
 
   private static final long FAULT_PHASE_MILLIS = 12_000;
@@ -123,10 +124,21 @@ public final class Simulation {
             seed, grows ? 1 : profile.nodeCount(), profile.settings(), application);
   }
 
-  /** Runs the seed; a violation is an assertion error that names it. */
+  @Override
   public Result run() {
+    return runSeed(seed, cluster, this::runPhases);
+  }
+
+  /** Runs {@code phases}, which return the longest outage that they bound. */
+  static Result runSeed(long seed, SimulatedCluster cluster, LongSupplier phases) {
     try {
-      return runPhases();
+      long outageMillis = phases.getAsLong();
+      Map<String, Long> counters = cluster.getCounters();
+      counters.put("elections", (long) cluster.checker.getElectionCount());
+      counters.put("committed events", cluster.checker.getCommitLsn());
+      long fingerprint =
+          cluster.scheduler.getTaskCount() * 31 + cluster.checker.getHistory().hashCode();
+      return new Result(counters, outageMillis, fingerprint);
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + " at " + cluster.getNowMillis() + " ms: " + e, e);
     }
@@ -137,11 +149,12 @@ public final class Simulation {
     cluster.getNodes().forEach(SimulatedNode::cutPower);
   }
 
+  @Override
   public String describe() {
     return profile + "\n" + cluster.describe();
   }
 
-  private Result runPhases() {
+  private long runPhases() {
     cluster.network.setConditions(profile.network());
     cluster.bootstrap();
     Workload workload = Workload.start(cluster, profile.maxWorkloadIntervalMillis());
@@ -172,13 +185,8 @@ public final class Simulation {
     operator.stop();
     faults.stop();
     cluster.network.setConditions(Conditions.RELIABLE);
-    checkConvergence(workload);
-    Map<String, Long> counters = cluster.getCounters();
-    counters.put("elections", (long) cluster.checker.getElectionCount());
-    counters.put("committed events", cluster.checker.getCommitLsn());
-    long fingerprint =
-        cluster.scheduler.getTaskCount() * 31 + cluster.checker.getHistory().hashCode();
-    return new Result(counters, outageMillis, fingerprint);
+    checkConvergence(cluster, workload);
+    return outageMillis;
   }
 
   /** On the worst networks a learner never becomes current, and its promotion is refused. */
@@ -189,27 +197,27 @@ public final class Simulation {
     return images;
   }
 
-  private void checkConvergence(Workload workload) {
+  static void checkConvergence(SimulatedCluster cluster, Workload workload) {
     long targetLsn = cluster.checker.getCommitLsn() + 50;
-    waitForMembers("catch up under load", process -> process.getAppliedLsn() >= targetLsn);
+    waitForMembers(cluster, "catch up under load", process -> process.getAppliedLsn() >= targetLsn);
     workload.stop();
     waitForMembers(
-        "converge",
+        cluster, "converge",
         process ->
             process.getAppliedLsn() == cluster.checker.getCommitLsn()
                 && !process.hasPendingReads());
   }
 
-  private void waitForMembers(String goal, Predicate<SimulatedProcess> condition) {
+  private static void waitForMembers(SimulatedCluster cluster, String goal, Predicate<SimulatedProcess> condition) {
     long deadlineMillis = cluster.getNowMillis() + CONVERGENCE_TIMEOUT_MILLIS;
-    while (!getMembers().stream()
+    while (!getMembers(cluster).stream()
         .allMatch(node -> node.isProven() && condition.test(node.getProcess()))) {
       check(cluster.getNowMillis() < deadlineMillis, "the members did not %s", goal);
       cluster.runFor(50);
     }
   }
 
-  private List<SimulatedNode> getMembers() {
+  private static List<SimulatedNode> getMembers(SimulatedCluster cluster) {
     return cluster.checker.getCommittedConfiguration().members().stream()
         .map(Member::nodeId)
         .map(cluster::getNode)

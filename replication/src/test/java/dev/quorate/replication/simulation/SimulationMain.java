@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Runs a range of seeds in parallel, or one seed with its trace: FIRST_SEED SEED_COUNT [grow]. */
+/** Runs a range of seeds in parallel, or one seed with its trace: FIRST_SEED SEED_COUNT [MODE]. */
 public final class SimulationMain {
   private static final int MAX_PRINTED_FAILURES = 30;
   private static final int PRINTED_OUTAGE_COUNT = 5;
@@ -21,11 +21,11 @@ public final class SimulationMain {
   public static void main(String[] arguments) {
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
-    boolean grows = arguments.length > 2 && arguments[2].equals("grow");
+    String mode = arguments.length > 2 ? arguments[2] : "";
     SimulationMain runner = new SimulationMain();
     LongStream.range(firstSeed, firstSeed + seedCount)
         .parallel()
-        .forEach(seed -> runner.runSeed(seed, grows, seedCount == 1));
+        .forEach(seed -> runner.runSeed(seed, mode, seedCount == 1));
     System.out.printf(
         "%d seeds from %d: %d failed; longest outages with at most two faulty nodes: %s%n%s%n",
         seedCount,
@@ -39,8 +39,11 @@ public final class SimulationMain {
     System.exit(runner.failureCount.get() == 0 ? 0 : 1);
   }
 
-  private void runSeed(long seed, boolean grows, boolean traced) {
-    Simulation simulation = new Simulation(seed, new ModelApplication(), grows);
+  private void runSeed(long seed, String mode, boolean traced) {
+    SeededRun simulation =
+        mode.equals("reconfigure")
+            ? new ReconfigurationSimulation(seed)
+            : new Simulation(seed, new ModelApplication(), mode.equals("grow"));
     try {
       Simulation.Result result = simulation.run();
       result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_000;
   private static final int GROWTH_SEED_COUNT = 200;
+  private static final int RECONFIGURATION_SEED_COUNT = 500;
 
   @Test
   void seedsKeepSafetyAndLivenessAndReachEveryMechanism() {
@@ -40,6 +41,17 @@ class SimulationTest {
             .mapToLong(result -> result.counters().get("elections"))
             .sum();
     assertThat(electionCount).isGreaterThan(2 * GROWTH_SEED_COUNT);
+  }
+
+  @Test
+  void twoLostDisksElectNoLaggardOfAnEarlierConfiguration() {
+    long changeCount =
+        LongStream.range(0, RECONFIGURATION_SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> new ReconfigurationSimulation(seed).run())
+            .mapToLong(result -> result.counters().get("membership changes"))
+            .sum();
+    assertThat(changeCount).isGreaterThan(4 * RECONFIGURATION_SEED_COUNT);
   }
 
   @Test

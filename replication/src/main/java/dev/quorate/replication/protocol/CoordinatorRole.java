@@ -35,6 +35,7 @@ final class CoordinatorRole implements ReplicaRole {
   private final Takeover takeover;
   private final ReadConfirmer readConfirmer;
   private final Watchdog watchdog;
+  private final DiskLimitRequests diskLimitRequests;
 
   /** The events that a majority has not applied, except those since the last flush. */
   private final ByteWindow applyWindow;
@@ -70,6 +71,7 @@ final class CoordinatorRole implements ReplicaRole {
     }
     readConfirmer = new ReadConfirmer(node, followers, openingLsn);
     watchdog = new Watchdog(node, followers, openingLsn);
+    diskLimitRequests = new DiskLimitRequests(node, followers);
     margin = new ReplicaMargin(node, followers, openingLsn);
   }
 
@@ -158,7 +160,10 @@ final class CoordinatorRole implements ReplicaRole {
   }
 
   void requestAbort(AbortRequest request, int requesterId) {
-    if (ready) {
+    if (ready
+        && (requesterId == node.nodeId
+            || !request.exceedsDiskLimit()
+            || diskLimitRequests.add(request.transactionId(), requesterId))) {
       node.effects.requestAbort(request, requesterId);
     }
   }

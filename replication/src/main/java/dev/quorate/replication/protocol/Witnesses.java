@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Below five voters, the only voters that saw the next configuration may be the two that have
  * lost their disks, so unanimity proves nothing. A witness is any other node that this one knows
- * of. If the witnesses and the voters include the current voters, one of them has every commit.
- * The rule depends on the candidate's configuration, never on that of the voter's own old log.
+ * of. If the witnesses and the voters include the current voters, one of them has every commit. The
+ * rule depends on the candidate's configuration, never on that of the voter's own old log.
  */
 final class Witnesses {
   /** From this size on, two lost disks and one new voter are no majority of the next size. */

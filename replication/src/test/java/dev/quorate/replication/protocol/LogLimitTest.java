@@ -30,15 +30,29 @@ class LogLimitTest {
     assertThat(scenario.cluster.getCounters()).containsKey("flush requests");
   }
 
+  @Test
+  void coordinatorsDiskSetsTheLimit() {
+    Transaction old = beginOldTransaction();
+    reportFullDisk(1);
+    assertThat(getAbortRequesterIds()).isEqualTo(Map.of(old.id, 1));
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void smallestDiskSetsTheLimit(int nodeId) {
-    Transaction old = scenario.begin(1).write();
-    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+  @ValueSource(booleans = {false, true})
+  void followersDisksSetTheLimitOnlyIfNoMajorityHasSpace(boolean isThirdFollowerDown) {
+    Transaction old = beginOldTransaction();
+    reportFullDisk(4);
+    reportFullDisk(5);
+    scenario.runFor(1_000);
     assertThat(getAbortRequesterIds()).isEmpty();
 
-    reportFullDisk(nodeId);
-    assertThat(getAbortRequesterIds()).isEqualTo(Map.of(old.id, nodeId));
+    if (isThirdFollowerDown) {
+      scenario.getNode(3).kill();
+      scenario.runFor(1_000);
+    } else {
+      reportFullDisk(3);
+    }
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(old.id);
   }
 
   @Test
@@ -94,6 +108,13 @@ class LogLimitTest {
     small.getNode(1).setDiskStalled(false);
     small.waitForConvergence(ALL_NODES);
     assertThat(small.cluster.getCounters()).containsKeys("truncations", "snapshots");
+  }
+
+  private Transaction beginOldTransaction() {
+    Transaction old = scenario.begin(1).write();
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+    assertThat(getAbortRequesterIds()).isEmpty();
+    return old;
   }
 
   private void reportFullDisk(int nodeId) {

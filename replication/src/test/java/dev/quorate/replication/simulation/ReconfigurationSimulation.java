@@ -105,10 +105,12 @@ final class ReconfigurationSimulation implements SeededRun {
     } else {
       node.setPaused(true);
       Cut cut = cluster.network.partition(node.getId());
-      repairsByNode.put(node.getId(), () -> {
-        cluster.network.removeCut(cut);
-        node.setPaused(false);
-      });
+      repairsByNode.put(
+          node.getId(),
+          () -> {
+            cluster.network.removeCut(cut);
+            node.setPaused(false);
+          });
     }
   }
 
@@ -179,10 +181,12 @@ final class ReconfigurationSimulation implements SeededRun {
         node.restoreDisk(pickElement(imagesByNode.get(node.getId())));
       }
       Runnable earlierRepair = repairsByNode.getOrDefault(node.getId(), () -> {});
-      repairsByNode.put(node.getId(), () -> {
-        earlierRepair.run();
-        node.start();
-      });
+      repairsByNode.put(
+          node.getId(),
+          () -> {
+            earlierRepair.run();
+            node.start();
+          });
     }
   }
 

@@ -202,13 +202,15 @@ public final class Simulation implements SeededRun {
     waitForMembers(cluster, "catch up under load", process -> process.getAppliedLsn() >= targetLsn);
     workload.stop();
     waitForMembers(
-        cluster, "converge",
+        cluster,
+        "converge",
         process ->
             process.getAppliedLsn() == cluster.checker.getCommitLsn()
                 && !process.hasPendingReads());
   }
 
-  private static void waitForMembers(SimulatedCluster cluster, String goal, Predicate<SimulatedProcess> condition) {
+  private static void waitForMembers(
+      SimulatedCluster cluster, String goal, Predicate<SimulatedProcess> condition) {
     long deadlineMillis = cluster.getNowMillis() + CONVERGENCE_TIMEOUT_MILLIS;
     while (!getMembers(cluster).stream()
         .allMatch(node -> node.isProven() && condition.test(node.getProcess()))) {

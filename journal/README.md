@@ -270,6 +270,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kt10-tests-adapted-to-the-code](bugs/kt10-tests-adapted-to-the-code.md) | Tests were adapted to the default memory and to deferred locks | refuted |
 | [kt8-resource-inputs](bugs/kt8-resource-inputs.md) | The earlier resource faults had been run again only in part | refuted |
 | [laggard-elected-in-obsolete-configuration](bugs/laggard-elected-in-obsolete-configuration.md) | An old and an empty disk elected an intact laggard of their three-voter period | fixed |
+| [laggard-of-a-later-configuration-elected](bugs/laggard-of-a-later-configuration-elected.md) | An old disk judged a candidate by its own configuration | fixed |
 | [large-catalog-prevents-restart](bugs/large-catalog-prevents-restart.md) | A node could not restart once the catalog was over half of its heap | fixed |
 | [large-statement-hangs-session](bugs/large-statement-hangs-session.md) | A statement of over 128 KB hung behind a deferred lock wait | fixed |
 | [lastval-stale-after-sequence-reset](bugs/lastval-stale-after-sequence-reset.md) | lastval returned another sequence's value after a repeated draw | fixed |
@@ -351,6 +352,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
+| [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that was short of disk aborted transactions on healthy nodes | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |
 | [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |

@@ -8,7 +8,7 @@ import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.PeerMessage;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -49,13 +49,13 @@ final class Witnesses {
   }
 
   /** Returns the witnesses of this node's own candidacy. */
-  SortedSet<Integer> getOwnIds() {
+  NavigableSet<Integer> getOwnIds() {
     return getIds(node.getConfiguration(), node.log.getEnd(), false);
   }
 
-  private SortedSet<Integer> getIds(
+  private NavigableSet<Integer> getIds(
       Configuration configuration, LogPosition logEnd, boolean isBlankVoter) {
-    SortedSet<Integer> nodeIds = new TreeSet<>();
+    NavigableSet<Integer> nodeIds = new TreeSet<>();
     if (configuration.getVoterCount() >= MIN_VOTERS_WITHOUT_WITNESSES) {
       return nodeIds;
     }
@@ -93,7 +93,7 @@ final class Witnesses {
     if (!configuration.isVoter(node.nodeId)) {
       return true;
     }
-    SortedSet<Integer> witnessIds = getIds(configuration, logEnd, node.getBallot().blank());
+    NavigableSet<Integer> witnessIds = getIds(configuration, logEnd, node.getBallot().blank());
     awaitedIds = witnessIds.stream().filter(id -> !hasConfirmed(id, logEnd)).toList();
     awaitedIds.forEach(id -> node.send(id, new RecoveryRequest()));
     return permit(configuration, logEnd, witnessIds, id -> hasConfirmed(id, logEnd));
@@ -107,7 +107,7 @@ final class Witnesses {
   private boolean permit(
       Configuration configuration,
       LogPosition logEnd,
-      SortedSet<Integer> witnessIds,
+      NavigableSet<Integer> witnessIds,
       IntPredicate hasConfirmed) {
     int voterCount = configuration.getVoterCount();
     if (voterCount < 3 && node.recovery != null && node.recovery.isListening()) {

@@ -63,7 +63,8 @@ final class ReconfigurationSimulation implements SeededRun {
     cluster.runFor(random.nextInt(1, 500));
     replaceTwoDisks();
     for (int i = 0; i < PARTITION_COUNT; i++) {
-      long sides = random.nextLong() & random.nextLong();
+      long candidates = random.nextLong();
+      long sides = candidates & random.nextLong(); // A quarter of the nodes, on average.
       cluster.trace(0, "the network splits by the bits of " + Long.toBinaryString(sides & 0xfe));
       Cut cut = cluster.network.addCut((from, to, _) -> (sides >> from & 1) != (sides >> to & 1));
       List.copyOf(repairsByNode.keySet()).forEach(this::repairNode);

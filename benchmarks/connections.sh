@@ -6,7 +6,7 @@
 #
 # Four transactions in five are writes. The load starts on cold nodes WARMUP_SECONDS (default 35) before the
 # measurement, and rises to its full rate over RAMP_SECONDS (22). With "kill", the coordinator gets SIGKILL in the first
-# batch of the measurement, and all its clients reconnect at once. DRIVER is lightweight (the default) or jdbc. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
+# batch of the measurement, and all its clients reconnect at once. DRIVER is jdbc (the default) or lightweight. BENCH_OPTIONS and CLIENT_JAVA_OPTIONS go to the
 # clients, and QUORATE_JAVA_OPTIONS to the nodes. MEMORY is that of each node, and SHIPMENTS (1000000) the ledger's size.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
@@ -16,7 +16,7 @@ connection_count=${1:-6800} rate=${2:-15000} seconds=${3:-20} fault=${4:-none}
 first_port=${SQL_PORT:-5441} warmup_seconds=${WARMUP_SECONDS:-35}
 driver_options=
 client_java_options=${CLIENT_JAVA_OPTIONS:-}
-if [[ ${DRIVER:-lightweight} == lightweight ]]; then
+if [[ ${DRIVER:-jdbc} == lightweight ]]; then
     driver_options=--lightweight
     # The event loops do most of the work. More threads of other kinds would only take cores from the nodes.
     client_java_options="-Xms3g -Xmx3g -XX:CICompilerCount=2 -Djdk.virtualThreadScheduler.parallelism=3 $client_java_options"
@@ -34,8 +34,8 @@ heap_options=
 QUORATE_JAVA_OPTIONS="$heap_options ${QUORATE_JAVA_OPTIONS:-}" "$root/bin/quorate" dev \
     --data-dir "$directory/data" --sql-port "$first_port" ${MEMORY:+--memory "$MEMORY"} >"$directory/dev.log" &
 cluster_pid=$!
-declare -a heap resident client_pids
-trap 'kill "$cluster_pid" "${client_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+declare -a heap resident client_pids poller_pids
+trap 'kill "$cluster_pid" "${client_pids[@]}" "${poller_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 until grep -q '^Ready' "$directory/dev.log"; do
     kill -0 "$cluster_pid"
     sleep 0.5
@@ -46,6 +46,20 @@ get_pid() { awk -v node="$1" '$1 == "node" && $2 == node && $3 == "pid" { print 
 get_resident_bytes() { awk '/^VmRSS/ { printf "%.0f", $2 * 1024 }' "/proc/$(get_pid "$1")/status"; }
 get_live_heap_bytes() { "$JAVA_HOME/bin/jcmd" "$(get_pid "$1")" GC.class_histogram | awk '/^Total/ { print $3 }'; }
 get_status_field() { curl -sS "http://127.0.0.1:$(($(get_port "$1") + 200))/status" | grep -oP "\"$2\" *: *\K[0-9]+"; }
+
+# A node remembers its longest wait for 15 s, so the first sample also covers the end of the warm-up.
+poll_request_waits() {
+    sleep "$warmup_seconds"
+    until [[ -e $directory/stop ]]; do
+        read_request_wait "$1" || [[ $fault == kill && $1 == "$coordinator" ]]
+        sleep 2
+    done
+    read_request_wait "$1" || [[ $fault == kill && $1 == "$coordinator" ]]
+}
+read_request_wait() {
+    curl -sf --max-time 10 "http://127.0.0.1:$(($(get_port "$1") + 200))/metrics" |
+        awk '$1 == "quorate_request_wait_max_seconds" { printf "%.0f\n", $2 * 1000; is_found = 1 } END { exit !is_found }'
+}
 
 hosts=$(for node in "${nodes[@]}"; do echo "127.0.0.1:$(get_port "$node")"; done | paste -sd,)
 "$root/bin/quorate" bench load --hosts "$hosts" --shipments "${SHIPMENTS:-1000000}"
@@ -88,9 +102,17 @@ if [[ $fault != kill ]]; then
 fi
 
 touch "$directory/start"
+for node in "${nodes[@]}"; do
+    poll_request_waits "$node" >"$directory/waits$node.log" &
+    poller_pids+=($!)
+done
 exit_code=0
 for pid in "${client_pids[@]}"; do
     wait "$pid" || exit_code=$?
+done
+touch "$directory/stop"
+for pid in "${poller_pids[@]}"; do
+    wait "$pid" || { echo "A node did not report its metrics, so longest_node_wait_ms may be too low." >&2 && exit_code=1; }
 done
 cat "$directory"/client*.log
 summary=$("$root/benchmarks/summarize-failover.sh" "$directory"/client*.log)
@@ -99,5 +121,6 @@ echo "writes/p99 in ms, for each second:"
 awk '$2 == "s" { writes[$1] += $3; if ($11 > p99[$1]) p99[$1] = $11; if ($1 > last) last = $1 }
     END { for (second = 1; second <= last; second++) printf "%d/%.0f ", writes[second], p99[second]; print "" }' \
     "$directory"/progress*.log
-echo "$summary elections=$(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
+echo "longest wait on each node, in ms: $(for node in "${nodes[@]}"; do sort -n "$directory/waits$node.log" | tail -n 1; done | paste -sd' ')"
+echo "$summary longest_node_wait_ms=$(sort -n "$directory"/waits*.log | tail -n 1) elections=$(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
 exit "$exit_code"

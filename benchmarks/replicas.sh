@@ -118,9 +118,21 @@ run_batch_load() {
     wait "$jobs_pid"
 }
 
+get_millis_since() { echo $(((${EPOCHREALTIME/[.,]/} - $1) / 1000)); }
+
+# Logs in to node $1 and writes. The outage counts from $2, and includes the retries after a refusal.
+measure_new_connection() {
+    local refusal_count=0
+    until run_sql -p $((first_port + $1 - 1)) -c "INSERT INTO item VALUES (-$1)"; do
+        ((++refusal_count < 100))
+        sleep 0.1
+    done
+    echo "new_connection node=$1 outage_ms=$(get_millis_since "$2") refusals=$refusal_count"
+}
+
 # Narrow rows in random key order cost the most for their size.
 measure_large_commit() {
-    local coordinator writer writer_pids=() row_count=$(($1 / $2))
+    local coordinator node writer writer_pids=() login_pids=() row_count=$(($1 / $2))
     coordinator=$(get_status_field 1 coordinator_id)
     local port=$((first_port + coordinator % 5))
     run_sql -c 'CREATE TABLE item (id bigint PRIMARY KEY)'
@@ -129,17 +141,23 @@ measure_large_commit() {
             FROM generate_series($((writer * row_count + 1)), $(((writer + 1) * row_count))) n" &
         writer_pids+=($!)
     done
-    # The session is opened beforehand, since a login also waits for its own node's applier.
     coproc session { run_sql -p "$port" -At; }
     for writer in "${writer_pids[@]}"; do wait "$writer"; done
     [[ $(get_status_field 1 coordinator_id) == "$coordinator" ]] || { echo "The load caused an election." >&2; exit 1; }
     local start_micros=${EPOCHREALTIME/[.,]/}
     kill -KILL "${node_pids[coordinator]}"
+    # A login also waits for its own node's applier, so each survivor gets a new connection.
+    for node in 1 2 3 4 5; do
+        ((node != coordinator)) || continue
+        measure_new_connection "$node" "$start_micros" &
+        login_pids+=($!)
+    done
     echo 'INSERT INTO item VALUES (0) RETURNING id;' >&"${session[1]}"
     read -r _ <&"${session[0]}"
-    echo "outage_ms=$(((${EPOCHREALTIME/[.,]/} - start_micros) / 1000))"
+    echo "open_session outage_ms=$(get_millis_since "$start_micros")"
+    for writer in "${login_pids[@]}"; do wait "$writer"; done
     grep -h 'resigning\|standing\|took over' "$directory"/node*.log | sort | tail -n 4
-    (($(run_sql -p "$port" -At -c 'SELECT count(*) FROM item') == row_count * $2 + 1))
+    (($(run_sql -p "$port" -At -c 'SELECT count(*) FROM item') == row_count * $2 + 5))
 }
 
 start_cluster

@@ -101,6 +101,22 @@ class DiagnosticsIT {
   }
 
   @Test
+  void requestWaitIncludesTheTimeInTheSocket() throws Exception {
+    int nodeId = followerIds.getFirst();
+    try (Connection connection = cluster.connect(nodeId);
+        Statement statement = connection.createStatement()) {
+      FutureTask<Boolean> query = new FutureTask<>(() -> statement.execute("SELECT pg_sleep(0.2)"));
+      cluster.pause(nodeId);
+      Thread.ofPlatform().daemon().start(query);
+      Thread.sleep(2_500);
+      cluster.resume(nodeId);
+      query.get();
+    }
+
+    assertThat(readMetric(cluster, nodeId, "quorate_request_wait_max_seconds")).isGreaterThan(2);
+  }
+
+  @Test
   void logsSlowStatementsWithoutPasswords() throws Exception {
     int nodeId = followerIds.getFirst();
     runSql(

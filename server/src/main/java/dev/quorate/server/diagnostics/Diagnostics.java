@@ -31,6 +31,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   private final SlowStatementLog slowStatementLog = new SlowStatementLog(LOGGER::info);
   private final BackendRegistry backends;
   private final ClusterInspector inspector;
+  private final RequestWaits requestWaits;
 
   public Diagnostics(NodeContext node, SessionDirectory sessions) {
     List<EventExecutor> eventLoops = new ArrayList<>();
@@ -47,6 +48,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
             .register(node.getMeterRegistry());
     backends = new BackendRegistry(nanos -> lockWaits.record(nanos, TimeUnit.NANOSECONDS));
     inspector = new ClusterInspector(node, statements, sessions, backends);
+    requestWaits = new RequestWaits(node.getMeterRegistry());
     node.getDiagnosticTransport().setHandler(inspector::handleRequest);
   }
 
@@ -60,6 +62,10 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
 
   public StatementRecorder getRecorder(EventExecutor eventLoop) {
     return Objects.requireNonNull(recorders.get(eventLoop), "recorder");
+  }
+
+  public RequestWaits getRequestWaits() {
+    return requestWaits;
   }
 
   public SlowStatementLog getSlowStatementLog() {

@@ -71,6 +71,7 @@ final class Login implements HandshakeListener {
     } catch (SqlException unavailable) {
       return CompletableFuture.failedFuture(toRefusal(unavailable));
     }
+    long startNanos = System.nanoTime();
     ExecutionServices execution = services.execution();
     return execution
         .readCurrentData(
@@ -82,6 +83,7 @@ final class Login implements HandshakeListener {
         .thenCompose(
             found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()))
         .handle((found, failure) -> {
+          services.diagnostics().getRequestWaits().recordRequest(channel, startNanos);
           if (failure != null) {
             throw toRefusal(Errors.toSqlException(failure));
           }

@@ -67,6 +67,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** Whether a step is under way, or {@link #runSteps} is on the stack. */
   private boolean isBusy;
 
+  /** When {@link #isBusy} was last set. */
+  private long busyStartNanos;
+
   private boolean isClosed;
 
   /**
@@ -311,6 +314,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     }
     timer.endClientWait();
     isBusy = true;
+    busyStartNanos = System.nanoTime();
     runSteps();
   }
 
@@ -325,6 +329,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       CompletableFuture<?> step = yields ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;
+        recordRequestWait();
         clearCancel();
         reserveSettings();
         output.flushIfRequested();
@@ -342,6 +347,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         return;
       }
     }
+  }
+
+  private void recordRequestWait() {
+    services.diagnostics().getRequestWaits().recordRequest(channel, busyStartNanos);
   }
 
   /** A setting has taken effect by now, so a refusal can only end the session. */
@@ -466,6 +475,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private void releaseAll() {
     if (!isClosed) {
       isClosed = true;
+      if (isBusy) {
+        recordRequestWait();
+      }
       services.registry().remove(this);
       timer.close();
       transaction.close();

@@ -231,6 +231,7 @@ public final class SqlServer implements AutoCloseable {
                     if (!policy.connectionLimit().admitSocket(channel)) {
                       return;
                     }
+                    services.diagnostics().getRequestWaits().recordAccept(channel);
                     channel
                         .pipeline()
                         .addLast(

@@ -139,7 +139,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | Entry | Bug | Status |
 |---|---|---|
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
-| [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
 | [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
@@ -214,6 +213,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
 | [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
 | [failed-savepoint-rollback-loses-commit](bugs/failed-savepoint-rollback-loses-commit.md) | A driver reported a commit of a transaction that was lost at ROLLBACK TO SAVEPOINT | fixed |
+| [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | fixed |
 | [failover-timeout-is-exceeded](bugs/failover-timeout-is-exceeded.md) | The wrapper exceeded failoverTimeout | fixed |
 | [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
 | [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |

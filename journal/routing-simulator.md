@@ -52,7 +52,8 @@ provisional although the earlier ones were.
 
 One case remains. A key that a transaction has inserted excludes others in PostgreSQL, and here its lock is deferred. If another
 transaction inserts that key, draws, and a third deletes it, all before the commit, the values are out of order. One seed
-in 1,200 did that. The check now covers only rows that always exist.
+in 1,200 did that. The check was narrowed to rows that always exist, until
+[the fix](bugs/kb1-sequence-order-behind-inserted-key.md) restored it.
 
 ## Wrong guesses
 

@@ -13,8 +13,8 @@ committed first. With an upsert both committed, and so they did with a plain INS
 **Fix.** An upsert, MERGE or UPDATE now does so even if it met no stored row. After a plain INSERT the client may have
 seen the values, so the replay gets 40001 if [`LockStamps`](sequence-drawn-before-row-lock.md) shows a later holder of
 that very key. Making values provisional after every INSERT was rejected: a single client would get gaps and extra round
-trips. The plain INSERT's race is still missed if a failover, a schema change or a hash collision falls in the same
-second, or if the INSERT scans. The simulator checks all rows again. Its parallel plans stay off, because their helpers
+trips. [A later fix](failover-breaks-sequence-lock-order.md) covers a failover, a schema change or a hash collision in the same
+second, and an INSERT that scans. The simulator checks all rows again. Its parallel plans stay off, because their helpers
 are real threads that virtual time cannot schedule.
 
 **Cost.** A read after an upsert that inserted takes the locks, as it does after one that updated. Not measured.

@@ -28,6 +28,15 @@ public interface CoordinatedTransaction extends Transaction {
    */
   long getAbsentKeyStamp();
 
+  /** Gives the running attempt the {@link #getAbsentKeyLsn} of an earlier execution. */
+  void watchAbsentKeys(long lsn);
+
+  /**
+   * Returns whether a commit after the LSN of {@link #watchAbsentKeys} seems to have held a key
+   * which the running attempt has since locked and found absent.
+   */
+  boolean hasAbsentKeyRace();
+
   /**
    * Declares that no successful reply leaves the server before the commit, which is about to
    * follow. Small writes then wait for the commit record, and locks go to whichever commit is ready

@@ -39,6 +39,14 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
    */
   long getUptimeHours();
 
+  /**
+   * If the running attempt may have locked an absent key, returns an LSN that precedes the commit
+   * of each later holder of that key, and otherwise 0.
+   */
+  default long getAbsentKeyLsn() {
+    return 0;
+  }
+
   /** Begins a READ COMMITTED transaction of the same term and {@link LockGroup}. */
   Transaction beginInSameLockGroup();
 

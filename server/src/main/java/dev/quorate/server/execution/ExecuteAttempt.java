@@ -95,6 +95,7 @@ final class ExecuteAttempt extends ResultEncoder {
       if (transaction instanceof CoordinatedTransaction coordinated) {
         volatileValues.addMarker(VolatileValues.ABSENT_KEY_MARKER, coordinated.getAbsentKeyStamp());
       }
+      volatileValues.addMarker(VolatileValues.ABSENT_KEY_LSN_MARKER, transaction.getAbsentKeyLsn());
       long[] recording = volatileValues.getRecording();
       return recording == null
               || transaction.isReadOnly()

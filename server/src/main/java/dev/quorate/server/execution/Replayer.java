@@ -185,6 +185,9 @@ final class Replayer {
               }
               if (isAnswered) {
                 statement.forbidStreaming(Reply.MISMATCH_ERROR);
+                transaction.watchAbsentKeys(
+                    VolatileValues.findMarker(
+                        step.volatileValues(), VolatileValues.ABSENT_KEY_LSN_MARKER));
               }
               Reply reply =
                   new ExecuteAttempt(
@@ -231,15 +234,14 @@ final class Replayer {
   }
 
   /**
-   * Returns whether another transaction has held an absent key of {@code step} since a coordinator
-   * executed it. A local write has no stamp to compare.
+   * Returns whether another transaction has held an absent key of {@code step} since its first
+   * execution. Stamps are exact where an LSN is not, but a local write has none to compare.
    */
   private boolean hasLostAbsentKey(ReplayStep step) {
     long stamp = transaction.getAbsentKeyStamp();
-    return stamp != 0
-        && !step.writesRows()
-        && step.accessLog() == null
-        && stamp
+    return (stamp == 0 || step.writesRows() || step.accessLog() != null)
+        ? transaction.hasAbsentKeyRace()
+        : stamp
             != VolatileValues.findMarker(step.volatileValues(), VolatileValues.ABSENT_KEY_MARKER);
   }
 

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With deferred locks, sequence values follow lock order, and currval is that of a stored row. */
 class SequenceOrderTest extends ScriptedClusterTest {
@@ -91,13 +90,55 @@ class SequenceOrderTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("A successor does not know which keys were locked in earlier terms")
   void valueFollowsAHolderOfItsInsertedKeyBeforeAFailover() {
     session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND);
     other.query(INSERT_KEY + APPEND_FIRST + DELETE_KEY);
     failOver(true);
     session.query("COMMIT");
     assertThat(session.query(LIST_WRITERS)).startsWith("D(first)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, C(COMMIT)", "true, E(40001)"})
+  void secondFailoverFailsAnInsertOnlyIfItsKeyHadALaterHolder(
+      boolean hasLaterHolder, String expectedReply) {
+    other.query(INSERT_KEY + DELETE_KEY);
+    session.query("SET quorate.local_execution = off");
+    session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND + " RETURNING id");
+    electSuccessor(true);
+    other.query(hasLaterHolder ? INSERT_KEY + APPEND_FIRST + DELETE_KEY : APPEND_FIRST);
+    electSuccessor(true);
+    assertThat(session.query("COMMIT")).isEqualTo(expectedReply);
+  }
+
+  @Test
+  void failoverKeepsAnInsertWhoseKeyHadOnlyAnEarlierHolder() {
+    other.query(INSERT_KEY + DELETE_KEY);
+    session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND + " RETURNING id");
+    other.query("DELETE FROM stream WHERE id = 1");
+    failOver(true);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO stream SELECT max(id), 0 FROM source | SELECT",
+        "INSERT INTO stream VALUES (2, 0) | CREATE TABLE unrelated ()"
+      })
+  void reexecutedInsertFailsOnlyIfItsKeyHadALaterHolder(String insertSql, String otherSql) {
+    other.query("CREATE TABLE source AS SELECT 2 AS id");
+    other.query(INSERT_KEY + DELETE_KEY);
+    session.query("BEGIN; " + insertSql + "; " + APPEND_SECOND);
+    other.query(otherSql);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    other.query("DELETE FROM event" + DELETE_KEY + "; DROP TABLE IF EXISTS unrelated");
+
+    session.query("BEGIN; " + insertSql + "; " + APPEND_SECOND);
+    other.query(INSERT_KEY + APPEND_FIRST + DELETE_KEY);
+    other.query(otherSql);
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
   @ParameterizedTest

@@ -26,6 +26,9 @@ public final class VolatileValues {
   /** Marks the result of {@code CoordinatedTransaction.getAbsentKeyStamp}. */
   public static final long ABSENT_KEY_MARKER = Long.MIN_VALUE + 1;
 
+  /** Marks the result of {@code Transaction.getAbsentKeyLsn}. Earlier releases ignore it. */
+  public static final long ABSENT_KEY_LSN_MARKER = Long.MIN_VALUE + 2;
+
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
 

@@ -6,6 +6,7 @@ import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.StagedWrites;
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ public final class Applier {
   private final RowStore store;
   private final long maxUnstagedCost;
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
+  private final DeletionStamps deletions = new DeletionStamps();
   private final Consumer<Change> changeWriter = this::writeChange;
 
   /** In order of first LSN. */
@@ -72,6 +74,7 @@ public final class Applier {
     this.store = store;
     this.maxUnstagedCost = maxUnstagedCost;
     AppliedState state = AppliedState.decode(store.getFlushed(ReservedKeys.APPLIED_STATE));
+    deletions.addUnknownDeletions(state.appliedLsn());
     lastLsn = state.replayLsn() - 1;
     lastTerm = state.termBeforeReplay();
     configurationLsn = state.configurationLsn();
@@ -86,6 +89,10 @@ public final class Applier {
   /** Returns the result of the last {@link #write}. The caller owns the reference to its rows. */
   public AppliedSnapshot getSnapshot() {
     return snapshot;
+  }
+
+  public DeletionStamps getDeletionStamps() {
+    return deletions;
   }
 
   /**
@@ -228,6 +235,9 @@ public final class Applier {
       bypassesCache |=
           buffer.getStagedCost() + sumStagedCosts() > CACHED_STAGING_FACTOR * maxUnstagedCost;
       batch = new RowBatch(staged, !bypassesCache);
+      if (buffer.hasStagedDeletion()) {
+        deletions.addUnknownDeletions(event.getLsn());
+      }
     }
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);
@@ -237,6 +247,9 @@ public final class Applier {
 
   private void writeChange(Change change) {
     change.addTo(batch);
+    if (change.kind() == Change.Kind.DELETE) {
+      deletions.addDeletion(new Key(change.key()), lastLsn + 1);
+    }
     if (Arrays.equals(change.key(), ReservedKeys.SCHEMA_VERSION)) {
       schemaVersion = decodeSchemaVersion(change.value());
     }

@@ -33,6 +33,7 @@ final class ChangeBuffer {
   private int stagedEventCount;
   private long stagedCost;
   private long unstagedCost;
+  private boolean hasStagedDeletion;
 
   ChangeBuffer(long firstLsn, long termBeforeFirstLsn) {
     this.firstLsn = firstLsn;
@@ -71,6 +72,11 @@ final class ChangeBuffer {
     return stagedCost;
   }
 
+  /** Returns whether the deletion of a key has been staged, rolled back or not. */
+  boolean hasStagedDeletion() {
+    return hasStagedDeletion;
+  }
+
   /** Stages every change so far. */
   void stage() {
     if (staged == null) {
@@ -85,6 +91,7 @@ final class ChangeBuffer {
               rangeDeletions.add(new RangeDeletion(stagedChangeCount, change));
             } else {
               change.addTo(batch);
+              hasStagedDeletion |= change.kind() == Change.Kind.DELETE;
             }
             stagedChangeCount++;
           });

@@ -141,7 +141,11 @@ final class AccessLog {
           && LOCK_MODES[mode] != LockMode.KEY_SHARE) {
         LockContention contention =
             findContention(
-                transaction.coordinator.lockStamps, new Key(key), value == null, knownLsn);
+                transaction.coordinator.lockStamps,
+                new Key(key),
+                value == null,
+                snapshotLsn,
+                knownLsn);
         if (contention != null && !acceptsContention.test(contention)) {
           return false;
         }
@@ -151,12 +155,12 @@ final class AccessLog {
   }
 
   private static @Nullable LockContention findContention(
-      LockStamps stamps, Key key, boolean wasAbsent, long knownLsn) {
+      LockStamps stamps, Key key, boolean wasAbsent, long snapshotLsn, long knownLsn) {
     // Every stamp is later than a snapshot of another term.
     if (knownLsn >= 0 && !stamps.mayBeLockedAfter(key, knownLsn)) {
       return null;
     }
-    return wasAbsent && stamps.findOwnStamp(key) != 0
+    return wasAbsent && stamps.hasHolderAfter(key, snapshotLsn)
         ? LockContention.INSERTION_RACE
         : LockContention.POSSIBLE;
   }

@@ -138,6 +138,11 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   @Override
+  public long getAbsentKeyLsn() {
+    return locksKeys ? getSnapshot().state().appliedLsn() : 0;
+  }
+
+  @Override
   public long getSnapshotTerm() {
     return getSnapshot().state().appliedTerm();
   }

@@ -18,6 +18,7 @@ import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.apply.DeletionStamps;
 import dev.quorate.transaction.apply.LoggedChanges;
 import dev.quorate.transaction.apply.OutcomeRetention;
 import dev.quorate.transaction.apply.Payload;
@@ -60,7 +61,7 @@ public final class Coordinator implements AutoCloseable {
   final History history;
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
-  final LockStamps lockStamps = new LockStamps();
+  final LockStamps lockStamps;
 
   /** Only workers take it, since encoding one event can take tens of milliseconds. */
   final Object bulkLogMutex = new Object();
@@ -87,12 +88,14 @@ public final class Coordinator implements AutoCloseable {
       CommitClock commitClock,
       RowStore store,
       AppliedSnapshot applied,
+      DeletionStamps deletions,
       MemoryLimits limits) {
     this.log = log;
     this.commitClock = commitClock;
     this.store = store;
     this.limits = limits;
     term = log.getTerm();
+    lockStamps = new LockStamps(deletions, applied.state().appliedLsn());
     rows = new RowTable(() -> transactions.values().stream().map(transaction -> transaction.locks));
     history = new History(applied, rows, limits);
     sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));

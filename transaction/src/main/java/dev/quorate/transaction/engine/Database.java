@@ -174,7 +174,8 @@ public final class Database implements AutoCloseable {
           "cannot start term " + log.getTerm() + " at " + snapshot.state());
     }
     closeCoordinator();
-    coordinator = new Coordinator(log, commitClock, store, snapshot, limits);
+    coordinator =
+        new Coordinator(log, commitClock, store, snapshot, applier.getDeletionStamps(), limits);
     return coordinator;
   }
 

@@ -189,6 +189,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
       StatementRunner runner = getStatements();
       runner.absentKeyStamp =
           Math.max(runner.absentKeyStamp, coordinator.lockStamps.findOwnStamp(entry.key));
+      runner.locksAbsentKey = true;
+      runner.hasAbsentKeyRace |=
+          runner.watchedLsn != 0
+              && coordinator.lockStamps.hasHolderAfter(entry.key, runner.watchedLsn);
     }
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.

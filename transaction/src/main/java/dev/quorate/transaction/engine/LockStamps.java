@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.apply.DeletionStamps;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.zip.CRC32C;
 
@@ -23,7 +24,20 @@ final class LockStamps {
   /** By sequence number modulo the length, the LSNs of the applied commits. */
   private final AtomicLongArray commitLsns = new AtomicLongArray(LSN_COUNT);
 
+  private final DeletionStamps deletions;
+  private final long termStartLsn;
   private volatile long appliedSequence;
+
+  LockStamps(DeletionStamps deletions, long termStartLsn) {
+    this.deletions = deletions;
+    this.termStartLsn = termStartLsn;
+  }
+
+  /** Returns an LSN that precedes every commit to come. */
+  long getAppliedLsn() {
+    long sequence = appliedSequence;
+    return sequence == 0 ? termStartLsn : commitLsns.get((int) (sequence % LSN_COUNT));
+  }
 
   /** Follows each commit record of the term, in order, on the apply thread. */
   void addAppliedCommit(long lsn) {
@@ -43,6 +57,15 @@ final class LockStamps {
     long sequence = stamps.get(getSlot(key)) >> FINGERPRINT_BITS;
     return sequence > appliedSequence
         || (sequence > 0 && commitLsns.get((int) (sequence % LSN_COUNT)) > lsn);
+  }
+
+  /**
+   * Returns whether a commit after {@code lsn} seems to have held {@code key}, which is absent. One
+   * of an earlier term, or whose stamp was replaced, is known by its deletion of the key.
+   */
+  boolean hasHolderAfter(Key key, long lsn) {
+    return (lsn < termStartLsn || mayBeLockedAfter(key, lsn))
+        && (findOwnStamp(key) != 0 || deletions.findUpperBound(key) > lsn);
   }
 
   /** Returns the last commit that held the lock of {@code key}, or 0 if none is remembered. */

@@ -160,6 +160,21 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public long getAbsentKeyLsn() {
+    return statements.locksAbsentKey ? coordinator.lockStamps.getAppliedLsn() : 0;
+  }
+
+  @Override
+  public void watchAbsentKeys(long lsn) {
+    statements.watchedLsn = lsn;
+  }
+
+  @Override
+  public boolean hasAbsentKeyRace() {
+    return statements.hasAbsentKeyRace;
+  }
+
+  @Override
   public void expectCommit() {
     statements.expectCommit();
   }

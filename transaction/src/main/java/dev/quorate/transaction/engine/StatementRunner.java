@@ -69,6 +69,13 @@ final class StatementRunner {
   /** The newest of {@link LockStamps#findOwnStamp} for the absent keys that the attempt locked. */
   long absentKeyStamp;
 
+  boolean locksAbsentKey;
+
+  /** The argument of {@link ReadWriteTransaction#watchAbsentKeys} in this attempt, or 0. */
+  long watchedLsn;
+
+  boolean hasAbsentKeyRace;
+
   private int substatementStart;
   private int statementCount;
 
@@ -110,6 +117,9 @@ final class StatementRunner {
       substatementStart = statementStart;
       rerunForbidden = false;
       absentKeyStamp = 0;
+      locksAbsentKey = false;
+      watchedLsn = 0;
+      hasAbsentKeyRace = false;
       try {
         startAttempt();
         T result = attempt.get();

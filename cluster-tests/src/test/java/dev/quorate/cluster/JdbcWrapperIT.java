@@ -508,6 +508,76 @@ class JdbcWrapperIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void getterAfterACommitFailsNeitherThatTransactionNorTheNext(boolean readsSchema)
+      throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().getFirst()))) {
+      insert(connection, false);
+      terminateSession(connection);
+      if (readsSchema) {
+        assertThat(connection.getSchema()).isEqualTo("public");
+      } else {
+        assertThat(connection.getTransactionIsolation())
+            .isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+      }
+
+      assertThat(countItems(connection)).isEqualTo(1);
+      terminateSession(connection);
+      assertSqlState("40001", connection::getSchema);
+      assertSqlState("40001", connection::commit);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enumResultsOfAResolvedAutocommitWriteAreReadable(boolean asGeneratedKeys) throws Exception {
+    executeDirectly(
+        """
+        DROP TABLE IF EXISTS parcel; DROP TYPE IF EXISTS stage; CREATE TYPE stage AS ENUM ('new');
+        CREATE TABLE parcel (id serial, stage stage DEFAULT 'new', stages stage[] DEFAULT '{new}')
+        """);
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      Statement statement = connection.createStatement();
+      String insert = "INSERT INTO parcel DEFAULT VALUES";
+      proxy.cutNextCommit(Cut.REPLY);
+      ResultSet rows;
+      if (asGeneratedKeys) {
+        statement.executeUpdate(insert, Statement.RETURN_GENERATED_KEYS);
+        rows = statement.getGeneratedKeys();
+      } else {
+        rows = statement.executeQuery(insert + " RETURNING *");
+      }
+
+      assertThat(proxy.hasCut()).isTrue();
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getObject("stage")).isEqualTo("new");
+      assertThat((Object[]) rows.getArray("stages").getArray()).containsExactly("new");
+      // The sequence's value stayed in the lost session, and no other may take its place.
+      assertSqlState("55000", () -> statement.execute("SELECT currval('parcel_id_seq')"));
+      assertSqlState("55000", () -> statement.execute("SELECT lastval()"));
+    }
+  }
+
+  @Test
+  void autocommitWriteIsPreparedAgainAfterItsResultTypeChanges() throws Exception {
+    executeDirectly("CREATE TABLE memo (id serial)");
+    try (Connection connection = connect();
+        PreparedStatement insert =
+            connection.prepareStatement(
+                "INSERT INTO memo DEFAULT VALUES", Statement.RETURN_GENERATED_KEYS)) {
+      for (int count = 0; count < 10; count++) {
+        insert.executeUpdate();
+      }
+      executeDirectly("ALTER TABLE memo ADD COLUMN body text");
+
+      assertThat(insert.executeUpdate()).isEqualTo(1);
+      assertThat(connection.createStatement().executeUpdate("DELETE FROM memo")).isEqualTo(11);
+    }
+  }
+
   @Test
   void commitComputesNoUnreadRow() throws Exception {
     try (Connection connection = connect()) {

@@ -41,6 +41,10 @@ final class ConnectionHandler implements Invocation.Handler {
     @Nullable Object invoke() throws SQLException;
   }
 
+  private interface ConnectionCall {
+    @Nullable Object invokeOn(BaseConnection physical) throws SQLException;
+  }
+
   /**
    * One of a statement's {@code execute} calls.
    *
@@ -121,8 +125,7 @@ final class ConnectionHandler implements Invocation.Handler {
       case "setNetworkTimeout" -> setNetworkTimeout(call);
       case "setClientInfo" -> setClientInfo(call);
       case "getSchema" -> {
-        BaseConnection physical = getPhysical();
-        return run(physical, () -> invokeWithoutBegin(physical, call), SqlKind.READ);
+        return forward(physical -> invokeWithoutBegin(physical, call));
       }
       case "createStatement", "prepareStatement", "prepareCall" -> {
         reportClosure();
@@ -133,11 +136,11 @@ final class ConnectionHandler implements Invocation.Handler {
       }
       case "setSavepoint", "releaseSavepoint" -> {
         checkTransactionNotLost();
-        return forward(call);
+        return forward(call::invokeOn);
       }
       default -> {
         if (!call.getName().startsWith("set")) {
-          return forward(call);
+          return forward(call::invokeOn);
         }
         applySetting(call);
       }
@@ -241,14 +244,21 @@ final class ConnectionHandler implements Invocation.Handler {
         }
         return physical;
       } catch (SQLException e) {
-        if (closed || !(SqlErrors.isNodeFailure(e) || physical.isClosed())) {
-          throw e;
-        }
-        abandonTransaction(inTransaction);
-        if (attempt == MAX_SETTER_ATTEMPTS) {
-          throw closeAfterFailure(e);
-        }
+        prepareRetry(physical, inTransaction, e, attempt);
       }
+    }
+  }
+
+  /** Leaves the node after its {@code failure}, and throws any other error or the last one. */
+  private void prepareRetry(
+      BaseConnection physical, boolean inTransaction, SQLException failure, int attempt)
+      throws SQLException {
+    if (closed || !(SqlErrors.isNodeFailure(failure) || physical.isClosed())) {
+      throw failure;
+    }
+    abandonTransaction(inTransaction);
+    if (attempt == MAX_SETTER_ATTEMPTS) {
+      throw closeAfterFailure(failure);
     }
   }
 
@@ -316,10 +326,22 @@ final class ConnectionHandler implements Invocation.Handler {
     autoCommit = enabled;
   }
 
-  /** Makes a call that cannot commit. */
-  private @Nullable Object forward(Invocation call) throws SQLException {
-    BaseConnection physical = getPhysical();
-    return run(physical, () -> call.invokeOn(physical), SqlKind.READ);
+  /**
+   * Makes a call that cannot commit. Between transactions it moves to the next node, since 40001
+   * would seem to describe the last transaction, and no pool would roll back for the next.
+   */
+  private @Nullable Object forward(ConnectionCall call) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      BaseConnection physical = getPhysical();
+      if (isInTransaction(physical)) {
+        return run(physical, () -> call.invokeOn(physical), SqlKind.READ);
+      }
+      try {
+        return call.invokeOn(physical);
+      } catch (SQLException e) {
+        prepareRetry(physical, false, e, attempt);
+      }
+    }
   }
 
   /** Makes {@code execution}, whose statement is on {@code physical}. */
@@ -337,14 +359,14 @@ final class ConnectionHandler implements Invocation.Handler {
     return run(physical, execution::invoke, kind);
   }
 
-  /** The node does not retry a conflict inside a transaction block, so this does. */
+  /** Inside a block, the node retries no conflict and pgjdbc no obsolete plan, so this does. */
   private @Nullable Object executeWithRetries(BaseConnection physical, Execution execution)
       throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
         return executeInOwnTransaction(physical, execution, attempt > 1);
       } catch (SQLException e) {
-        if (!SqlErrors.isConflict(e)
+        if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
             || physical.isClosed()
             || !execution.isRepeatable().getAsBoolean()
             || attempt == MAX_AUTOCOMMIT_ATTEMPTS) {
@@ -367,7 +389,13 @@ final class ConnectionHandler implements Invocation.Handler {
       if (isRetry) {
         run(physical, () -> disableDeferredLocks(physical), SqlKind.WRITE);
       }
-      Object result = run(physical, execution::invoke, SqlKind.WRITE);
+      PhysicalCall write =
+          () -> {
+            Object returned = execution.invoke();
+            ResultTypes.loadForStatement(physical, statement);
+            return returned;
+          };
+      Object result = run(physical, write, SqlKind.WRITE);
       commit(execution.pendingCommit());
       return result;
     } finally {
@@ -480,7 +508,7 @@ final class ConnectionHandler implements Invocation.Handler {
     if (call.arguments().length > 0) {
       checkTransactionNotLost();
       hasSessionState |= settings.hasUncommitted();
-      forward(call);
+      forward(call::invokeOn);
     } else if (transactionLost) {
       endLostTransaction();
     } else if (node != null || closed || autoCommit) {

@@ -207,6 +207,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [dropped-superuser-administers-cluster](bugs/dropped-superuser-administers-cluster.md) | A dropped superuser still administered the cluster in its open transaction | fixed |
 | [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
 | [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
+| [enum-keys-unreadable-after-resolved-commit](bugs/enum-keys-unreadable-after-resolved-commit.md) | The enum keys of a resolved autocommit write could not be read | fixed |
 | [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
 | [execute-of-cursor-returns-wrong-rows](bugs/execute-of-cursor-returns-wrong-rows.md) | An Execute message for a declared cursor returned wrong rows | fixed |
 | [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
@@ -223,6 +224,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
+| [getter-between-transactions-gets-40001](bugs/getter-between-transactions-gets-40001.md) | A getter between transactions got 40001, and failed the next transaction | fixed |
 | [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
 | [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
@@ -289,6 +291,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [merge-reused-key-gets-21000](bugs/merge-reused-key-gets-21000.md) | MERGE got 21000 for a deleted row whose key another target had taken | fixed |
 | [merge-skips-recheck-on-second-match](bugs/merge-skips-recheck-on-second-match.md) | MERGE did not recheck the second match of a changed row | fixed |
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
+| [moved-connection-loses-currval](bugs/moved-connection-loses-currval.md) | A connection that moved to another node has no currval | refuted |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
@@ -392,6 +395,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
 | [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |
+| [wrapper-autocommit-fails-after-add-column](bugs/wrapper-autocommit-fails-after-add-column.md) | An autocommit write through the wrapper got 0A000 after ADD COLUMN | fixed |
 | [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |
 | [wrapper-commit-drains-cursor](bugs/wrapper-commit-drains-cursor.md) | The wrapper's commit computed every unread row | fixed |

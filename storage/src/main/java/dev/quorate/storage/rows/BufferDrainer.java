@@ -39,11 +39,9 @@ final class BufferDrainer implements AutoCloseable {
 
   /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
   void drain(WriteBuffer buffer) throws RocksDBException, IOException {
-    // RocksDB's Java interface cannot put a range deletion in a file.
-    if (buffer.isStaged()
-        && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes
-        && buffer.getBoundaries().getFirst().deletedRanges().isEmpty()) {
-      ingester.ingestRuns(buffer.getRuns());
+    if (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes) {
+      ingester.ingestRuns(buffer.getRuns(), buffer.getBoundaries().getFirst().deletedRanges());
+      PendingDeletions.applyRecord(rocksDb);
       return;
     }
 
@@ -77,7 +75,7 @@ final class BufferDrainer implements AutoCloseable {
       long address = changes.getAddress(index);
       byte[] key = changes.pages.getKey(address);
       if (!deletedRanges.isEmpty()
-          && deletedRanges.stream().anyMatch(range -> range.contains(key))) {
+          && RowBatch.KeyRange.anyContains(deletedRanges, key)) {
         // A COPY that turns into a bulk load deletes hundreds of megabytes that it has just
         // written.
         continue;

@@ -24,6 +24,10 @@ final class FileIngester {
   /** RocksDB's own target for the files of a compaction. */
   private static final long MAX_FILE_BYTES = 64 << 20;
 
+  private interface FileContent {
+    void writeTo(SstFileWriter writer) throws RocksDBException;
+  }
+
   private final RocksDB rocksDb;
   private final Options fileOptions;
   private final Path directory;
@@ -35,15 +39,21 @@ final class FileIngester {
     this.directory = directory;
   }
 
-  /** Writes the newest entry of each key. {@code runs} is ordered oldest first, and has a key. */
-  void ingestRuns(SortedRun[] runs) throws RocksDBException, IOException {
+  /**
+   * Writes the newest entry of each key, and {@code deletedRanges} as {@link PendingDeletions}.
+   * {@code runs} is ordered oldest first, and has a key.
+   */
+  void ingestRuns(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges) throws RocksDBException, IOException {
     DurableFiles.deleteRecursively(directory);
     Files.createDirectory(directory);
     List<String> files = new ArrayList<>();
     RunCursor cursor = new RunCursor(runs, new byte[0], findEndKey(runs), false);
-    while (cursor.hasEntry()) {
-      files.add(directory.resolve(files.size() + ".ingest").toString());
-      writeFile(files.getLast(), runs, cursor);
+    while (skipDeletedKeys(runs, cursor, deletedRanges)) {
+      writeFile(files, writer -> copyEntries(writer, runs, cursor, deletedRanges));
+    }
+    if (!deletedRanges.isEmpty()) {
+      byte[] record = PendingDeletions.encodeRecord(deletedRanges);
+      writeFile(files, writer -> writer.put(PendingDeletions.KEY, record));
     }
 
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
@@ -55,23 +65,42 @@ final class FileIngester {
     DurableFiles.deleteRecursively(directory);
   }
 
-  private void writeFile(String file, SortedRun[] runs, RunCursor cursor) throws RocksDBException {
+  /** Creates the next file, and adds its path to {@code files}. */
+  private void writeFile(List<String> files, FileContent content) throws RocksDBException {
+    files.add(directory.resolve(files.size() + ".ingest").toString());
     try (EnvOptions environment = new EnvOptions().setBytesPerSync(fileOptions.bytesPerSync());
         SstFileWriter writer = new SstFileWriter(environment, fileOptions)) {
-      writer.open(file);
-      for (long sizeBytes = 0; cursor.hasEntry() && sizeBytes < MAX_FILE_BYTES; ) {
-        byte[] key = cursor.getKey(runs);
-        byte[] value = cursor.getValue(runs);
-        if (value == null) {
-          writer.delete(key);
-        } else {
-          writer.put(key, value);
-        }
-        sizeBytes += key.length + (value == null ? 0 : value.length);
-        cursor.advance(runs);
-      }
+      writer.open(files.getLast());
+      content.writeTo(writer);
       writer.finish();
     }
+  }
+
+  private static void copyEntries(
+      SstFileWriter writer, SortedRun[] runs, RunCursor cursor, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException {
+    for (long sizeBytes = 0; sizeBytes < MAX_FILE_BYTES && skipDeletedKeys(runs, cursor, deletedRanges); ) {
+      byte[] key = cursor.getKey(runs);
+      byte[] value = cursor.getValue(runs);
+      if (value == null) {
+        writer.delete(key);
+      } else {
+        writer.put(key, value);
+      }
+      sizeBytes += key.length + (value == null ? 0 : value.length);
+      cursor.advance(runs);
+    }
+  }
+
+  /** Advances to a key outside {@code deletedRanges}, and returns false if there is none. */
+  private static boolean skipDeletedKeys(
+      SortedRun[] runs, RunCursor cursor, List<RowBatch.KeyRange> deletedRanges) {
+    while (cursor.hasEntry()
+        && !deletedRanges.isEmpty()
+        && RowBatch.KeyRange.anyContains(deletedRanges, cursor.getKey(runs))) {
+      cursor.advance(runs);
+    }
+    return cursor.hasEntry();
   }
 
   private static byte[] findEndKey(SortedRun[] runs) {

@@ -33,6 +33,10 @@ public final class RowBatch {
   }
 
   record KeyRange(byte[] from, byte[] to) {
+    static boolean anyContains(List<KeyRange> ranges, byte[] key) {
+      return ranges.stream().anyMatch(range -> range.contains(key));
+    }
+
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
     }

@@ -76,6 +76,12 @@ public final class RowStore extends ReferenceCounted {
         new RowStoreOptions(memoryBytes - cacheBytes, DurableFiles.sumFileSizes(directory));
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
+      try {
+        PendingDeletions.applyRecord(rocksDb);
+      } catch (RocksDBException e) {
+        rocksDb.close();
+        throw e;
+      }
       return new RowStore(
           options, rocksDb, directory, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
     } catch (RocksDBException e) {

@@ -120,7 +120,7 @@ final class WideRows {
     }
   }
 
-  private static byte[] encodeKey(long prefix) {
+  static byte[] encodeKey(long prefix) {
     return ByteBuffer.allocate(RowSnapshot.KEY_LIMIT.length + Long.BYTES)
         .put(RowSnapshot.KEY_LIMIT)
         .putLong(prefix)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 /** A store with no memory budget has 1 MiB write buffers, so these tests drain many of them. */
 class WriteBufferTest {
@@ -422,5 +423,63 @@ class WriteBufferTest {
         expected.snapshot().close();
       }
     }
+  }
+
+  @Test
+  void largeStagedBatchWithARangeDeletionIsIngested() {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      RowBatch earlier = new RowBatch();
+      earlier.put(new byte[] {1, 1}, encodeInt(1));
+      store.write(earlier);
+
+      StagedWrites staged = new StagedWrites();
+      RowBatch rows = new RowBatch();
+      rows.put(new byte[] {1, 2}, encodeInt(2));
+      rows.put(new byte[] {2}, new byte[8 << 20]);
+      staged.add(rows);
+      RowBatch batch = new RowBatch(staged, false);
+      batch.deleteRange(new byte[] {1}, new byte[] {2});
+      store.write(batch);
+      store.pipeline.drain();
+
+      assertThat(store.getFlushed(new byte[] {2})).as("a row that bypassed the memtable").isNotNull();
+      assertThat(scanKeys(store)).containsExactly(new byte[] {2});
+    }
+  }
+
+  @Test
+  void rangeDeletionOfAnIngestedBatchIsCompletedOnceAfterACrash() throws Exception {
+    RowStore.open(directory, 0).close();
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
+        RocksDB rocksDb = RocksDB.open(options.get(), directory.toString())) {
+      rocksDb.put(new byte[] {1, 1}, encodeInt(1));
+      RowBatch batch = new RowBatch();
+      batch.put(new byte[] {2}, encodeInt(2));
+      batch.deleteRange(new byte[] {1}, new byte[] {2});
+      new FileIngester(rocksDb, options.getFileOptions(), directory.resolve("ingestion"))
+          .ingestRuns(WriteBuffer.createSealed(batch, 1).getRuns(), batch.deletedRanges);
+    }
+
+    try (RowStore store = RowStore.open(directory, 0)) {
+      assertThat(scanKeys(store)).containsExactly(new byte[] {2});
+      RowBatch later = new RowBatch();
+      later.put(new byte[] {1, 3}, encodeInt(3));
+      store.write(later);
+      store.flush();
+    }
+    try (RowStore store = RowStore.open(directory, 0)) {
+      assertThat(scanKeys(store)).containsExactly(new byte[] {1, 3}, new byte[] {2});
+    }
+  }
+
+  private static List<byte[]> scanKeys(RowStore store) {
+    List<byte[]> keys = new ArrayList<>();
+    try (RowSnapshot snapshot = store.createSnapshot();
+        RowIterator rows = snapshot.iterate(new byte[0], new byte[] {3}, false)) {
+      while (rows.next()) {
+        keys.add(rows.getKey());
+      }
+    }
+    return keys;
   }
 }

@@ -4,6 +4,7 @@ import dev.quorate.transaction.TransactionException.Reason;
 import java.util.IdentityHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,21 @@ public final class StatementMemory implements AutoCloseable {
       memory.scannedRowBytes = 0;
       memory.rowBytesByScan.clear();
     }
+  }
+
+  /** Stops counting the scans that {@code isFinished} accepts, and returns whether there was one. */
+  public static boolean forgetScannedRows(Predicate<Object> isFinished) {
+    StatementMemory memory = CURRENT.get();
+    if (!memory.rowBytesByScan.keySet().removeIf(isFinished)) {
+      return false;
+    }
+    memory.scannedRowBytes = memory.rowBytesByScan.values().stream().mapToLong(bytes -> bytes).sum();
+    return true;
+  }
+
+  /** Returns whether {@link #reserveScannedRow} counts any row. */
+  public static boolean hasScannedRows() {
+    return CURRENT.get().scannedRowBytes > 0;
   }
 
   /** Returns how many threads can each hold a value of {@code sizeBytes} in half of the budget. */

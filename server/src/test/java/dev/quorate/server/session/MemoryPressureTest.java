@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -160,13 +161,39 @@ class MemoryPressureTest {
   void rowsOfAllScansAreReservedTogether() throws IOException {
     client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
     others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
-    String term = "(SELECT id FROM t WHERE id = 1) + ";
-    assertThat(client.query("SELECT " + term.repeat(2) + "0")).isEqualTo("T D(2) C(SELECT 1) Z(I)");
-    String query =
-        IntStream.range(0, 30)
-            .mapToObj(index -> term.replace("FROM t", "FROM t t" + index))
-            .collect(Collectors.joining("", "SELECT ", "0"));
-    assertThat(client.query(query)).isEqualTo("E(53200) Z(I)");
+    IntFunction<String> createJoin =
+        count ->
+            "SELECT 0%s FROM (SELECT) s%s"
+                .formatted(formatItems(" + t%d.id", count), formatItems(", t t%d", count));
+    assertThat(client.query(createJoin.apply(2))).isEqualTo("T D(2) C(SELECT 1) Z(I)");
+    assertThat(client.query(createJoin.apply(30))).isEqualTo("E(53200) Z(I)");
+  }
+
+  @Test
+  void rowsOfFinishedSubqueriesAreNotReservedTogether() throws IOException {
+    client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
+    others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
+    String terms = formatItems(" + (SELECT length(note) FROM t t%d WHERE id = 1)", 30);
+    assertThat(client.query("SELECT 0" + terms)).isEqualTo("T D(30000000) C(SELECT 1) Z(I)");
+    terms = formatItems(" + (SELECT max(length(note)) FROM t t%d WHERE id <= g)", 30);
+    assertThat(client.query("SELECT sum(0" + terms + ") FROM generate_series(1, 2) g"))
+        .isEqualTo("T D(60000000) C(SELECT 1) Z(I)");
+  }
+
+  @Test
+  void wideValuesThatSubqueriesCacheAreReservedTogether() throws IOException {
+    client.query("INSERT INTO t VALUES (1, repeat('x', 1000000))");
+    others.forceResize(BUDGET.getCapacityBytes() - (20 << 20));
+    String terms = formatItems(" + length((SELECT note FROM t t%d WHERE id = 1))", 30);
+    assertThat(client.query("SELECT 0" + terms)).isEqualTo("E(53200) Z(I)");
+    // The cache of the inner subquery keeps the value that it depends on.
+    terms = formatItems(" + (SELECT (SELECT length(note)) FROM t t%d WHERE id = 1)", 30);
+    assertThat(client.query("SELECT 0" + terms)).isEqualTo("E(53200) Z(I)");
+  }
+
+  /** Concatenates {@code format} for each index below {@code count}. */
+  private static String formatItems(String format, int count) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining());
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.type.Values;
+import dev.quorate.transaction.StatementMemory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -53,6 +55,12 @@ public record FrameCache(int stateSlot, int[] dependencySlots) {
       frame[stateSlot] = leaderFrame[stateSlot];
     }
     return ((Entry) frame[stateSlot]).value();
+  }
+
+  /** Returns whether an entry in {@code frame} keeps a dependency that needs a reservation. */
+  static boolean hasLargeDependency(Object[] frame) {
+    return Arrays.stream(frame)
+        .anyMatch(state -> state instanceof Entry entry && Values.estimateRowBytes(entry.dependencies()) >= StatementMemory.MIN_LARGE_BYTES);
   }
 
   /** Returns a copy of {@code frame} with no cached values. */

@@ -8,6 +8,7 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Values;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  * A subquery in an expression. It needs a {@link QueryContext}.
  *
  * @param value what {@code kind} combines over the rows of {@code input}
+ * @param innerSlots the slots that {@code input} writes, which are not read once its cursor closes.
+ *     Those of a common table expression's body are not among them, since its cursor stays open.
  */
 public record Subplan(
-    Kind kind, DataType type, Operator input, Scalar value, BitSet outerSlots, int planNumber)
+    Kind kind, DataType type, Operator input, Scalar value, BitSet outerSlots, BitSet innerSlots, int planNumber)
     implements Scalar {
   /** How the rows become one value. */
   public enum Kind {
@@ -35,6 +38,19 @@ public record Subplan(
 
   @Override
   public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
+    Object result = computeResult(frame, context);
+    // Only the reservation of its scan covers a wide value that stays in a cache.
+    if (StatementMemory.hasScannedRows()
+        && Values.estimateBytes(result) < StatementMemory.MIN_LARGE_BYTES
+        && !FrameCache.hasLargeDependency(frame)
+        && StatementMemory.forgetScannedRows(
+            scan -> scan instanceof TableReader reader && innerSlots.get(reader.keySlot()))) {
+      innerSlots.stream().forEach(slot -> frame[slot] = null);
+    }
+    return result;
+  }
+
+  private @Nullable Object computeResult(Object[] frame, EvaluationContext context) {
     if (kind == Kind.HASHED_ANY) {
       return ((HashLookup) input).testMembership(value, frame, (QueryContext) context);
     }

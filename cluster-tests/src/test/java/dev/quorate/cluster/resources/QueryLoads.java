@@ -137,7 +137,7 @@ final class QueryLoads {
     parent.runClients(
         parent.drawCount(8),
         client -> {
-          int elementCount = client.drawSize(3_000_000);
+          int elementCount = client.drawSize(6_000_000);
           String query =
               client.drawElement(
                   "SELECT jsonb_array_length(('[' || repeat('{\"a\":1},', ? - 1) || '1]')::jsonb)",

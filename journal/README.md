@@ -158,7 +158,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gives a READ COMMITTED statement a new snapshot | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
-| [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised gets 54000 | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
@@ -218,6 +217,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [failover-timeout-is-exceeded](bugs/failover-timeout-is-exceeded.md) | The wrapper exceeded failoverTimeout | fixed |
 | [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
 | [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |
+| [finished-subqueries-keep-wide-rows](bugs/finished-subqueries-keep-wide-rows.md) | A query with many subqueries over wide rows was refused on an idle node | fixed |
 | [foreign-key-action-runs-as-caller](bugs/foreign-key-action-runs-as-caller.md) | A foreign key action ran the child's expressions with the caller's privileges | fixed |
 | [foreign-key-actions-out-of-row-order](bugs/foreign-key-actions-out-of-row-order.md) | Foreign key actions ran out of row order | fixed |
 | [foreign-key-check-precedes-removal](bugs/foreign-key-check-precedes-removal.md) | A child was accepted although its own statement then removed the parent | fixed |
@@ -371,7 +371,9 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
 | [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |
 | [tombstone-scan-deposes-coordinators](bugs/tombstone-scan-deposes-coordinators.md) | A slow scan of tombstones looked like a hung disk, and deposed three coordinators | fixed |
+| [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised got 54000 | fixed |
 | [trim-overtakes-queued-cut](bugs/trim-overtakes-queued-cut.md) | A trim overtook a cut that waited for a stalled log | fixed |
+| [truncate-and-reload-bypasses-ingestion](bugs/truncate-and-reload-bypasses-ingestion.md) | A large commit with a range deletion was copied twice into native memory | fixed |
 | [trusted-node-without-data](bugs/trusted-node-without-data.md) | A single node that had lost its rows suggested trusting its empty disk | fixed |
 | [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
 | [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |

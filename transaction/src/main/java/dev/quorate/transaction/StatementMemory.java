@@ -119,13 +119,16 @@ public final class StatementMemory implements AutoCloseable {
     }
   }
 
-  /** Stops counting the scans that {@code isFinished} accepts, and returns whether there was one. */
+  /**
+   * Stops counting the scans that {@code isFinished} accepts, and returns whether there was one.
+   */
   public static boolean forgetScannedRows(Predicate<Object> isFinished) {
     StatementMemory memory = CURRENT.get();
     if (!memory.rowBytesByScan.keySet().removeIf(isFinished)) {
       return false;
     }
-    memory.scannedRowBytes = memory.rowBytesByScan.values().stream().mapToLong(bytes -> bytes).sum();
+    memory.scannedRowBytes =
+        memory.rowBytesByScan.values().stream().mapToLong(bytes -> bytes).sum();
     return true;
   }
 

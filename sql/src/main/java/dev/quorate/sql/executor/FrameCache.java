@@ -60,7 +60,10 @@ public record FrameCache(int stateSlot, int[] dependencySlots) {
   /** Returns whether an entry in {@code frame} keeps a dependency that needs a reservation. */
   static boolean hasLargeDependency(Object[] frame) {
     return Arrays.stream(frame)
-        .anyMatch(state -> state instanceof Entry entry && Values.estimateRowBytes(entry.dependencies()) >= StatementMemory.MIN_LARGE_BYTES);
+        .anyMatch(state ->
+            state instanceof Entry entry
+                && Values.estimateRowBytes(entry.dependencies())
+                    >= StatementMemory.MIN_LARGE_BYTES);
   }
 
   /** Returns a copy of {@code frame} with no cached values. */

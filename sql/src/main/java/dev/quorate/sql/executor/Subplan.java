@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  *     Those of a common table expression's body are not among them, since its cursor stays open.
  */
 public record Subplan(
-    Kind kind, DataType type, Operator input, Scalar value, BitSet outerSlots, BitSet innerSlots, int planNumber)
+    Kind kind,
+    DataType type,
+    Operator input,
+    Scalar value,
+    BitSet outerSlots,
+    BitSet innerSlots,
+    int planNumber)
     implements Scalar {
   /** How the rows become one value. */
   public enum Kind {

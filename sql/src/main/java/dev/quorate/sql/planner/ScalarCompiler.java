@@ -126,6 +126,13 @@ final class ScalarCompiler {
           planner.planNode(node, request.withLoops(CORRELATED_LOOP_COUNT, freeSlots)).operator();
     }
     Scalar compiledValue = compileSimplified(value);
-    return new Subplan(kind, subquery.type(), input, compiledValue, freeSlots, node.getProducedSlots(), subplans.size() + 1);
+    return new Subplan(
+        kind,
+        subquery.type(),
+        input,
+        compiledValue,
+        freeSlots,
+        node.getProducedSlots(),
+        subplans.size() + 1);
   }
 }

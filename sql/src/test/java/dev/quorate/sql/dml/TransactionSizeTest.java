@@ -1,48 +1,77 @@
 package dev.quorate.sql.dml;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.control.MemoryLimits;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** How many bytes of wide rows a transaction can insert for each GiB of {@code --memory}. */
+/** The documented sizes of a transaction for each GiB of {@code --memory}, at a smaller scale. */
 class TransactionSizeTest extends DatabaseTest {
   private static final int SCALE_DIVISOR = 32;
-  private static final long HEAP_BYTES_PER_GIB = 512 << 20;
+  private static final long HEAP_BYTES = (512 << 20) / SCALE_DIVISOR;
   private static final int ROW_BYTES = 10_000;
 
   @Override
   protected TestDatabase createDatabase(Path directory) {
+    MemoryLimits limits = MemoryLimits.forHeap(HEAP_BYTES);
     return new TestDatabase(
-        directory, ClusterVersion.NEWEST, MemoryLimits.forHeap(HEAP_BYTES_PER_GIB / SCALE_DIVISOR));
+        directory,
+        ClusterVersion.NEWEST,
+        new MemoryLimits(
+            limits.transactionBytes(),
+            new MemoryBudget(HEAP_BYTES / 2, () -> false),
+            limits.historyBytes(),
+            limits.historyAge()));
   }
 
-  @Test
-  void documentedSizeCommits() {
-    assertInsertCommits(115_000_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a row counts twice against 90% of the budget",
-      withExceptions = TransactionException.class)
-  void sizeThatAnEarlierReleaseDocumentedCommits() {
-    assertInsertCommits(140_000_000);
-  }
-
-  private void assertInsertCommits(int bytesPerGib) {
-    int rowCount = bytesPerGib / SCALE_DIVISOR / ROW_BYTES;
+  @BeforeEach
+  void createTable() {
     session.execute("CREATE TABLE document (id int PRIMARY KEY, body text)");
+  }
+
+  @Test
+  void sizeThatAnEarlierReleaseDocumentedCommits() {
+    int rowCount = insertWideRows(140_000_000);
+
+    assertThat(session.query("SELECT id FROM document")).hasSize(rowCount);
+  }
+
+  @Test
+  void documentedUpdateCommits() {
+    int rowCount = insertWideRows(95_000_000);
+    session.execute("UPDATE document SET body = repeat('y', %d)".formatted(ROW_BYTES));
+
+    assertThat(session.query("SELECT id FROM document WHERE body LIKE 'y%'")).hasSize(rowCount);
+  }
+
+  @Test
+  void documentedNarrowRowsCommit() {
+    int rowCount = 900_000 / SCALE_DIVISOR;
+    session.execute(
+        "INSERT INTO document SELECT id, 'narrow' FROM generate_series(1, %d) id"
+            .formatted(rowCount));
+
+    assertThat(session.query("SELECT id FROM document")).hasSize(rowCount);
+  }
+
+  @Test
+  void largerTransactionIsRefused() {
+    assertThatThrownBy(() -> insertWideRows(150_000_000)).hasMessageContaining("exceed the limit");
+  }
+
+  /** Returns the number of rows. */
+  private int insertWideRows(int bytesPerGib) {
+    int rowCount = bytesPerGib / SCALE_DIVISOR / ROW_BYTES;
     session.execute(
         "INSERT INTO document SELECT id, repeat('x', %d) FROM generate_series(1, %d) id"
             .formatted(ROW_BYTES, rowCount));
-
-    assertThat(session.query("SELECT id FROM document")).hasSize(rowCount);
+    return rowCount;
   }
 }

@@ -74,8 +74,7 @@ final class BufferDrainer implements AutoCloseable {
       }
       long address = changes.getAddress(index);
       byte[] key = changes.pages.getKey(address);
-      if (!deletedRanges.isEmpty()
-          && RowBatch.KeyRange.anyContains(deletedRanges, key)) {
+      if (!deletedRanges.isEmpty() && RowBatch.KeyRange.anyContains(deletedRanges, key)) {
         // A COPY that turns into a bulk load deletes hundreds of megabytes that it has just
         // written.
         continue;

@@ -43,7 +43,8 @@ final class FileIngester {
    * Writes the newest entry of each key, and {@code deletedRanges} as {@link PendingDeletions}.
    * {@code runs} is ordered oldest first, and has a key.
    */
-  void ingestRuns(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges) throws RocksDBException, IOException {
+  void ingestRuns(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException, IOException {
     DurableFiles.deleteRecursively(directory);
     Files.createDirectory(directory);
     List<String> files = new ArrayList<>();
@@ -77,9 +78,13 @@ final class FileIngester {
   }
 
   private static void copyEntries(
-      SstFileWriter writer, SortedRun[] runs, RunCursor cursor, List<RowBatch.KeyRange> deletedRanges)
+      SstFileWriter writer,
+      SortedRun[] runs,
+      RunCursor cursor,
+      List<RowBatch.KeyRange> deletedRanges)
       throws RocksDBException {
-    for (long sizeBytes = 0; sizeBytes < MAX_FILE_BYTES && skipDeletedKeys(runs, cursor, deletedRanges); ) {
+    for (long sizeBytes = 0;
+        sizeBytes < MAX_FILE_BYTES && skipDeletedKeys(runs, cursor, deletedRanges); ) {
       byte[] key = cursor.getKey(runs);
       byte[] value = cursor.getValue(runs);
       if (value == null) {

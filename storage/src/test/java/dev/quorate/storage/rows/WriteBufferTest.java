@@ -442,7 +442,9 @@ class WriteBufferTest {
       store.write(batch);
       store.pipeline.drain();
 
-      assertThat(store.getFlushed(new byte[] {2})).as("a row that bypassed the memtable").isNotNull();
+      assertThat(store.getFlushed(new byte[] {2}))
+          .as("a row that bypassed the memtable")
+          .isNotNull();
       assertThat(scanKeys(store)).containsExactly(new byte[] {2});
     }
   }

@@ -52,7 +52,7 @@ public final class MemoryAccount {
   /** All transactions share the budget, so one that is not small counts the others too. */
   public double getUsedFraction() {
     long sharedBytes = isSmall() ? 0 : limits.budget().getUsedBytes(MemoryUse.TRANSACTIONS);
-    return (double) Math.max(usedBytes, sharedBytes) / limits.transactionBytes();
+    return (double) Math.max(usedBytes, sharedBytes) / limits.getMaxReservedBytes();
   }
 
   public void add(long deltaBytes) {
@@ -73,7 +73,7 @@ public final class MemoryAccount {
     if (reservation == null) {
       reservation = limits.budget().createReservation(MemoryUse.TRANSACTIONS, consumer);
     }
-    reservation.resize(usedBytes + readBytes);
+    reservation.resize(Math.min(usedBytes, limits.getMaxReservedBytes()) + readBytes);
     reservedBytes = usedBytes + readBytes;
   }
 

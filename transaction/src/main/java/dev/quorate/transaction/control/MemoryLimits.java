@@ -16,6 +16,15 @@ public record MemoryLimits(
     long transactionBytes, MemoryBudget budget, long historyBytes, Duration historyAge) {
   public static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
-        heapBytes * 9 / 20, MemoryBudget.PROCESS, heapBytes / 16, Duration.ofSeconds(1));
+        heapBytes * 27 / 50, MemoryBudget.PROCESS, heapBytes / 16, Duration.ofSeconds(1));
+  }
+
+  /**
+   * Returns the most that the locks and writes of one transaction reserve. The rest of the budget
+   * stays for its own statements and for small requests, which would otherwise shed it. Only one
+   * transaction at a time can reach this, so the heap holds at most one excess over it.
+   */
+  long getMaxReservedBytes() {
+    return Math.min(transactionBytes, budget.getCapacityBytes() / 10 * 9);
   }
 }

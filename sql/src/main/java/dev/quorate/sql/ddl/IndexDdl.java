@@ -79,6 +79,7 @@ final class IndexDdl {
   /** Returns the index that {@code statement} describes, or null if IF NOT EXISTS skips it. */
   static @Nullable Index define(
       DdlContext context, Table table, DdlStatement.CreateIndex statement) {
+    context.requireCreateOnSchemaOf(table, context.getCurrentRole());
     // A hash index serves equality alone, so an ordered one does all that it does.
     if (!statement.method().equals("btree") && !statement.method().equals("hash")) {
       throw SqlException.unsupported("index access method \"" + statement.method() + "\"");

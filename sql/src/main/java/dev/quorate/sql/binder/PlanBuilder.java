@@ -189,13 +189,12 @@ final class PlanBuilder {
     List<Scalar> inputs = new ArrayList<>();
     UnaryOperator<Scalar> addInput =
         value -> {
-          Scalar input = Scalars.substitute(toGrouped.apply(value), volatileKeys);
-          inputs.add(Constructs.createOccurrence(input, inputs.size()));
+          inputs.add(Constructs.createOccurrence(value, inputs.size()));
           return inputs.getLast();
         };
     Map<List<?>, Map<Slot, QueryLevel.WindowUse>> usesByWindow = new LinkedHashMap<>();
     level.windows.forEach((bound, result) -> {
-      QueryLevel.WindowUse use = bound.mapInputs(addInput);
+      QueryLevel.WindowUse use = bound.mapInputs(value -> Scalars.substitute(toGrouped.apply(value), volatileKeys)).mapKeys(addInput);
       usesByWindow
           .computeIfAbsent(List.of(use.partitionKeys(), use.order()), _ -> new LinkedHashMap<>())
           .put(result, use);
@@ -210,7 +209,7 @@ final class PlanBuilder {
       addSort(order);
       List<WindowCall> calls =
           uses.values().stream()
-              .map(use -> use.call().mapInputs(toSlot, UnaryOperator.identity()))
+              .map(use -> use.call().mapRangeKeys(toSlot))
               .toList();
       node =
           new LogicalNode.WindowAggregate(

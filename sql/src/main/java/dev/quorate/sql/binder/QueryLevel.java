@@ -43,6 +43,13 @@ final class QueryLevel {
           call.mapInputs(mapper, UnaryOperator.identity()));
     }
 
+    WindowUse mapKeys(UnaryOperator<Scalar> mapper) {
+      return new WindowUse(
+          Scalars.mapAll(partitionKeys, mapper),
+          OrderKey.mapValues(order, mapper),
+          call.mapRangeKeys(mapper));
+    }
+
     List<Scalar> getInputs() {
       List<Scalar> inputs = getKeys();
       inputs.addAll(call.getInputs());

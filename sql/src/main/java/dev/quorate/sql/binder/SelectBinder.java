@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.expression.Simplifier;
+import dev.quorate.sql.planner.Subquery;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -54,6 +56,11 @@ final class SelectBinder {
   private List<OrderKey> order = new ArrayList<>();
   private List<Scalar> distinctKeys = new ArrayList<>();
 
+  /** The rows of FROM and WHERE, or null with aggregates, windows or set-returning calls. */
+  private @Nullable LogicalNode existenceRows;
+
+  private @Nullable Scalar limit;
+
   private SelectBinder(Query query, Scope scope, LogicalNode input) {
     this.query = query;
     this.scope = scope;
@@ -62,10 +69,23 @@ final class SelectBinder {
   }
 
   static BoundQuery bindSelect(Query query, Query.Select select, Scope outer) {
+    return bindFrom(query, select, outer).bindClauses(select);
+  }
+
+  /** As in PostgreSQL, EXISTS omits the clauses that cannot change its result, such as LIMIT 1. */
+  static Subquery bindExists(Query query, Query.Select select, Scope outer) {
+    outer.statement.context.chargeWork(1);
+    SelectBinder binder = bindFrom(query, select, outer);
+    BoundQuery bound = QueryBinder.resolveUnknownColumns(binder.bindClauses(select), outer);
+    return binder.existenceRows == null || !binder.keepsFirstRow()
+        ? Subquery.createExists(bound.node(), false)
+        : Subquery.createExists(binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
+  }
+
+  private static SelectBinder bindFrom(Query query, Query.Select select, Scope outer) {
     Scope emptyScope = outer.createChild();
     FromBinder.Result from = new FromBinder(emptyScope, query).bindItems(select.from());
-    return new SelectBinder(query, emptyScope.withSources(from.sources()), from.node())
-        .bindClauses(select);
+    return new SelectBinder(query, emptyScope.withSources(from.sources()), from.node());
   }
 
   /** Applies ORDER BY and LIMIT to the result of VALUES or of a set operation. */
@@ -119,6 +139,11 @@ final class SelectBinder {
     bindOrderBy();
     for (Expr key : select.distinctOn()) {
       distinctKeys.add(bindKey(key, Clause.ORDER_BY, "DISTINCT ON"));
+    }
+    if (scope.level.isPlain()
+        && select.having() == null
+        && select.groupBy().stream().noneMatch(Expr.GroupingSet.class::isInstance)) {
+      existenceRows = plan.getNode();
     }
     boolean expandsAfterSort = expandsSetsAfterSort(select, groupKeys);
     boolean hasSetCalls = !scope.level.setCalls.isEmpty();
@@ -395,11 +420,20 @@ final class SelectBinder {
     if (query.offset() != null) {
       evaluateVolatileOutputs();
     }
+    limit = bindRowCount(query.limit(), Clause.LIMIT);
     plan.addLimit(
-        bindRowCount(query.limit(), Clause.LIMIT),
+        limit,
         bindRowCount(query.offset(), Clause.OFFSET),
         query.withTies() ? order : List.of());
     return new BoundQuery(scope.level.addRunCounter(plan.getNode()), outputs, lockable);
+  }
+
+  private boolean keepsFirstRow() {
+    if (query.offset() != null || !query.locking().isEmpty()) {
+      return false;
+    }
+    return limit == null
+        || (query.limit() instanceof Expr.Literal && Simplifier.simplify(limit) instanceof Constant constant && !(constant.value() instanceof Long count && count <= 0));
   }
 
   /** The rows that OFFSET skips have their side effects too. */

@@ -15,11 +15,15 @@ final class Subqueries {
   private Subqueries() {}
 
   static BoundQuery bindQuery(Query query, Scope scope) {
+    requireSubqueriesAllowed(scope);
+    return QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope);
+  }
+
+  private static void requireSubqueriesAllowed(Scope scope) {
     if (scope.clause.isRowExpression()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot use subquery in " + scope.clause);
     }
-    return QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope);
   }
 
   static Scalar bindScalar(Query query, Scope scope) {
@@ -31,11 +35,12 @@ final class Subqueries {
   }
 
   static Scalar bindExists(Query query, Scope scope) {
-    boolean mayBeSemiJoin =
-        query.with() == null
-            && query.body() instanceof Query.Select select
-            && select.where() != null;
-    return limitRuns(Subquery.createExists(bindQuery(query, scope).node(), mayBeSemiJoin), scope);
+    requireSubqueriesAllowed(scope);
+    return limitRuns(
+        query.with() == null && query.body() instanceof Query.Select select
+            ? SelectBinder.bindExists(query, select, scope)
+            : Subquery.createExists(bindQuery(query, scope).node(), false),
+        scope);
   }
 
   static Scalar bindArray(Query query, Scope scope) {

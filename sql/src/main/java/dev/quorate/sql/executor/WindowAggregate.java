@@ -37,10 +37,31 @@ public record WindowAggregate(
         }
         context.chargeWork(1);
         for (int i = 0; i < resultSlots.length; i++) {
-          frame[resultSlots[i]] = evaluators[i].evaluateRow();
+          if (evaluators[i].isAggregate()) {
+            evaluators[i].startAggregate();
+          } else {
+            frame[resultSlots[i]] = evaluators[i].evaluateFunction();
+          }
         }
+        finishAggregates();
         layout.restoreRow(partition.row, frame);
         return true;
+      }
+
+      /** The aggregates advance together, so volatile arguments run in PostgreSQL's order. */
+      private void finishAggregates() {
+        boolean hasAdded;
+        do {
+          hasAdded = false;
+          for (WindowEvaluator evaluator : evaluators) {
+            hasAdded |= evaluator.tryAddRow();
+          }
+        } while (hasAdded);
+        for (int i = 0; i < resultSlots.length; i++) {
+          if (evaluators[i].isAggregate()) {
+            frame[resultSlots[i]] = evaluators[i].finishAggregate();
+          }
+        }
       }
 
       private WindowPartition startPartition(Object[] firstRow) {

@@ -12,8 +12,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One window function or aggregate with OVER. Each expression is a slot of the input, except for
- * the offsets of the frame, which are the same for all rows.
+ * One window function or aggregate with OVER. As in PostgreSQL, the arguments are evaluated at each
+ * use of a row. The keys of a RANGE frame are slots of the input, and offsets are the same for all rows.
  *
  * @param filter the FILTER condition of an aggregate, or null
  */
@@ -43,11 +43,20 @@ public record WindowCall(
         routine,
         Scalars.mapAll(arguments, rowMapper),
         map(filter, rowMapper),
-        new Frame(
-            frame.unit(),
-            frame.start().mapInputs(rowMapper, offsetMapper),
-            frame.end().mapInputs(rowMapper, offsetMapper),
-            frame.exclusion()));
+        mapFrame(rowMapper, offsetMapper));
+  }
+
+  /** Returns a copy with the keys and the limits of its RANGE frame mapped. */
+  public WindowCall mapRangeKeys(UnaryOperator<Scalar> mapper) {
+    return new WindowCall(routine, arguments, filter, mapFrame(mapper, UnaryOperator.identity()));
+  }
+
+  private Frame mapFrame(UnaryOperator<Scalar> rowMapper, UnaryOperator<Scalar> offsetMapper) {
+    return new Frame(
+        frame.unit(),
+        frame.start().mapInputs(rowMapper, offsetMapper),
+        frame.end().mapInputs(rowMapper, offsetMapper),
+        frame.exclusion());
   }
 
   public List<Scalar> getInputs() {

@@ -1,11 +1,12 @@
 package dev.quorate.sql.executor;
 
+import java.util.Objects;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.Accumulator;
 import dev.quorate.sql.type.DataType;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one window call for the successive rows of one partition. */
@@ -15,9 +16,9 @@ final class WindowEvaluator {
   private final QueryContext context;
   private final SpillingRowList.Reader reader;
   private final SpillingRowList.Reader removalReader;
-  private final int[] argumentColumns;
+  private final RowLayout layout;
+  private final Object[] frame;
   private final Object[] arguments;
-  private final int filterColumn;
   private final WindowBound start;
   private final WindowBound end;
 
@@ -27,6 +28,17 @@ final class WindowEvaluator {
   private long accumulatedStart;
   private long accumulatedEnd;
   private @Nullable Object accumulatedResult;
+
+  /** The end of the current row's frame, and whether {@code accumulatedResult} is its result. */
+  private long aggregateEnd;
+
+  private boolean hasResult;
+
+  /** The first argument of ntile that was not null, or 0, and the index of its row. */
+  private long bucketCount;
+
+  private long firstBucketStart;
+  private @Nullable Boolean hasVolatileInput;
 
   WindowEvaluator(
       WindowCall call,
@@ -40,9 +52,8 @@ final class WindowEvaluator {
     this.reader = partition.rows.createReader();
     this.removalReader = partition.rows.createReader();
     this.arguments = new Object[call.arguments().size()];
-    this.argumentColumns = new int[call.arguments().size()];
-    Arrays.setAll(argumentColumns, i -> layout.findColumn(call.arguments().get(i)));
-    this.filterColumn = call.filter() == null ? -1 : layout.findColumn(call.filter());
+    this.layout = layout;
+    this.frame = frame;
     WindowCall.Frame bounds = call.frame();
     Object startOffset = evaluateOffset(bounds.start(), "starting", frame, context);
     Object endOffset = evaluateOffset(bounds.end(), "ending", frame, context);
@@ -69,12 +80,12 @@ final class WindowEvaluator {
     return offset;
   }
 
-  @Nullable Object evaluateRow() {
-    if (!(call.routine().implementation() instanceof WindowFunction function)) {
-      return aggregateFrame();
-    }
+  boolean isAggregate() {
+    return !(call.routine().implementation() instanceof WindowFunction);
+  }
 
-    return switch (function) {
+  @Nullable Object evaluateFunction() {
+    return switch ((WindowFunction) call.routine().implementation()) {
       case ROW_NUMBER -> partition.rowIndex + 1;
       case RANK -> partition.peerStart + 1;
       case DENSE_RANK -> partition.peerGroupIndex + 1;
@@ -90,35 +101,45 @@ final class WindowEvaluator {
   }
 
   private @Nullable Object getArgument(int argumentIndex) {
-    return partition.row[argumentColumns[argumentIndex]];
+    return evaluateArgument(argumentIndex, partition.row);
+  }
+
+  private @Nullable Object evaluateArgument(int argumentIndex, Object[] row) {
+    layout.restoreRow(row, frame);
+    return call.arguments().get(argumentIndex).evaluate(frame, context);
   }
 
   private @Nullable Long computeBucket() {
-    if (!(reader.getRow(0)[argumentColumns[0]] instanceof Long bucketCount)) {
-      return null;
+    if (bucketCount == 0) {
+      if (!(getArgument(0) instanceof Long count)) {
+        return null;
+      }
+      if (count <= 0) {
+        throw new SqlException(
+            SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
+      }
+      bucketCount = count;
+      firstBucketStart = partition.rowIndex;
     }
-    if (bucketCount <= 0) {
-      throw new SqlException(
-          SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
-    }
+    long rowIndex = partition.rowIndex - firstBucketStart;
     long smallSize = partition.getRowCount() / bucketCount;
     long largeCount = partition.getRowCount() % bucketCount;
     long rowsInLargeBuckets = largeCount * (smallSize + 1);
-    return partition.rowIndex < rowsInLargeBuckets
-        ? 1 + partition.rowIndex / (smallSize + 1)
-        : 1 + largeCount + (partition.rowIndex - rowsInLargeBuckets) / smallSize;
+    return rowIndex < rowsInLargeBuckets
+        ? 1 + rowIndex / (smallSize + 1)
+        : 1 + largeCount + (rowIndex - rowsInLargeBuckets) / smallSize;
   }
 
   private @Nullable Object readNeighbor(int direction) {
-    Object distance = argumentColumns.length > 1 ? getArgument(1) : Long.valueOf(1);
+    Object distance = arguments.length > 1 ? getArgument(1) : Long.valueOf(1);
     if (distance == null) {
       return null;
     }
     long index = partition.rowIndex + direction * (Long) distance;
     if (partition.hasRow(index)) {
-      return reader.getRow(index)[argumentColumns[0]];
+      return evaluateArgument(0, reader.getRow(index));
     }
-    return argumentColumns.length > 2 ? getArgument(2) : null;
+    return arguments.length > 2 ? getArgument(2) : null;
   }
 
   private @Nullable Object readNthValue(long ordinal) {
@@ -136,7 +157,7 @@ final class WindowEvaluator {
     }
     for (; index < frameEnd; index++) {
       if (isIncluded(index) && --remainingCount == 0) {
-        return reader.getRow(index)[argumentColumns[0]];
+        return evaluateArgument(0, reader.getRow(index));
       }
     }
     return null;
@@ -146,38 +167,50 @@ final class WindowEvaluator {
     long frameStart = start.getPosition();
     for (long index = end.getPosition() - 1; index >= frameStart; index--) {
       if (isIncluded(index)) {
-        return reader.getRow(index)[argumentColumns[0]];
+        return evaluateArgument(0, reader.getRow(index));
       }
     }
     return null;
   }
 
   /** Moves the ends of the previous row's aggregate if it can, and otherwise restarts. */
-  private @Nullable Object aggregateFrame() {
+  void startAggregate() {
     long frameStart = start.getPosition();
-    long frameEnd = end.getPosition();
-    if (accumulator != null
-        && !hasExclusion()
-        && frameStart == accumulatedStart
-        && frameEnd <= accumulatedEnd) {
-      return accumulatedResult;
-    }
-    if (accumulator == null || hasExclusion() || !tryRemoveRowsBefore(frameStart, accumulator)) {
+    aggregateEnd = end.getPosition();
+    hasResult =
+        accumulator != null
+            && !hasExclusion()
+            && frameStart == accumulatedStart
+            && aggregateEnd <= accumulatedEnd;
+    if (!hasResult && (accumulator == null || hasExclusion() || !tryRemoveRowsBefore(frameStart, accumulator))) {
       accumulator = MeteredAccumulator.create(call.routine(), context);
       accumulatedStart = frameStart;
       accumulatedEnd = frameStart;
     }
-    for (; accumulatedEnd < frameEnd; accumulatedEnd++) {
-      if (isIncluded(accumulatedEnd) && loadArguments(reader.getRow(accumulatedEnd))) {
-        accumulator.add(arguments);
-      }
+  }
+
+  /** Aggregates the next row of the frame, and returns false if there is none. */
+  boolean tryAddRow() {
+    if (accumulator == null || accumulatedEnd >= aggregateEnd) {
+      return false;
     }
-    accumulatedResult = accumulator.getResult();
+    if (isIncluded(accumulatedEnd) && loadArguments(reader.getRow(accumulatedEnd))) {
+      accumulator.add(arguments);
+    }
+    accumulatedEnd++;
+    return true;
+  }
+
+  @Nullable Object finishAggregate() {
+    if (!hasResult) {
+      accumulatedResult = Objects.requireNonNull(accumulator).getResult();
+    }
     return accumulatedResult;
   }
 
   private boolean tryRemoveRowsBefore(long frameStart, Accumulator state) {
-    if (frameStart > accumulatedEnd) {
+    // A volatile argument would not give the value that was added.
+    if (frameStart > accumulatedEnd || (frameStart > accumulatedStart && hasVolatileInput())) {
       return false;
     }
     for (; accumulatedStart < frameStart; accumulatedStart++) {
@@ -188,12 +221,23 @@ final class WindowEvaluator {
     return true;
   }
 
-  /** Copies the arguments of {@code row}, and returns whether it passes the FILTER. */
+  /** Returns whether {@code row} passes the FILTER, and if so, evaluates its arguments. */
   private boolean loadArguments(Object[] row) {
-    for (int i = 0; i < arguments.length; i++) {
-      arguments[i] = row[argumentColumns[i]];
+    layout.restoreRow(row, frame);
+    if (call.filter() != null && !call.filter().test(frame, context)) {
+      return false;
     }
-    return filterColumn < 0 || (row[filterColumn] instanceof Boolean passes && passes);
+    for (int i = 0; i < arguments.length; i++) {
+      arguments[i] = call.arguments().get(i).evaluate(frame, context);
+    }
+    return true;
+  }
+
+  private boolean hasVolatileInput() {
+    if (hasVolatileInput == null) {
+      hasVolatileInput = call.getInputs().stream().anyMatch(Scalars::isVolatile);
+    }
+    return hasVolatileInput;
   }
 
   private boolean hasExclusion() {

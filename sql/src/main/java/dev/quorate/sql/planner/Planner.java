@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the logical nodes of one statement. */
@@ -351,7 +350,7 @@ public final class Planner {
             new RowOrder(getPartitionKeys(window)),
             new RowOrder(window.order()),
             window.calls().stream()
-                .map(call -> call.mapInputs(UnaryOperator.identity(), compiler::compile))
+                .map(call -> call.mapInputs(compiler::compile, compiler::compile))
                 .toList(),
             Slot.toIndexes(window.results()));
     return input.extend(operator, 1).withOrdered(request.isSatisfiedBy(window.order()));

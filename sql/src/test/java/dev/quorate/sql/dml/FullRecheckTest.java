@@ -40,6 +40,8 @@ class FullRecheckTest extends DatabaseTest {
           UPDATE stock SET kind = kind + 1 ! DELETE FROM stock WHERE kind IN (SELECT kind FROM category) RETURNING id ! ''
           UPDATE stock SET kind = kind + 1 ! DELETE FROM stock WHERE kind / 2 IN (SELECT kind - 1 FROM category) RETURNING id ! 2
           UPDATE stock SET kind = kind + 1 ! DELETE FROM stock s WHERE EXISTS (SELECT FROM category WHERE kind = s.kind AND bound > quantity) RETURNING id ! ''
+          UPDATE stock SET kind = 3 - kind ! DELETE FROM stock s WHERE EXISTS (SELECT FROM category WHERE kind = s.kind LIMIT 1) RETURNING id ! ''
+          UPDATE stock SET kind = 3 - kind ! DELETE FROM stock s WHERE EXISTS (SELECT DISTINCT bound FROM category WHERE kind = s.kind GROUP BY 1 ORDER BY 1) RETURNING id ! ''
           UPDATE stock SET quantity = 40 - quantity ! DELETE FROM stock WHERE quantity + random() < 22 RETURNING id ! 2
           UPDATE stock SET kind = kind + 1 ! SELECT kind, bound FROM stock s LEFT JOIN category USING (kind) FOR UPDATE OF s ! 2|NULL 3|NULL 4|NULL
           UPDATE stock SET quantity = 40 - quantity ! SELECT * FROM (SELECT id, quantity * 2 AS doubled FROM stock) s WHERE doubled > 30 FOR UPDATE ! 2|40
@@ -69,6 +71,8 @@ class FullRecheckTest extends DatabaseTest {
         "NOT (kind NOT IN (SELECT a.id FROM category a JOIN category b ON a.bound <= b.bound))",
         "EXISTS (WITH c AS (SELECT * FROM category) SELECT FROM c WHERE kind = s.kind)",
         "EXISTS (SELECT FROM (SELECT * FROM category WHERE kind = s.kind) c)",
+        "EXISTS (SELECT FROM category WHERE kind = s.kind LIMIT 1 OFFSET 0)",
+        "EXISTS (SELECT FROM category WHERE id > 0 GROUP BY kind HAVING kind = s.kind)",
         "EXISTS (SELECT FROM category WHERE kind = s.kind AND random() < 2)"
       })
   void subqueryThatIsNoSemiJoinMayMatchAnotherRow(String condition) {

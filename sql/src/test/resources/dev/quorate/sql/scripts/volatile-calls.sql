@@ -485,3 +485,66 @@ SELECT nextval('ids'), nextval('ids') FROM item OFFSET 1
   5|6
 SELECT currval('ids'), setval('ids', 0)
   6|0
+-- An operand is evaluated only where its value is used.
+DROP TABLE item CASCADE
+CREATE TABLE item (id int PRIMARY KEY, kind int)
+INSERT INTO item VALUES (1, 1), (2, 1), (3, 2)
+  INSERT 0 3
+SELECT setval('ids', 0)
+  0
+SELECT lag(id::int8, 1, nextval('ids')) OVER (ORDER BY id), lead(id::int8, 1, nextval('ids')) OVER (ORDER BY id) FROM item
+  1|2
+  1|3
+  2|2
+SELECT currval('ids'), setval('ids', 0)
+  2|0
+SELECT lead(nextval('ids')) OVER (ORDER BY id) FROM item
+  1
+  2
+  NULL
+SELECT currval('ids'), setval('ids', 0)
+  2|0
+SELECT first_value(nextval('ids')) OVER (ORDER BY id) FROM item
+  1
+  2
+  3
+SELECT currval('ids'), setval('ids', 0)
+  3|0
+SELECT ntile(nextval('ids')::int + 1) OVER (ORDER BY id) FROM item
+  1
+  1
+  2
+SELECT currval('ids'), setval('ids', 0)
+  1|0
+SELECT sum(nextval('ids')) FILTER (WHERE id > 1) OVER (ORDER BY id DESC) FROM item
+  1
+  3
+  3
+SELECT currval('ids'), setval('ids', 0)
+  2|0
+SELECT sum(nextval('ids')) OVER (ORDER BY id ROWS 1 PRECEDING) FROM item
+  1
+  3
+  7
+SELECT currval('ids'), setval('ids', 0)
+  4|0
+SELECT EXISTS (SELECT nextval('ids') FROM item ORDER BY 1 LIMIT 1), EXISTS (SELECT DISTINCT nextval('ids') FROM item)
+  t|t
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT sum(10 / (id - 3)) FILTER (WHERE id <> 3) OVER (ORDER BY id), lag(id, 1, 10 / (id - 2)) OVER (ORDER BY id) FROM item
+  -5|-10
+  -15|1
+  -15|2
+SELECT ntile(nullif(id, 1)) OVER (ORDER BY id) FROM item
+  NULL
+  1
+  1
+SELECT (SELECT max(lead) FROM (SELECT lead(o.id + (SELECT i.id), 1, o.kind) OVER (ORDER BY id) FROM item i) s) FROM item o
+  4
+  5
+  6
+SELECT EXISTS (SELECT FROM item LIMIT 0), EXISTS (SELECT FROM item LIMIT 1 OFFSET 3), EXISTS (SELECT count(*) FROM item WHERE id < 0 LIMIT 1), EXISTS (SELECT FROM item WHERE id < 0 GROUP BY ()), EXISTS (SELECT generate_series(1, 0) FROM item LIMIT 1), EXISTS (SELECT FROM item GROUP BY kind HAVING kind > 2)
+  f|f|t|t|f|f
+SELECT EXISTS (SELECT FROM item LIMIT -1)
+  ERROR 2201W

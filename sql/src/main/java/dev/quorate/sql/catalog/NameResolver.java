@@ -279,11 +279,23 @@ public final class NameResolver {
 
   /** Returns the relation that {@code cast} names, if it is a {@code regclass} constant. */
   public @Nullable Relation findRegclassConstant(Expr.Cast cast) {
+    String name = findRegclassText(cast);
+    return name == null ? null : findRelation(Identifiers.parseQualifiedName(name));
+  }
+
+  /** Returns whether {@code cast} is a {@code regclass} constant with a name that is not in use. */
+  boolean namesMissingRelation(Expr.Cast cast) {
+    String name = findRegclassText(cast);
+    // The text of an OID that no relation has is its number, or a hyphen for 0.
+    return name != null && !name.matches("\\d+|-") && findRegclassConstant(cast) == null;
+  }
+
+  private static @Nullable String findRegclassText(Expr.Cast cast) {
     boolean isRegclass = cast.type().name().name().equals("regclass") && !cast.type().isArray();
     return isRegclass
             && cast.operand() instanceof Expr.Literal literal
             && literal.kind() == Expr.LiteralKind.STRING
-        ? findRelation(Identifiers.parseQualifiedName(literal.text()))
+        ? literal.text()
         : null;
   }
 

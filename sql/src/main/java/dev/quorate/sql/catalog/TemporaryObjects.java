@@ -1,5 +1,8 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -150,7 +153,35 @@ public final class TemporaryObjects {
         catalog = removeTable(catalog, relation);
       }
     }
+    // An earlier version has no claims, so a missing relation may only have been renamed.
+    if (permanent.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+      for (Relation relation : catalog.listTemporaryRelations()) {
+        if (relation instanceof Table table) {
+          catalog = removeDroppedDefaults(catalog, table);
+        }
+      }
+    }
     return catalog.asOverlayOf(permanent);
+  }
+
+  /** Completes another session's DROP ... CASCADE of a sequence that {@code original} uses. */
+  private static Catalog removeDroppedDefaults(Catalog catalog, Table original) {
+    Table table = original;
+    for (int position : original.getLivePositions()) {
+      Column column = original.columns().get(position);
+      if (column.generation() == Column.Generation.NONE
+          && column.expression() != null
+          && namesMissingRelation(column.expression(), catalog)) {
+        table = table.withColumn(position, column.withGeneration(Column.Generation.NONE, null));
+      }
+    }
+    return table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
+  }
+
+  private static boolean namesMissingRelation(String text, Catalog catalog) {
+    return text.contains("::regclass")
+        && Trees.findAll(Parser.parseExpression(text), Expr.Cast.class).stream()
+            .anyMatch(cast -> NameResolver.forStoredExpressions(catalog).namesMissingRelation(cast));
   }
 
   private static Catalog removeTable(Catalog original, Relation table) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -149,6 +150,17 @@ class TemporaryTableTest extends DatabaseTest {
 
     assertThat(other.getSqlState(change)).isEqualTo(expectedState);
     assertThat(session.getSqlState("INSERT INTO scratch DEFAULT VALUES")).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP SEQUENCE app.counter CASCADE", "DROP SCHEMA app CASCADE"})
+  void anotherSessionDropsADefaultWithItsSequence(String drop) {
+    other.execute("CREATE SCHEMA app; CREATE SEQUENCE app.counter; CREATE SEQUENCE kept");
+    session.execute(
+        "CREATE TEMP TABLE scratch (a int DEFAULT nextval('app.counter'), b int DEFAULT nextval('kept'), c serial, d oid DEFAULT '7'::regclass)");
+    other.execute(drop);
+
+    assertThat(session.query("INSERT INTO scratch DEFAULT VALUES RETURNING *")).containsExactly("NULL|1|1|7");
   }
 
   @Test

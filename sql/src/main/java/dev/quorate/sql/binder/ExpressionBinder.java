@@ -1,5 +1,8 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -294,11 +297,28 @@ final class ExpressionBinder {
   }
 
   private Scalar bindCast(Expr.Cast cast) {
+    if (cast.operand() instanceof Expr.Star star && namesOwnRowType(star, cast.type())) {
+      return bind(star);
+    }
     DataType type = scope.resolver.resolveType(cast.type());
     if (type.isArray() && cast.operand() instanceof Expr.ArrayConstructor array) {
       return bindArray(array, type);
     }
     return coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT);
+  }
+
+  /** Returns whether {@code type} names the relation of {@code star}, as in pg_dump's t.*::t. */
+  private boolean namesOwnRowType(Expr.Star star, TypeName type) {
+    if (star.qualifier().isEmpty() || type.isArray() || scope.resolver.findType(type.name()) != null) {
+      return false;
+    }
+    Relation relation = scope.resolveSource(star.qualifier()).relation();
+    String schemaName = type.name().schema();
+    return relation != null
+        && relation.name().equals(type.name().name())
+        && (schemaName == null
+            || (scope.resolver.getCatalog().findSchema(schemaName) instanceof Schema schema
+                && schema.oid() == relation.schemaOid()));
   }
 
   private Scalar bindCollate(Expr.Collate collate) {

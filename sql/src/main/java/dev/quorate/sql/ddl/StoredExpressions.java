@@ -61,7 +61,19 @@ final class StoredExpressions {
   /** Returns {@code tree} with the values and the objects that it denotes in {@code context}. */
   static <T> T resolve(T tree, List<TypedLiteral> literals, ExecutionContext context) {
     return new NameTranslator(context, context.forStoredExpressions())
-        .translate(StoredLiterals.resolve(tree, literals, context));
+        .translate(replaceRowTypes(StoredLiterals.resolve(tree, literals, context), context));
+  }
+
+  /** Turns {@code t.*::t} into {@code t.*::record}, which survives a rename of the relation. */
+  private static <T> T replaceRowTypes(T tree, ExecutionContext context) {
+    return Trees.rewrite(
+        tree,
+        node ->
+            node instanceof Expr.Cast cast
+                    && cast.operand() instanceof Expr.Star
+                    && context.createResolver().findType(cast.type().name()) == null
+                ? new Expr.Cast(cast.operand(), Parser.parseTypeName("record"), cast.position())
+                : node);
   }
 
   static void requireNoParameters(Object tree) {

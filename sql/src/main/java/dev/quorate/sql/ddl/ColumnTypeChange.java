@@ -166,7 +166,7 @@ final class ColumnTypeChange {
     changed =
         retypeIndexes(
             context,
-            new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable());
+            new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable(), changes);
     for (Change change : changes) {
       if (change.column().generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, changed, change.position());
@@ -242,10 +242,13 @@ final class ColumnTypeChange {
     return type.is(Types.VARCHAR) || type.is(Types.TEXT);
   }
 
-  private static Table retypeIndexes(DdlContext context, Table table) {
+  private static Table retypeIndexes(DdlContext context, Table table, List<Change> changes) {
     TableExpressions expressions = context.createExpressions(table);
     List<Index> indexes = new ArrayList<>();
     for (Index index : table.indexes()) {
+      // An earlier release accepted expressions that are not immutable, such as text::enum.
+      boolean isAffected =
+          changes.stream().anyMatch(change -> Dependencies.usesColumnInExpression(table, index, change.position()));
       List<Index.Key> keys = new ArrayList<>();
       for (Index.Key key : index.keys()) {
         Scalar value =
@@ -253,11 +256,13 @@ final class ColumnTypeChange {
                 key.expression() == null
                     ? new Expr.ColumnRef(List.of(key.name()), Position.NONE)
                     : Parser.parseExpression(key.expression()));
-        IndexDdl.requireImmutable(value, "expression");
+        if (isAffected) {
+          IndexDdl.requireImmutable(value, "expression");
+        }
         IndexDdl.requireComparable(value.type());
         keys.add(key.withSource(key.expression(), key.name(), value.type()));
       }
-      if (index.predicate() != null) {
+      if (isAffected && index.predicate() != null) {
         IndexDdl.requireImmutable(
             expressions.compileIndexPredicate(Parser.parseExpression(index.predicate())),
             "predicate");

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import java.util.function.Predicate;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -87,12 +88,12 @@ final class DefinitionCheck {
         && StoredExpressions.listTexts(first).equals(StoredExpressions.listTexts(second));
   }
 
-  private static @Nullable SqlException findError(Relation relation, ExecutionContext context) {
+  static @Nullable SqlException findError(Relation relation, ExecutionContext context) {
     try {
       if (relation instanceof ViewDefinition view) {
         ViewDeparser.bindView(view, context);
       } else if (relation instanceof Table table) {
-        bindTable(table, new TableExpressions(context, table));
+        bindTable(table, new TableExpressions(context, table), _ -> true);
       }
       return null;
     } catch (SqlException e) {
@@ -103,9 +104,13 @@ final class DefinitionCheck {
     }
   }
 
-  private static void bindTable(Table table, TableExpressions expressions) {
+  /** Binds the expressions of {@code table} whose text {@code isSelected} accepts. */
+  static void bindTable(Table table, TableExpressions expressions, Predicate<String> isSelected) {
     for (int position : table.getLivePositions()) {
       Column column = table.columns().get(position);
+      if (column.expression() != null && !isSelected.test(column.expression())) {
+        continue;
+      }
       expressions.compileDefault(position);
       if (column.generation() == Column.Generation.STORED && column.expression() != null) {
         expressions.compileDerivedValue(
@@ -113,10 +118,10 @@ final class DefinitionCheck {
       }
     }
     table
-        .getConstraints(Constraint.Check.class)
-        .forEach(check -> expressions.compileCheck(check.expression()));
+        .getConstraints(Constraint.Check.class).stream().map(Constraint.Check::expression).filter(isSelected)
+        .forEach(expressions::compileCheck);
     table.indexes().stream()
-        .flatMap(index -> index.getExpressions().stream())
+        .flatMap(index -> index.getExpressions().stream()).filter(isSelected)
         .forEach(text -> expressions.compileIndexKey(Parser.parseExpression(text)));
   }
 }

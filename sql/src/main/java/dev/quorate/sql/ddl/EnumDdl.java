@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import java.util.function.Function;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
@@ -10,7 +11,6 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DmlPlanner;
-import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -104,7 +104,7 @@ final class EnumDdl {
       renameInDefaults(context, table, type, action);
     }
     try {
-      compileStoredText(context);
+      compileStoredText(context, action.label());
     } catch (SqlException e) {
       throw e.getState() == SqlState.INVALID_TEXT_REPRESENTATION
           ? SqlException.unsupported(
@@ -139,19 +139,29 @@ final class EnumDdl {
     }
   }
 
-  /** Compiles every stored expression and view, which fails if one has a label that is gone. */
-  private static void compileStoredText(DdlContext context) {
+  /**
+   * Compiles the stored expressions and views that may contain {@code label}, which fails if one
+   * does. Any other may be invalid since an earlier release.
+   */
+  private static void compileStoredText(DdlContext context, String label) {
     for (Table table : context.getCatalog().list(Table.class)) {
-      var _ = new RowInserter(context.createExpressions(table));
-      table.getLivePositions().forEach(context.createExpressions(table)::compileDefault);
+      DefinitionCheck.bindTable(table, context.createExpressions(table), text -> mayContain(text, label, Parser::parseExpression));
     }
     for (ViewDefinition view : context.getCatalog().list(ViewDefinition.class)) {
+      if (!mayContain(view.query(), label, Parser::parseQuery)) {
+        continue;
+      }
       DmlPlanner.createBinder(
               context.createExecutionContext().forStoredExpressions(),
               context.createResolver().forView(view),
               List.of())
           .planStatement(Parser.parseQuery(view.query()));
     }
+  }
+
+  private static boolean mayContain(String text, String label, Function<String, Object> parser) {
+    return Trees.findAll(parser.apply(text), Expr.Literal.class).stream()
+            .anyMatch(literal -> StoredExpressions.mayName(literal.text(), label));
   }
 
   private static void checkNewName(DdlContext context, int schemaOid, String name) {

@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.Constraint;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -162,20 +164,48 @@ class DependencyTest extends DatabaseTest {
   @ValueSource(strings = {"ROW(parcel.*) IS NOT NULL", "parcel IS NOT NULL"})
   void addedColumnLeavesNoStaleEntryInAnIndexOfVersion2(String predicate) {
     session.execute("CREATE UNIQUE INDEX ON parcel (state) WHERE " + predicate);
-    Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
-    transaction.runStatement(() -> {
-      CatalogEditor editor =
-          new CatalogStore(List.of()).startEditing(transaction, session.getState());
-      Table table = editor.getCatalog().list(Table.class).getFirst();
-      Index index = table.indexes().getLast();
-      editor.put(table.withIndex(index.withDefinition(index.keys(), predicate)));
-      editor.publish();
-      return null;
-    });
-    transaction.commit().join();
+    storePredicate(predicate);
     session.execute("ALTER TABLE parcel ADD parcel text; DELETE FROM parcel");
 
     int storageId = readCatalog().list(Table.class).getFirst().indexes().getLast().storageId();
     assertThat(countKeys(KeySpace.DATA, storageId, storageId + 1)).isZero();
+  }
+
+  @Test
+  void invalidCheckOfAnEarlierReleaseAllowsTheRenameOfALabel() {
+    session.execute("CREATE TYPE mood AS ENUM ('a', 'b'); ALTER TABLE parcel ADD mood mood CHECK (mood <> 'b'), ADD CONSTRAINT old CHECK (true)");
+    editTable(table -> table.withConstraint(table.getConstraints(Constraint.Check.class).getLast().withExpression("missing_name > 0")));
+
+    assertThat(session.getSqlState("ALTER TYPE mood RENAME VALUE 'a' TO 'c'")).isEqualTo("00000");
+    assertThat(session.getSqlState("ALTER TYPE mood RENAME VALUE 'b' TO 'd'")).isEqualTo("0A000");
+  }
+
+  @Test
+  void stableIndexOfAnEarlierReleaseAllowsTheTypeChangeOfAnotherColumn() {
+    session.execute("CREATE TYPE mood AS ENUM ('a'); ALTER TABLE parcel ADD label text DEFAULT 'a', ADD size int; CREATE INDEX ON parcel (label) WHERE label > ''");
+    storePredicate("label::mood = 'a'");
+
+    assertThat(session.getSqlState("ALTER TABLE parcel ALTER size TYPE text")).isEqualTo("00000");
+    assertThat(session.getSqlState("ALTER TABLE parcel ALTER label TYPE varchar(9)")).isEqualTo("42P17");
+  }
+
+  private void storePredicate(String predicate) {
+    editTable(table -> {
+      Index index = table.indexes().getLast();
+      return table.withIndex(index.withDefinition(index.keys(), predicate));
+    });
+  }
+
+  /** Stores a definition of the first table that only an earlier release accepted. */
+  private void editTable(UnaryOperator<Table> edit) {
+    Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
+    transaction.runStatement(() -> {
+      CatalogEditor editor =
+          new CatalogStore(List.of()).startEditing(transaction, session.getState());
+      editor.put(edit.apply(editor.getCatalog().list(Table.class).getFirst()));
+      editor.publish();
+      return null;
+    });
+    transaction.commit().join();
   }
 }

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** `DefinitionCompatibility` compares each added text with lists of the functions, argument counts and system relations of
 0.1.0, which were read from a build of it, and refuses network address types. Anything else gets 0A000. It works on names, so it
 does not see a newer overload with the same argument count (`LIKE` on `bytea`, `xid = integer`, `pg_size_pretty` of other types),
-or a query form that only a newer binder accepts. Those still fail with an error on an older node.
+or a query form that only a newer binder accepts. [A later fix](upgrade-stores-newer-overload.md) binds the text too.
 
 **Cost.** One more parse for each new definition, at cluster version 1 only.
 

@@ -23,7 +23,8 @@ final class DeepExpressionIT {
       statement.execute("ALTER TABLE t RENAME TO u; SELECT pg_get_viewdef('v')");
 
       assertThat(statement.executeUpdate("INSERT INTO u VALUES (1)")).isEqualTo(1);
-      assertThat(statement.executeUpdate("INSERT INTO u SELECT total FROM v WHERE total = 991")).isEqualTo(1);
+      assertThat(statement.executeUpdate("INSERT INTO u SELECT total FROM v WHERE total = 991"))
+          .isEqualTo(1);
     }
   }
 }

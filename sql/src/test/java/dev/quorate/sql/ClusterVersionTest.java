@@ -21,8 +21,21 @@ class ClusterVersionTest {
                   """
                   CREATE TABLE host (id serial, token uuid DEFAULT gen_random_uuid(), name text CHECK (trim(name) LIKE 'a%'));
                   CREATE VIEW summary AS
-                      SELECT row_number() OVER (), concat(id, name, 1), row_to_json(host), text(id), relname FROM host, pg_class
+                      SELECT row_number() OVER (), concat(id, name, 1), row_to_json(host), text(id), pg_size_pretty(id), name IS DISTINCT FROM NULL, relname FROM host, pg_class
                   """))
+          .isEqualTo("00000");
+    }
+  }
+
+  @Test
+  void version2RefusesADistinctTestOfJson() {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V2);
+        TestSession session = database.connect()) {
+      session.execute("CREATE TABLE event (body json, data bytea CHECK (data LIKE 'a%'))");
+      assertThat(
+              session.getSqlState("CREATE VIEW v AS SELECT body IS DISTINCT FROM NULL FROM event"))
+          .isEqualTo("0A000");
+      assertThat(session.getSqlState("SELECT body IS DISTINCT FROM NULL FROM event"))
           .isEqualTo("00000");
     }
   }
@@ -38,6 +51,10 @@ class ClusterVersionTest {
         "ALTER TABLE host ADD CHECK (name::inet << '10.0.0.0/8')",
         "CREATE VIEW document AS SELECT row_to_json(host, true) FROM host",
         "CREATE VIEW marked AS SELECT jsonb_set_lax('{}', '{a}', '1')",
+        "ALTER TABLE host ADD CHECK (name::bytea LIKE 'a%')",
+        "CREATE VIEW size AS SELECT pg_size_pretty(id::numeric) FROM host",
+        "CREATE VIEW overlap AS SELECT (now(), interval '1 day') OVERLAPS (now(), now())",
+        "ALTER TABLE host ADD CHECK (name::json IS DISTINCT FROM NULL)",
         "ALTER TABLE host ADD UNIQUE (name) DEFERRABLE",
         "ALTER TABLE host ENABLE ROW LEVEL SECURITY",
         "REVOKE DELETE ON host FROM quorate",

@@ -1,9 +1,9 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.ast.TypeName;
-import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Call;
@@ -309,7 +309,9 @@ final class ExpressionBinder {
 
   /** Returns whether {@code type} names the relation of {@code star}, as in pg_dump's t.*::t. */
   private boolean namesOwnRowType(Expr.Star star, TypeName type) {
-    if (star.qualifier().isEmpty() || type.isArray() || scope.resolver.findType(type.name()) != null) {
+    if (star.qualifier().isEmpty()
+        || type.isArray()
+        || scope.resolver.findType(type.name()) != null) {
       return false;
     }
     Relation relation = scope.resolveSource(star.qualifier()).relation();

@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;
@@ -104,6 +105,7 @@ final class OperatorBinder {
       // A comparison with the NULL literal needs no equality operator. IS NULL differs for a row.
       Scalar operand = isNullLiteral(expr.left()) ? right.getFirst() : left.getFirst();
       if ((isNullLiteral(expr.left()) || isNullLiteral(expr.right()))
+          && scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3)
           && !operand.type().is(Types.RECORD)
           && !operand.type().is(Types.UNKNOWN)) {
         return new NullTest(operand, !expr.negated());

@@ -194,7 +194,10 @@ final class PlanBuilder {
         };
     Map<List<?>, Map<Slot, QueryLevel.WindowUse>> usesByWindow = new LinkedHashMap<>();
     level.windows.forEach((bound, result) -> {
-      QueryLevel.WindowUse use = bound.mapInputs(value -> Scalars.substitute(toGrouped.apply(value), volatileKeys)).mapKeys(addInput);
+      QueryLevel.WindowUse use =
+          bound
+              .mapInputs(value -> Scalars.substitute(toGrouped.apply(value), volatileKeys))
+              .mapKeys(addInput);
       usesByWindow
           .computeIfAbsent(List.of(use.partitionKeys(), use.order()), _ -> new LinkedHashMap<>())
           .put(result, use);
@@ -208,9 +211,7 @@ final class PlanBuilder {
       order = OrderKey.mapValues(order, toSlot);
       addSort(order);
       List<WindowCall> calls =
-          uses.values().stream()
-              .map(use -> use.call().mapRangeKeys(toSlot))
-              .toList();
+          uses.values().stream().map(use -> use.call().mapRangeKeys(toSlot)).toList();
       node =
           new LogicalNode.WindowAggregate(
               node, first.partitionKeys().size(), order, calls, List.copyOf(uses.keySet()));

@@ -1,7 +1,5 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.expression.Simplifier;
-import dev.quorate.sql.planner.Subquery;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -13,8 +11,10 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.LogicalNode;
+import dev.quorate.sql.planner.Subquery;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -79,7 +79,8 @@ final class SelectBinder {
     BoundQuery bound = QueryBinder.resolveUnknownColumns(binder.bindClauses(select), outer);
     return binder.existenceRows == null || !binder.keepsFirstRow()
         ? Subquery.createExists(bound.node(), false)
-        : Subquery.createExists(binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
+        : Subquery.createExists(
+            binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
   }
 
   private static SelectBinder bindFrom(Query query, Query.Select select, Scope outer) {
@@ -422,9 +423,7 @@ final class SelectBinder {
     }
     limit = bindRowCount(query.limit(), Clause.LIMIT);
     plan.addLimit(
-        limit,
-        bindRowCount(query.offset(), Clause.OFFSET),
-        query.withTies() ? order : List.of());
+        limit, bindRowCount(query.offset(), Clause.OFFSET), query.withTies() ? order : List.of());
     return new BoundQuery(scope.level.addRunCounter(plan.getNode()), outputs, lockable);
   }
 
@@ -433,7 +432,9 @@ final class SelectBinder {
       return false;
     }
     return limit == null
-        || (query.limit() instanceof Expr.Literal && Simplifier.simplify(limit) instanceof Constant constant && !(constant.value() instanceof Long count && count <= 0));
+        || (query.limit() instanceof Expr.Literal
+            && Simplifier.simplify(limit) instanceof Constant constant
+            && !(constant.value() instanceof Long count && count <= 0));
   }
 
   /** The rows that OFFSET skips have their side effects too. */

@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -89,7 +90,11 @@ final class StatementState {
     this.planSize = new PlanSize(context);
     this.slots = new SlotAllocator(() -> planSize.addColumns(1));
     this.literals = new LiteralInputs(context);
-    this.functions = context.getEnvironment().functions();
+    FunctionRegistry allFunctions = context.getEnvironment().functions();
+    this.functions =
+        context.getBindingVersion() == ClusterVersion.V1
+            ? allFunctions.withoutVersion2Overloads()
+            : allFunctions;
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
   }

@@ -1,11 +1,11 @@
 package dev.quorate.sql.catalog;
 
-import dev.quorate.sql.parser.Parser;
-import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -181,7 +181,8 @@ public final class TemporaryObjects {
   private static boolean namesMissingRelation(String text, Catalog catalog) {
     return text.contains("::regclass")
         && Trees.findAll(Parser.parseExpression(text), Expr.Cast.class).stream()
-            .anyMatch(cast -> NameResolver.forStoredExpressions(catalog).namesMissingRelation(cast));
+            .anyMatch(
+                cast -> NameResolver.forStoredExpressions(catalog).namesMissingRelation(cast));
   }
 
   private static Catalog removeTable(Catalog original, Relation table) {

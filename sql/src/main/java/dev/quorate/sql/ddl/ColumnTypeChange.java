@@ -166,7 +166,8 @@ final class ColumnTypeChange {
     changed =
         retypeIndexes(
             context,
-            new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable(), changes);
+            new RetypedExpressions(context, table, changed, retypedPositions).rewriteTable(),
+            changes);
     for (Change change : changes) {
       if (change.column().generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, changed, change.position());
@@ -248,7 +249,9 @@ final class ColumnTypeChange {
     for (Index index : table.indexes()) {
       // An earlier release accepted expressions that are not immutable, such as text::enum.
       boolean isAffected =
-          changes.stream().anyMatch(change -> Dependencies.usesColumnInExpression(table, index, change.position()));
+          changes.stream()
+              .anyMatch(
+                  change -> Dependencies.usesColumnInExpression(table, index, change.position()));
       List<Index.Key> keys = new ArrayList<>();
       for (Index.Key key : index.keys()) {
         Scalar value =

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import java.util.function.Predicate;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,11 +117,13 @@ final class DefinitionCheck {
             Parser.parseExpression(column.expression()), column, Clause.GENERATED);
       }
     }
-    table
-        .getConstraints(Constraint.Check.class).stream().map(Constraint.Check::expression).filter(isSelected)
+    table.getConstraints(Constraint.Check.class).stream()
+        .map(Constraint.Check::expression)
+        .filter(isSelected)
         .forEach(expressions::compileCheck);
     table.indexes().stream()
-        .flatMap(index -> index.getExpressions().stream()).filter(isSelected)
+        .flatMap(index -> index.getExpressions().stream())
+        .filter(isSelected)
         .forEach(text -> expressions.compileIndexKey(Parser.parseExpression(text)));
   }
 }

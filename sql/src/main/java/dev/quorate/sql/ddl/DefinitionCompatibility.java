@@ -8,15 +8,18 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Resources;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps names that release 0.1.0 cannot bind out of stored text, while a member may run it. */
+/** Keeps what an earlier release cannot bind out of stored text, while a member may run it. */
 final class DefinitionCompatibility {
   /** Each is NAME/ARGUMENT_COUNT, with a star for any count. */
   private static final Set<String> FUNCTIONS =
@@ -30,7 +33,7 @@ final class DefinitionCompatibility {
   /** Throws 0A000 if a text that the statement added needs a later cluster version. */
   static void checkChanges(DdlContext context) {
     Catalog catalog = context.getCatalog();
-    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
+    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
       return;
     }
     for (int oid : context.editor.getEditedOids()) {
@@ -50,6 +53,30 @@ final class DefinitionCompatibility {
         } else {
           checkNames(Parser.parseExpression(text), catalog);
         }
+      }
+      if (!addedTexts.isEmpty()) {
+        checkBinding(context, relation, old);
+      }
+    }
+  }
+
+  /** Finds the operators and overloads that names do not show. */
+  private static void checkBinding(DdlContext context, Relation relation, @Nullable Relation old) {
+    ExecutionContext newest = context.createExecutionContext();
+    for (ClusterVersion required : List.of(ClusterVersion.V3, ClusterVersion.V2)) {
+      ExecutionContext earlier =
+          newest.withBindingVersion(ClusterVersion.values()[required.ordinal() - 1]);
+      if (!newest.getCatalog().getClusterVersion().isAtLeast(required)
+          && DefinitionCheck.findError(relation, earlier) != null
+          && DefinitionCheck.findError(relation, newest) == null
+          && (old == null
+              || DefinitionCheck.findError(old, earlier.withCatalog(context.editor.getOriginal()))
+                  == null)) {
+        newest
+            .getCatalog()
+            .requireClusterVersion(
+                required,
+                "an operator or function in the definition of \"" + relation.name() + "\"");
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import java.util.function.Function;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Creates and alters enum types. */
 final class EnumDdl {
@@ -145,7 +145,10 @@ final class EnumDdl {
    */
   private static void compileStoredText(DdlContext context, String label) {
     for (Table table : context.getCatalog().list(Table.class)) {
-      DefinitionCheck.bindTable(table, context.createExpressions(table), text -> mayContain(text, label, Parser::parseExpression));
+      DefinitionCheck.bindTable(
+          table,
+          context.createExpressions(table),
+          text -> mayContain(text, label, Parser::parseExpression));
     }
     for (ViewDefinition view : context.getCatalog().list(ViewDefinition.class)) {
       if (!mayContain(view.query(), label, Parser::parseQuery)) {
@@ -161,7 +164,7 @@ final class EnumDdl {
 
   private static boolean mayContain(String text, String label, Function<String, Object> parser) {
     return Trees.findAll(parser.apply(text), Expr.Literal.class).stream()
-            .anyMatch(literal -> StoredExpressions.mayName(literal.text(), label));
+        .anyMatch(literal -> StoredExpressions.mayName(literal.text(), label));
   }
 
   private static void checkNewName(DdlContext context, int schemaOid, String name) {

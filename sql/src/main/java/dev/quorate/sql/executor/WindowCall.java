@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One window function or aggregate with OVER. As in PostgreSQL, the arguments are evaluated at each
- * use of a row. The keys of a RANGE frame are slots of the input, and offsets are the same for all rows.
+ * use of a row. The keys of a RANGE frame are slots of the input, and offsets are the same for all
+ * rows.
  *
  * @param filter the FILTER condition of an aggregate, or null
  */

@@ -1,12 +1,12 @@
 package dev.quorate.sql.executor;
 
-import java.util.Objects;
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.Accumulator;
 import dev.quorate.sql.type.DataType;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one window call for the successive rows of one partition. */
@@ -182,7 +182,10 @@ final class WindowEvaluator {
             && !hasExclusion()
             && frameStart == accumulatedStart
             && aggregateEnd <= accumulatedEnd;
-    if (!hasResult && (accumulator == null || hasExclusion() || !tryRemoveRowsBefore(frameStart, accumulator))) {
+    if (!hasResult
+        && (accumulator == null
+            || hasExclusion()
+            || !tryRemoveRowsBefore(frameStart, accumulator))) {
       accumulator = MeteredAccumulator.create(call.routine(), context);
       accumulatedStart = frameStart;
       accumulatedEnd = frameStart;

@@ -3,6 +3,7 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Resources;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable set of functions and operators. */
 public final class FunctionRegistry {
@@ -34,8 +37,13 @@ public final class FunctionRegistry {
 
   private static final FunctionRegistry C_VARIANTS = createVariants(Collation.C);
 
+  /** The overloads that release 0.1.0 lacks, although it has their names and argument counts. */
+  private static final Set<String> VERSION_2_OVERLOADS =
+      Resources.readWords(FunctionRegistry.class, "version-2-overloads.txt");
+
   private final List<FunctionDefinition> definitions;
   private final Map<String, List<FunctionDefinition>> overloadsByName = new HashMap<>();
+  private volatile @Nullable FunctionRegistry version1Overloads;
 
   private FunctionRegistry(List<FunctionDefinition> definitions) {
     this.definitions = List.copyOf(definitions);
@@ -81,6 +89,29 @@ public final class FunctionRegistry {
     Builder builder = new Builder();
     BuiltinFunctions.registerCollated(builder, collation);
     return builder.build();
+  }
+
+  /**
+   * Returns a registry in which a call that release 0.1.0 knows by name resolves as it does there.
+   */
+  public FunctionRegistry withoutVersion2Overloads() {
+    FunctionRegistry registry = version1Overloads;
+    if (registry == null) {
+      registry =
+          new FunctionRegistry(
+              definitions.stream()
+                  .filter(definition ->
+                      !VERSION_2_OVERLOADS.contains(formatSignature(definition.signature())))
+                  .toList());
+      version1Overloads = registry;
+    }
+    return registry;
+  }
+
+  private static String formatSignature(Signature signature) {
+    return signature.getParameterTypes().stream()
+        .map(DataType::getName)
+        .collect(Collectors.joining(",", signature.name() + "(", ")"));
   }
 
   /** Returns all functions and operators in registration order, for pg_proc and pg_operator. */

@@ -1,6 +1,7 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
@@ -68,6 +69,7 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
   private boolean repeatsParentChecks;
+  private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
 
   /** Null until a scan has retained the parameters. */
@@ -104,7 +106,19 @@ public final class ExecutionContext implements QueryContext {
     ExecutionContext derived =
         new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
     derived.parent = this;
+    derived.bindingVersion = bindingVersion;
     return derived;
+  }
+
+  /** Returns a context whose binder lacks what the releases of {@code version} lack. */
+  public ExecutionContext withBindingVersion(ClusterVersion version) {
+    ExecutionContext derived = withCatalog(catalog);
+    derived.bindingVersion = version;
+    return derived;
+  }
+
+  public ClusterVersion getBindingVersion() {
+    return bindingVersion;
   }
 
   /**

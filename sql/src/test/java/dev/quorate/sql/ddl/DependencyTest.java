@@ -1,12 +1,11 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.Constraint;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.table.KeySpace;
@@ -14,6 +13,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,8 +173,14 @@ class DependencyTest extends DatabaseTest {
 
   @Test
   void invalidCheckOfAnEarlierReleaseAllowsTheRenameOfALabel() {
-    session.execute("CREATE TYPE mood AS ENUM ('a', 'b'); ALTER TABLE parcel ADD mood mood CHECK (mood <> 'b'), ADD CONSTRAINT old CHECK (true)");
-    editTable(table -> table.withConstraint(table.getConstraints(Constraint.Check.class).getLast().withExpression("missing_name > 0")));
+    session.execute(
+        "CREATE TYPE mood AS ENUM ('a', 'b'); ALTER TABLE parcel ADD mood mood CHECK (mood <> 'b'), ADD CONSTRAINT old CHECK (true)");
+    editTable(table ->
+        table.withConstraint(
+            table
+                .getConstraints(Constraint.Check.class)
+                .getLast()
+                .withExpression("missing_name > 0")));
 
     assertThat(session.getSqlState("ALTER TYPE mood RENAME VALUE 'a' TO 'c'")).isEqualTo("00000");
     assertThat(session.getSqlState("ALTER TYPE mood RENAME VALUE 'b' TO 'd'")).isEqualTo("0A000");
@@ -182,11 +188,13 @@ class DependencyTest extends DatabaseTest {
 
   @Test
   void stableIndexOfAnEarlierReleaseAllowsTheTypeChangeOfAnotherColumn() {
-    session.execute("CREATE TYPE mood AS ENUM ('a'); ALTER TABLE parcel ADD label text DEFAULT 'a', ADD size int; CREATE INDEX ON parcel (label) WHERE label > ''");
+    session.execute(
+        "CREATE TYPE mood AS ENUM ('a'); ALTER TABLE parcel ADD label text DEFAULT 'a', ADD size int; CREATE INDEX ON parcel (label) WHERE label > ''");
     storePredicate("label::mood = 'a'");
 
     assertThat(session.getSqlState("ALTER TABLE parcel ALTER size TYPE text")).isEqualTo("00000");
-    assertThat(session.getSqlState("ALTER TABLE parcel ALTER label TYPE varchar(9)")).isEqualTo("42P17");
+    assertThat(session.getSqlState("ALTER TABLE parcel ALTER label TYPE varchar(9)"))
+        .isEqualTo("42P17");
   }
 
   private void storePredicate(String predicate) {

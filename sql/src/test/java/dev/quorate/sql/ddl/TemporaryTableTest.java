@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -10,6 +9,7 @@ import dev.quorate.sql.table.KeySpace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one session's script cannot show: privacy, concurrency, failover and freed storage. */
 class TemporaryTableTest extends DatabaseTest {
@@ -160,7 +160,8 @@ class TemporaryTableTest extends DatabaseTest {
         "CREATE TEMP TABLE scratch (a int DEFAULT nextval('app.counter'), b int DEFAULT nextval('kept'), c serial, d oid DEFAULT '7'::regclass)");
     other.execute(drop);
 
-    assertThat(session.query("INSERT INTO scratch DEFAULT VALUES RETURNING *")).containsExactly("NULL|1|1|7");
+    assertThat(session.query("INSERT INTO scratch DEFAULT VALUES RETURNING *"))
+        .containsExactly("NULL|1|1|7");
   }
 
   @Test

@@ -319,8 +319,11 @@ final class ExpressionBinder {
     return relation != null
         && relation.name().equals(type.name().name())
         && (schemaName == null
-            || (scope.resolver.getCatalog().findSchema(schemaName) instanceof Schema schema
-                && schema.oid() == relation.schemaOid()));
+            || scope
+                .resolver
+                .getCatalog()
+                .get(Schema.class, relation.schemaOid())
+                .equals(scope.resolver.getCatalog().findSchema(schemaName)));
   }
 
   private Scalar bindCollate(Expr.Collate collate) {

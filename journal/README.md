@@ -204,11 +204,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [dropped-enum-removes-temporary-tables](bugs/dropped-enum-removes-temporary-tables.md) | Dropping an enum removed all temporary tables of another session | fixed |
 | [dropped-public-schema-survives-on-follower](bugs/dropped-public-schema-survives-on-follower.md) | A restarted node kept the dropped schema public | fixed |
 | [dropped-superuser-administers-cluster](bugs/dropped-superuser-administers-cluster.md) | A dropped superuser still administered the cluster in its open transaction | fixed |
+| [dumped-whole-row-cast](bugs/dumped-whole-row-cast.md) | PostgreSQL's dump of a view with a whole row did not restore | fixed |
 | [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
 | [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
 | [enum-keys-unreadable-after-resolved-commit](bugs/enum-keys-unreadable-after-resolved-commit.md) | The enum keys of a resolved autocommit write could not be read | fixed |
 | [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
 | [execute-of-cursor-returns-wrong-rows](bugs/execute-of-cursor-returns-wrong-rows.md) | An Execute message for a declared cursor returned wrong rows | fixed |
+| [exists-with-limit-keeps-changed-row](bugs/exists-with-limit-keeps-changed-row.md) | EXISTS with LIMIT 1 kept a changed row after a lock wait | fixed |
 | [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
 | [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
@@ -230,6 +232,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
 | [implicit-cast-differences](bugs/implicit-cast-differences.md) | NULLIF, CASE, VARIADIC and interval input resolved types differently | fixed |
+| [index-if-not-exists-skips-privilege](bugs/index-if-not-exists-skips-privilege.md) | CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema | fixed |
 | [insert-select-lastval](bugs/insert-select-lastval.md) | INSERT ... SELECT stored the wrong lastval() or currval() | fixed |
 | [ka2-restored-high-water-mark](bugs/ka2-restored-high-water-mark.md) | A high-water mark that was restored with its disk proved an old state current | fixed |
 | [ka5-unknown-outcome-drops-temporary-tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md) | After 08007 a session continued without its temporary tables | fixed |
@@ -292,9 +295,11 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [merge-skips-recheck-on-second-match](bugs/merge-skips-recheck-on-second-match.md) | MERGE did not recheck the second match of a changed row | fixed |
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
 | [moved-connection-loses-currval](bugs/moved-connection-loses-currval.md) | A connection that moved to another node has no currval | refuted |
+| [nesting-limit-overflows-stack](bugs/nesting-limit-overflows-stack.md) | Expressions within the nesting limit overflowed the stack | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
+| [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |
 | [optional-filter-recheck-skips-row](bugs/optional-filter-recheck-skips-row.md) | A recheck took a subquery under OR or NOT for a semijoin | fixed |
 | [outer-join-recheck-drops-match](bugs/outer-join-recheck-drops-match.md) | A recheck took a subquery in an outer join's ON for a semijoin | fixed |
@@ -365,6 +370,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
 | [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
+| [temporary-default-outlives-sequence](bugs/temporary-default-outlives-sequence.md) | A temporary table's default failed after another session dropped its sequence | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |
 | [temporary-storage-survives-restart](bugs/temporary-storage-survives-restart.md) | A killed node's temporary tables stayed once its clients had reconnected | fixed |
@@ -384,6 +390,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
 | [upgrade-ignores-replication-role](bugs/upgrade-ignores-replication-role.md) | A coordinator of 0.1.0 ignored session_replication_role | fixed |
 | [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
+| [upgrade-stores-newer-overload](bugs/upgrade-stores-newer-overload.md) | DDL in a mixed cluster stored operators that older members cannot bind | fixed |
 | [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
 | [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |
 | [upgraded-whole-row-index-goes-stale](bugs/upgraded-whole-row-index-goes-stale.md) | ADD COLUMN corrupted a whole-row index that d28f5e9 had stored | fixed |
@@ -397,6 +404,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
 | [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |
+| [window-arguments-run-for-every-row](bugs/window-arguments-run-for-every-row.md) | The arguments of window calls ran for rows that did not use them | fixed |
 | [wrapper-autocommit-fails-after-add-column](bugs/wrapper-autocommit-fails-after-add-column.md) | An autocommit write through the wrapper got 0A000 after ADD COLUMN | fixed |
 | [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |

@@ -48,7 +48,7 @@ public record WindowAggregate(
         return true;
       }
 
-      /** The aggregates advance together, so volatile arguments run in PostgreSQL's order. */
+      // The aggregates advance together, so volatile arguments run in PostgreSQL's order.
       private void finishAggregates() {
         boolean hasAdded;
         do {

@@ -62,8 +62,7 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
           if (update.condition() != null && !update.condition().test(frame, context)) {
             return Resolution.SKIPPED;
           }
-          update.updater().updateInFrame(context, key, value, frame, update.firstSlot());
-          return Resolution.UPDATED;
+          return update.updater().tryUpdate(context, key, value, frame, update.firstSlot()) ? Resolution.UPDATED : Resolution.SKIPPED;
         }
       }
       // With the row locked, a second conflict on it would mean that its index entry is wrong.

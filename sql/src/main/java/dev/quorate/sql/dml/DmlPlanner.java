@@ -121,7 +121,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             target, LockMode.UPDATE, List.copyOf(assignments.values()), revealedValues);
     Modify.RowAction action =
         (execution, key, value, frame) ->
-            updater.updateInFrame(execution, key, value, frame, firstSlot);
+            updater.tryUpdate(execution, key, value, frame, firstSlot);
     Operator root =
         new Modify(
             "UPDATE",
@@ -140,7 +140,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     RowDeleter deleter = new RowDeleter(new TableExpressions(context, table.getTable()));
     binder.recordWrite(deleter.removesParents());
     Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
-    Modify.RowAction action = (execution, key, value, _) -> deleter.delete(execution, key, value);
+    Modify.RowAction action = (execution, key, value, _) -> deleter.tryDelete(execution, key, value);
     Operator root =
         new Modify(
             "DELETE",

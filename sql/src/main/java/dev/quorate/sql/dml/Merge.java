@@ -99,8 +99,11 @@ record Merge(
       }
       case InsertRow(Scalar[] values, RowInserter inserter) ->
           inserter.insert(context, inserter.prepare(context, values, frame));
-      case ModifyRow modify ->
-          modify.modification().apply(context, key, Objects.requireNonNull(value), frame);
+      case ModifyRow modify -> {
+        if (!modify.modification().tryApply(context, key, Objects.requireNonNull(value), frame)) {
+          throw createSecondWriteError();
+        }
+      }
     }
     return true;
   }
@@ -123,18 +126,18 @@ record Merge(
         mode,
         recheck.reader().columnMask(),
         currentKey -> {
-          requireUnwritten(transaction, currentKey);
+          if (transaction.isWrittenByStatement(currentKey)) {
+            throw createSecondWriteError();
+          }
           return true;
         });
   }
 
-  private static void requireUnwritten(Transaction transaction, byte[] key) {
-    if (transaction.isWrittenByStatement(key)) {
-      throw new SqlException(
+  private static SqlException createSecondWriteError() {
+      return new SqlException(
               SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
           .with(
               SqlException.Field.HINT,
               "Ensure that not more than one source row matches any one target row.");
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.MergeAction;
 import dev.quorate.sql.binder.Binder;
@@ -88,14 +89,14 @@ final class MergePlanner {
         consumers.addAll(assignments.values());
         RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
         binder.recordWrite(updater.removesParents());
-        yield new Merge.ModifyRow(LockMode.UPDATE, updater::update);
+        yield new Merge.ModifyRow(LockMode.UPDATE, (execution, key, value, frame) -> updater.tryUpdate(execution, key, value, frame, Slot.NO_INDEX));
       }
       case MergeAction.DeleteRow _ -> {
         RowDeleter deleter = new RowDeleter(expressions);
         binder.recordWrite(deleter.removesParents());
         yield new Merge.ModifyRow(
             LockMode.EXCLUSIVE,
-            (execution, key, value, _) -> deleter.delete(execution, key, value));
+            (execution, key, value, _) -> deleter.tryDelete(execution, key, value));
       }
     };
   }

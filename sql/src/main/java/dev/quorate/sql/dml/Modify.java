@@ -22,7 +22,11 @@ record Modify(
 
   @FunctionalInterface
   interface RowAction {
-    void apply(ExecutionContext context, byte[] key, byte[] value, Object[] frame);
+    /**
+     * Writes the row, or returns false if the statement has. Any expression since the lock can have
+     * started a data-modifying WITH query, after which {@code value} is obsolete.
+     */
+    boolean tryApply(ExecutionContext context, byte[] key, byte[] value, Object[] frame);
   }
 
   @Override
@@ -33,11 +37,12 @@ record Modify(
     return new Cursor() {
       @Override
       public boolean next() {
-        if (!input.next()) {
-          return false;
+        while (input.next()) {
+          if (action.tryApply(context, (byte[]) frame[keySlot], (byte[]) frame[valueSlot], frame)) {
+            return true;
+          }
         }
-        action.apply(context, (byte[]) frame[keySlot], (byte[]) frame[valueSlot], frame);
-        return true;
+        return false;
       }
 
       @Override

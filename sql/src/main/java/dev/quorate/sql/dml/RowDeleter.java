@@ -48,6 +48,15 @@ final class RowDeleter {
     return incomingKeys.length > 0;
   }
 
+  /** Is {@link #delete} for a statement's own target, as a {@link Modify.RowAction}. */
+  boolean tryDelete(ExecutionContext context, byte[] key, byte[] value) {
+    if (context.getTransaction().isWrittenByStatement(key)) {
+      return false;
+    }
+    delete(context, key, value);
+    return true;
+  }
+
   void delete(ExecutionContext context, byte[] key, byte[] value) {
     if (referencedMask != ColumnMasks.NONE) {
       context.getTransaction().dependOnPendingChanges(key, referencedMask, null);

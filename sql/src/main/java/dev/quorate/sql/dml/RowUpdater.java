@@ -27,6 +27,8 @@ final class RowUpdater {
   /** A row after its update. At least the changed columns of {@code row} are set. */
   record Result(byte[] key, byte[] value, Object[] row) {}
 
+  private record Change(Object[] oldRow, Object[] newRow, byte[] newValue) {}
+
   private final RowCodec codec;
   private final int columnCount;
   private final int[] assignedPositions;
@@ -133,17 +135,31 @@ final class RowUpdater {
     return Arrays.stream(positions).anyMatch(rules.getChangedColumns()::get);
   }
 
-  /** Is {@link #update}, and then writes the changed columns to {@code frame} for RETURNING. */
-  void updateInFrame(
+  /**
+   * Is {@link #update} for a statement's own target, as a {@link Modify.RowAction}. It writes the
+   * changed columns to {@code frame} for RETURNING, unless {@code firstSlot} is {@link Slot#NO_INDEX}.
+   */
+  boolean tryUpdate(
       ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
-    Object[] row = update(context, key, value, frame).row();
-    for (int position : changedPositions) {
-      frame[firstSlot + position] = row[position];
+    Change change = computeChange(context, value, frame);
+    if (context.getTransaction().isWrittenByStatement(key)) {
+      return false;
     }
+    Object[] row = applyChange(context, key, value, change, frame).row();
+    if (firstSlot != Slot.NO_INDEX) {
+      for (int position : changedPositions) {
+        frame[firstSlot + position] = row[position];
+      }
+    }
+    return true;
   }
 
   /** Updates the row that is stored as {@code value} under {@code key}. */
   Result update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+    return applyChange(context, key, value, computeChange(context, value, frame), frame);
+  }
+
+  private Change computeChange(ExecutionContext context, byte[] value, Object[] frame) {
     Object[] oldRow = new Object[columnCount];
     Object[] newRow = oldRow;
     if (readPositions.length > 0) {
@@ -158,6 +174,13 @@ final class RowUpdater {
     if (!isValid) {
       throw rules.createViolation(context, codec.decode(newValue));
     }
+    return new Change(oldRow, newRow, newValue);
+  }
+
+  private Result applyChange(ExecutionContext context, byte[] key, byte[] value, Change change, Object[] frame) {
+    Object[] oldRow = change.oldRow();
+    Object[] newRow = change.newRow();
+    byte[] newValue = change.newValue();
     dependencies.record(context, key, frame, newRow);
     if (keyPositions.length > 0 && !codec.hasIdenticalColumns(oldRow, newRow, keyPositions)) {
       context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);

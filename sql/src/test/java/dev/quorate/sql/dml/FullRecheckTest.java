@@ -42,6 +42,7 @@ class FullRecheckTest extends DatabaseTest {
           UPDATE stock SET kind = kind + 1 ! DELETE FROM stock s WHERE EXISTS (SELECT FROM category WHERE kind = s.kind AND bound > quantity) RETURNING id ! ''
           UPDATE stock SET kind = 3 - kind ! DELETE FROM stock s WHERE EXISTS (SELECT FROM category WHERE kind = s.kind LIMIT 1) RETURNING id ! ''
           UPDATE stock SET kind = 3 - kind ! DELETE FROM stock s WHERE EXISTS (SELECT DISTINCT bound FROM category WHERE kind = s.kind GROUP BY 1 ORDER BY 1) RETURNING id ! ''
+          UPDATE stock SET kind = 9 WHERE id = 1 ! WITH w AS (UPDATE stock SET quantity = 0 WHERE id = 1 RETURNING id) DELETE FROM stock WHERE quantity < 15 AND CASE kind WHEN 9 THEN (SELECT count(*) FROM w) = 1 ELSE true END RETURNING id ! ''
           UPDATE stock SET quantity = 40 - quantity ! DELETE FROM stock WHERE quantity + random() < 22 RETURNING id ! 2
           UPDATE stock SET kind = kind + 1 ! SELECT kind, bound FROM stock s LEFT JOIN category USING (kind) FOR UPDATE OF s ! 2|NULL 3|NULL 4|NULL
           UPDATE stock SET quantity = 40 - quantity ! SELECT * FROM (SELECT id, quantity * 2 AS doubled FROM stock) s WHERE doubled > 30 FOR UPDATE ! 2|40

@@ -161,3 +161,30 @@ BEGIN READ ONLY
 DELETE FROM event
   ERROR 25006
 ROLLBACK
+-- A WITH query that an assignment starts can write the row first.
+CREATE TABLE ledger (id int PRIMARY KEY, code int UNIQUE, balance int, note int)
+INSERT INTO ledger SELECT n, n * 10, 100, 0 FROM generate_series(1, 5) n
+  INSERT 0 5
+WITH w AS (UPDATE ledger SET code = 21, balance = balance - 30 WHERE id = 2 RETURNING *) UPDATE ledger SET note = (SELECT balance FROM w) WHERE id = 2 RETURNING *
+  UPDATE 0
+WITH w AS (DELETE FROM ledger WHERE id = 1 RETURNING *) UPDATE ledger SET note = (SELECT count(*) FROM w) WHERE id < 3 RETURNING id
+  2
+  UPDATE 1
+WITH w AS (UPDATE ledger SET code = 31 WHERE id = 3 RETURNING *) INSERT INTO ledger VALUES (3, 0, 0, 0) ON CONFLICT (id) DO UPDATE SET note = (SELECT code FROM w)
+  INSERT 0 0
+WITH w AS (UPDATE ledger SET code = 32 WHERE id = 3 RETURNING *) INSERT INTO ledger VALUES (3, 0, 0, 0) ON CONFLICT (id) DO UPDATE SET note = 1 WHERE EXISTS (SELECT FROM w)
+  INSERT 0 0
+WITH w AS (UPDATE ledger SET code = 41 WHERE id = 4 RETURNING *) MERGE INTO ledger USING (SELECT 4 AS k) s ON id = k WHEN MATCHED THEN UPDATE SET note = (SELECT code FROM w)
+  ERROR 21000
+WITH w AS (UPDATE ledger SET id = 50 WHERE id = 5 RETURNING id), v AS (UPDATE ledger SET note = (SELECT id FROM w) WHERE id = 5 RETURNING id) SELECT count(*) FROM v
+  0
+SELECT * FROM ledger ORDER BY id
+  2|21|70|1
+  3|32|100|0
+  4|40|100|0
+  50|50|100|0
+SELECT id, code FROM ledger WHERE code > 0 ORDER BY code
+  2|21
+  3|32
+  4|40
+  50|50

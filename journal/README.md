@@ -206,6 +206,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [dropped-superuser-administers-cluster](bugs/dropped-superuser-administers-cluster.md) | A dropped superuser still administered the cluster in its open transaction | fixed |
 | [dumped-whole-row-cast](bugs/dumped-whole-row-cast.md) | PostgreSQL's dump of a view with a whole row did not restore | fixed |
 | [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
+| [empty-subquery-evaluates-operand](bugs/empty-subquery-evaluates-operand.md) | IN with an empty subquery evaluated its volatile operand | fixed |
 | [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
 | [enum-keys-unreadable-after-resolved-commit](bugs/enum-keys-unreadable-after-resolved-commit.md) | The enum keys of a resolved autocommit write could not be read | fixed |
 | [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
@@ -405,6 +406,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
 | [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |
 | [window-arguments-run-for-every-row](bugs/window-arguments-run-for-every-row.md) | The arguments of window calls ran for rows that did not use them | fixed |
+| [with-query-in-set-corrupts-indexes](bugs/with-query-in-set-corrupts-indexes.md) | A data-modifying WITH query in SET corrupted indexes | fixed |
 | [wrapper-autocommit-fails-after-add-column](bugs/wrapper-autocommit-fails-after-add-column.md) | An autocommit write through the wrapper got 0A000 after ADD COLUMN | fixed |
 | [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |

@@ -228,10 +228,11 @@ final class OperatorBinder {
     Scalar test =
         coercions.coerceOperand(
             compareRows(expr.operator(), operand, rows.getValues()), Types.BOOL, "ANY/ALL");
-    return shared.prependTo(
-        expr.quantifier() == Expr.Quantifier.ANY
-            ? new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), test)
-            : new Not(new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), new Not(test))));
+    // As in PostgreSQL, the operand is evaluated for each comparison or probe, so not without rows.
+    boolean isAny = expr.quantifier() == Expr.Quantifier.ANY;
+    Scalar value = shared.prependTo(isAny ? test : new Not(test));
+    Scalar any = new Subquery(Subplan.Kind.ANY, Types.BOOL, rows.node(), value);
+    return isAny ? any : new Not(any);
   }
 
   /** Binds the fields of a row, or one value, for a comparison that may repeat them. */

@@ -62,7 +62,9 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
           if (update.condition() != null && !update.condition().test(frame, context)) {
             return Resolution.SKIPPED;
           }
-          return update.updater().tryUpdate(context, key, value, frame, update.firstSlot()) ? Resolution.UPDATED : Resolution.SKIPPED;
+          return update.updater().tryUpdate(context, key, value, frame, update.firstSlot())
+              ? Resolution.UPDATED
+              : Resolution.SKIPPED;
         }
       }
       // With the row locked, a second conflict on it would mean that its index entry is wrong.

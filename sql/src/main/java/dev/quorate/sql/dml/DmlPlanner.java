@@ -140,7 +140,8 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     RowDeleter deleter = new RowDeleter(new TableExpressions(context, table.getTable()));
     binder.recordWrite(deleter.removesParents());
     Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
-    Modify.RowAction action = (execution, key, value, _) -> deleter.tryDelete(execution, key, value);
+    Modify.RowAction action =
+        (execution, key, value, _) -> deleter.tryDelete(execution, key, value);
     Operator root =
         new Modify(
             "DELETE",

@@ -134,10 +134,10 @@ record Merge(
   }
 
   private static SqlException createSecondWriteError() {
-      return new SqlException(
-              SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
-          .with(
-              SqlException.Field.HINT,
-              "Ensure that not more than one source row matches any one target row.");
+    return new SqlException(
+            SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
+        .with(
+            SqlException.Field.HINT,
+            "Ensure that not more than one source row matches any one target row.");
   }
 }

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.MergeAction;
 import dev.quorate.sql.binder.Binder;
@@ -10,6 +9,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -89,7 +89,10 @@ final class MergePlanner {
         consumers.addAll(assignments.values());
         RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
         binder.recordWrite(updater.removesParents());
-        yield new Merge.ModifyRow(LockMode.UPDATE, (execution, key, value, frame) -> updater.tryUpdate(execution, key, value, frame, Slot.NO_INDEX));
+        yield new Merge.ModifyRow(
+            LockMode.UPDATE,
+            (execution, key, value, frame) ->
+                updater.tryUpdate(execution, key, value, frame, Slot.NO_INDEX));
       }
       case MergeAction.DeleteRow _ -> {
         RowDeleter deleter = new RowDeleter(expressions);

@@ -137,7 +137,8 @@ final class RowUpdater {
 
   /**
    * Is {@link #update} for a statement's own target, as a {@link Modify.RowAction}. It writes the
-   * changed columns to {@code frame} for RETURNING, unless {@code firstSlot} is {@link Slot#NO_INDEX}.
+   * changed columns to {@code frame} for RETURNING, unless {@code firstSlot} is {@link
+   * Slot#NO_INDEX}.
    */
   boolean tryUpdate(
       ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
@@ -177,7 +178,8 @@ final class RowUpdater {
     return new Change(oldRow, newRow, newValue);
   }
 
-  private Result applyChange(ExecutionContext context, byte[] key, byte[] value, Change change, Object[] frame) {
+  private Result applyChange(
+      ExecutionContext context, byte[] key, byte[] value, Change change, Object[] frame) {
     Object[] oldRow = change.oldRow();
     Object[] newRow = change.newRow();
     byte[] newValue = change.newValue();

@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.Let;
 import dev.quorate.sql.expression.Scalar;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,13 +56,19 @@ public final class HashLookup implements Operator {
   }
 
   /**
-   * Returns {@code probeKeys IN (input)}. {@code equality} compares the probe keys with the current
-   * row; it tells false from null when there is no match and a key has a null.
+   * Returns {@code probeKeys IN (input)}. {@code test} stores its volatile operands, and compares
+   * the probe keys with the current row; that tells false from null when there is no match and a
+   * key has a null.
    */
-  @Nullable Boolean testMembership(Scalar equality, Object[] frame, QueryContext context) {
+  @Nullable Boolean testMembership(Scalar test, Object[] frame, QueryContext context) {
     RowIndex index = getIndex(frame, context);
     if (index.getRowCount() == 0) {
       return false;
+    }
+    Scalar equality = test;
+    while (equality instanceof Let let) {
+      frame[let.slot().index()] = let.value().evaluate(frame, context);
+      equality = let.body();
     }
     Matches matches = new Matches(index, frame, context);
     if (matches.next()) {

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * Stores {@code value} in {@code slot}, so that {@code body} can read one evaluation repeatedly.
  */
 public record Let(Slot slot, Scalar value, Scalar body) implements Scalar {
+  /** Returns the innermost body of {@code scalar}, which reads the slots of the enclosing ones. */
+  public static Scalar unwrapBody(Scalar scalar) {
+    return scalar instanceof Let let ? unwrapBody(let.body) : scalar;
+  }
+
   @Override
   public DataType type() {
     return body.type();

@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Let;
 import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -99,8 +100,8 @@ final class ScalarCompiler {
       Subplan subplan = planSubquery(subquery, freeSlots);
       subplans.add(subplan);
       boolean isCached =
-          freeSlots.isEmpty()
-              || (subquery.getKind() != Subplan.Kind.ANY && !Scalars.isVolatile(subquery));
+          !Scalars.isVolatile(subquery)
+              && (freeSlots.isEmpty() || subquery.getKind() != Subplan.Kind.ANY);
       compiled = isCached ? cacheValue(subplan, freeSlots) : subplan;
       compiledSubqueries.put(subquery, compiled);
     }
@@ -115,10 +116,11 @@ final class ScalarCompiler {
         PlanRequirements.of(Scalars.getSlots(value))
             .withOrder(List.of(), kind == Subplan.Kind.EXISTS ? 1 : PlanRequirements.ALL_ROWS);
     Operator input;
-    if (freeSlots.isEmpty()) {
+    if (freeSlots.isEmpty() && !Scalars.isVolatile(subquery)) {
       input = planner.planNode(node, request).operator();
     } else if (kind == Subplan.Kind.ANY && node.getFreeSlots().isEmpty()) {
-      List<Compare> equalities = LookupPlanner.findEqualities(value, node.getProducedSlots());
+      List<Compare> equalities =
+          LookupPlanner.findEqualities(Let.unwrapBody(value), node.getProducedSlots());
       input = new LookupPlanner(planner).planIndex(node, equalities, request);
       kind = equalities.isEmpty() ? kind : Subplan.Kind.HASHED_ANY;
     } else {

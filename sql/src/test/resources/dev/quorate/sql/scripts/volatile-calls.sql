@@ -548,3 +548,34 @@ SELECT EXISTS (SELECT FROM item LIMIT 0), EXISTS (SELECT FROM item LIMIT 1 OFFSE
   f|f|t|t|f|f
 SELECT EXISTS (SELECT FROM item LIMIT -1)
   ERROR 2201W
+SELECT nextval('ids') IN (SELECT id FROM item WHERE id < 0)
+  f
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT (nextval('ids'), id) NOT IN (SELECT id, kind FROM item WHERE id < 0) FROM item
+  t
+  t
+  t
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT id FROM item WHERE nextval('ids') + id IN (SELECT id FROM item WHERE id < 0)
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT nextval('ids') > ALL (SELECT id FROM item WHERE id < 0) FROM item
+  t
+  t
+  t
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT nextval('ids') >= ALL (SELECT kind FROM item) FROM item
+  t
+  t
+  t
+SELECT currval('ids'), setval('ids', 0)
+  9|0
+SELECT nextval('ids') IN (SELECT kind + 1 FROM item i WHERE i.id < item.id) FROM item
+  f
+  f
+  t
+SELECT currval('ids'), setval('ids', 0)
+  2|0

@@ -12,8 +12,8 @@ one's, and `verify --archive` passed.
 **Fix.** It compares the contents of its last event, and of its last commit with a time, which differs in microseconds between any
 two histories. The same mistake was between a backup and an archive, so `LogArchive.checkHistory` compares the archiver's position
 record in the backup with the one in the log, for `restore`, `verify` and `prune`. The restore itself cannot refuse: it runs
-offline, and a second run with an ID is indistinguishable from the next machine's first. So such a cluster still reuses the
-discarded one's transaction IDs.
+offline, and a second run with an ID is indistinguishable from the next machine's first. [A later fix](repeated-restore-reuses-transaction-ids.md) gives such a cluster
+other transaction IDs.
 
 **Cost.** The archiver reads its last file, at most 64 MiB, at each connection. Not measured.
 

@@ -172,7 +172,9 @@ public final class RestoreCommand implements Callable<Integer> {
       long term)
       throws IOException {
     List<Integer> nodeIds = getRestoredNodeIds();
-    int clusterVersion = Math.max(backup.manifest().formatVersion(), archive == null ? 1 : 2);
+    // An archive does not record the cluster version, which may have risen since the backup.
+    int clusterVersion =
+        archive == null ? backup.manifest().formatVersion() : Backup.MAX_FORMAT_VERSION;
     try (DataDirectory first = DataDirectory.openForRestore(getNodeRoot(nodeIds.getFirst()))) {
       Path checkpoint = first.createTemporaryPath("restore");
       backup.copyRows(checkpoint);
@@ -224,7 +226,9 @@ public final class RestoreCommand implements Callable<Integer> {
       long term,
       int clusterVersion)
       throws IOException {
-    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term);
+    // A second restore with one cluster ID must not issue the transaction IDs of the first.
+    long currentTerm = term + new SecureRandom().nextInt(TERM_GAP / 2);
+    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term, currentTerm);
     OfflineDisk.raiseFormatVersion(directory, clusterVersion);
   }
 

@@ -7,10 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
+import dev.quorate.replication.Metadata;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.log.RecordFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,10 +67,41 @@ class DataFormatIT {
             "--members=1",
             "--data-dir=" + restored)
         .assertSuccess();
+    assertThat(ByteBuffer.wrap(Files.readAllBytes(restored.resolve("node1/metadata"))).getInt(4))
+        .as("the format version, which an archive may have raised since the backup")
+        .isEqualTo(ClusterVersion.NEWEST.getNumber());
     try (LocalCluster cluster = AdminCommands.createBuilder(restored).nodeCount(1).start()) {
       assertThat(runSql(cluster, 1, "SELECT sum(id) FROM archived")).isEqualTo("5050");
       checkExpressionIndexes(cluster, false);
     }
+  }
+
+  @Test
+  void repeatedRestoreWithOneClusterIdStartsInOtherTerms() throws Exception {
+    extractFixture(Path.of("src/test/resources/fixtures/data-d28f5e9.tar.gz"));
+    String output = restoreThreeNodes("first");
+    String clusterId = output.replaceAll("(?s).*New cluster ID: (\\w+).*", "$1");
+    restoreThreeNodes("second", "--cluster-id=" + clusterId);
+
+    assertThat(readTerms("second")).isNotEqualTo(readTerms("first"));
+  }
+
+  private String restoreThreeNodes(String name, String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of("restore", directory + "/backup"));
+    arguments.addAll(List.of("--members=1,2,3", "--data-dir=" + directory.resolve(name)));
+    arguments.addAll(List.of(options));
+    return CommandResult.runQuorate(arguments.toArray(String[]::new)).assertSuccess();
+  }
+
+  private List<Long> readTerms(String name) throws IOException {
+    List<Long> terms = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      try (RecordFile file =
+          RecordFile.open(directory.resolve(name + "/node" + nodeId + "/metadata"))) {
+        terms.add(Metadata.decode(ByteBuffer.wrap(file.readRecord())).term());
+      }
+    }
+    return terms;
   }
 
   private void extractFixture(Path fixture) throws Exception {

@@ -2,6 +2,7 @@ package dev.quorate.sql.expression;
 
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,16 @@ public final class Scalars {
       scalar.collectSlots(slots);
     }
     return slots;
+  }
+
+  /** Returns whether the value can depend on {@code extra_float_digits}, even if immutable. */
+  public static boolean mayFormatFloats(Scalar scalar) {
+    return anyMatch(
+        scalar,
+        node ->
+            node instanceof Call
+                && node.type().getCategory() != TypeCategory.NUMERIC
+                && node.getChildren().stream().anyMatch(child -> child.type().hasFloats()));
   }
 
   public static boolean anyMatch(Scalar scalar, Predicate<Scalar> predicate) {

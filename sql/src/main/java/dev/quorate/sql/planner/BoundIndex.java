@@ -4,7 +4,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.codec.KeyCodec;
-import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Implications;
 import dev.quorate.sql.expression.Junction;
@@ -12,7 +11,6 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.table.TableLayout;
-import dev.quorate.sql.type.TypeCategory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,13 +59,7 @@ record BoundIndex(
   /** Returns whether a key or the predicate can depend on {@code extra_float_digits}. */
   boolean mayFormatFloats() {
     return Stream.concat(OrderKey.getValues(keys).stream(), predicate.stream())
-        .anyMatch(expression -> Scalars.anyMatch(expression, BoundIndex::mayFormatFloat));
-  }
-
-  private static boolean mayFormatFloat(Scalar node) {
-    return node instanceof Call
-        && node.type().getCategory() != TypeCategory.NUMERIC
-        && node.getChildren().stream().anyMatch(child -> child.type().hasFloats());
+        .anyMatch(Scalars::mayFormatFloats);
   }
 
   private static List<OrderKey> bindKeys(

@@ -234,6 +234,19 @@ class MigrationTest {
   }
 
   @Test
+  void checkOfAFloatsTextIsNotVerifiedWithOtherSettings() {
+    session.execute("ALTER TABLE person ADD rate float8 CHECK (length(rate::text) < 10)");
+    session.execute("SET extra_float_digits = 0");
+    session.execute("UPDATE person SET rate = 0.1::float8 + 0.2::float8");
+    session.execute("RESET extra_float_digits");
+    assertThat(findProblems()).isEmpty();
+
+    session.execute("ALTER TABLE person ADD CONSTRAINT changed CHECK (rate < 1234)");
+    replaceInExpressions("1234", "0");
+    assertThat(findProblems()).singleElement().asString().contains("changed");
+  }
+
+  @Test
   void viewThatNoLongerBindsCanStillBeDumped() {
     session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
     CatalogRecords.replaceText(

@@ -29,10 +29,21 @@ public final class ReadMonitor {
   @SuppressWarnings("ThreadLocalUsage") // Each store has its own readers.
   private final ThreadLocal<Reader> ownReader = ThreadLocal.withInitial(this::addReader);
 
+  private final String ioFileName;
+
+  public ReadMonitor() {
+    this("io");
+  }
+
+  /** {@code ioFileName} names a task's file of I/O counters, which some systems lack or protect. */
+  ReadMonitor(String ioFileName) {
+    this.ioFileName = ioFileName;
+  }
+
   private Reader addReader() {
     try {
       Path task = OWN_TASK_LINK.resolveSibling(Files.readSymbolicLink(OWN_TASK_LINK));
-      Reader reader = new Reader(task);
+      Reader reader = new Reader(task, task.resolve(ioFileName));
       readers.removeIf(other -> !other.thread.isAlive());
       readers.add(reader);
       return reader;
@@ -64,6 +75,7 @@ public final class ReadMonitor {
   static final class Reader implements AutoCloseable {
     private final Thread thread = Thread.currentThread();
     private final Path taskDirectory;
+    private final Path ioFile;
 
     /** Odd during a read. */
     private final AtomicLong sequence = new AtomicLong();
@@ -75,7 +87,8 @@ public final class ReadMonitor {
     private String startIoCounters = "";
     private boolean hasSlept;
 
-    private Reader(Path taskDirectory) {
+    private Reader(Path taskDirectory, Path ioFile) {
+      this.ioFile = ioFile;
       this.taskDirectory = taskDirectory;
     }
 
@@ -100,7 +113,7 @@ public final class ReadMonitor {
       String ioCounters;
       try {
         stat = Files.readString(taskDirectory.resolve("stat"), ISO_8859_1);
-        ioCounters = Files.readString(taskDirectory.resolve("io"), ISO_8859_1);
+        ioCounters = readIoCounters();
       } catch (IOException _) {
         return 0; // The thread has just ended.
       }
@@ -119,6 +132,18 @@ public final class ReadMonitor {
       long usedMillis = cpuMillis - startCpuMillis - 2 * MILLIS_PER_CLOCK_TICK;
       hasSlept &= 100 * usedMillis <= MAX_CPU_PERCENT * ageMillis;
       return hasSlept ? ageMillis : 0;
+    }
+
+    /** Without I/O counters, context switches serve: a thread wakes up when its I/O completes. */
+    private String readIoCounters() throws IOException {
+      try {
+        return Files.readString(ioFile, ISO_8859_1);
+      } catch (IOException _) {
+        return Files.readAllLines(taskDirectory.resolve("status"), ISO_8859_1).stream()
+            .filter(line -> line.startsWith("voluntary_ctxt_switches"))
+            .findFirst()
+            .orElse("");
+      }
     }
   }
 }

@@ -11,12 +11,14 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ReadMonitorTest {
   private static final int INTERVAL_MILLIS = 10;
 
-  private final ReadMonitor monitor = new ReadMonitor();
+  private ReadMonitor monitor = new ReadMonitor();
   private final CompletableFuture<Void> readEnd = new CompletableFuture<>();
 
   @AfterEach
@@ -24,8 +26,10 @@ class ReadMonitorTest {
     readEnd.complete(null);
   }
 
-  @Test
-  void reportsTheAgeOfASleepingReadUntilItEnds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"io", "missing"})
+  void reportsTheAgeOfASleepingReadUntilItEnds(String ioFileName) throws Exception {
+    monitor = new ReadMonitor(ioFileName);
     Pipe pipe = Pipe.open();
     Thread reader = startRead(() -> pipe.source().read(ByteBuffer.allocate(1)));
     long previousMillis;
@@ -79,6 +83,30 @@ class ReadMonitorTest {
         completedReads.acquire();
         assertThat(sampleStallMillis()).isLessThanOrEqualTo(INTERVAL_MILLIS);
       }
+    }
+  }
+
+  @Test
+  void restartsTheAgeAfterAWakeupIfTheIoCountersAreUnreadable() throws Exception {
+    monitor = new ReadMonitor("missing");
+    Pipe pipe = Pipe.open();
+    startRead(() -> {
+      try (Pipe.SourceChannel source = pipe.source()) {
+        source.read(ByteBuffer.allocate(1));
+        return source.read(ByteBuffer.allocate(1));
+      }
+    });
+
+    try (Pipe.SinkChannel sink = pipe.sink()) {
+      while (sampleStallMillis() < 5 * INTERVAL_MILLIS) {
+        Thread.onSpinWait();
+      }
+      sink.write(ByteBuffer.allocate(1));
+      long stallMillis = sampleStallMillis();
+      for (int count = 0; count < 1_000 && stallMillis > INTERVAL_MILLIS; count++) {
+        stallMillis = sampleStallMillis();
+      }
+      assertThat(stallMillis).isLessThanOrEqualTo(INTERVAL_MILLIS);
     }
   }
 

@@ -341,12 +341,14 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [rename-breaks-whole-row-expression](bugs/rename-breaks-whole-row-expression.md) | A rename broke a table whose CHECK or index used its whole row | fixed |
 | [rename-takes-no-table-lock](bugs/rename-takes-no-table-lock.md) | ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits | fixed |
 | [repeated-empty-group](bugs/repeated-empty-group.md) | A repeated empty group captured NULL | fixed |
+| [repeated-restore-reuses-transaction-ids](bugs/repeated-restore-reuses-transaction-ids.md) | A repeated restore with one cluster ID reused transaction IDs | fixed |
 | [repeated-restore-splices-archive](bugs/repeated-restore-splices-archive.md) | The archiver joined the histories of two restores with one cluster ID | fixed |
 | [replace-is-not-repeatable](bugs/replace-is-not-repeatable.md) | member replace failed when it was repeated after its end | fixed |
 | [replay-keeps-value-after-setval](bugs/replay-keeps-value-after-setval.md) | A replay stored a value that setval had rewound under a table lock | fixed |
 | [replay-reuses-undurable-row-id](bugs/replay-reuses-undurable-row-id.md) | A replay used a row ID that no durable commit had reserved | fixed |
 | [rerun-keeps-sequence-value-without-lock](bugs/rerun-keeps-sequence-value-without-lock.md) | A statement that moved to a worker kept sequence values whose lock it had released | fixed |
 | [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
+| [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
 | [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |
@@ -368,6 +370,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [stalled-follower-keeps-row-locks](bugs/stalled-follower-keeps-row-locks.md) | A follower with a stalled disk kept its row locks | fixed |
 | [stored-setval-runs-twice](bugs/stored-setval-runs-twice.md) | A setval in a view or a default ran twice after a lost reply | fixed |
 | [streamed-locking-read-two-snapshots](bugs/streamed-locking-read-two-snapshots.md) | A streamed locking query might send rows of two snapshots | refuted |
+| [swapping-voids-high-water-mark](bugs/swapping-voids-high-water-mark.md) | Swapping could void the high-water mark | fixed |
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
 | [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
@@ -389,12 +392,14 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [unknown-outcome-never-resolves](bugs/unknown-outcome-never-resolves.md) | The ID of an 08007 stayed "in progress" until the next election | fixed |
 | [unlock-reruns-without-advisory-lock](bugs/unlock-reruns-without-advisory-lock.md) | A statement that had released an advisory lock ran again without it | fixed |
 | [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
+| [unreadable-io-counters-hide-hung-read](bugs/unreadable-io-counters-hide-hung-read.md) | Without I/O counters, a hung read went unnoticed | fixed |
 | [upgrade-ignores-replication-role](bugs/upgrade-ignores-replication-role.md) | A coordinator of 0.1.0 ignored session_replication_role | fixed |
 | [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
 | [upgrade-stores-newer-overload](bugs/upgrade-stores-newer-overload.md) | DDL in a mixed cluster stored operators that older members cannot bind | fixed |
 | [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
 | [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |
 | [upgraded-whole-row-index-goes-stale](bugs/upgraded-whole-row-index-goes-stale.md) | ADD COLUMN corrupted a whole-row index that d28f5e9 had stored | fixed |
+| [verify-fails-check-of-float-text](bugs/verify-fails-check-of-float-text.md) | quorate verify failed a table with a check on the text of a float | fixed |
 | [verify-hangs-in-mixed-cluster](bugs/verify-hangs-in-mixed-cluster.md) | verify never ended in a rolling upgrade from cluster version 2 | fixed |
 | [verify-hangs-on-partitioned-member](bugs/verify-hangs-on-partitioned-member.md) | verify never ended while a member was cut off from the coordinator | fixed |
 | [verify-inherits-statement-timeout](bugs/verify-inherits-statement-timeout.md) | A default statement_timeout canceled verify | fixed |

@@ -17,6 +17,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class HighWaterMarkFile {
+  /** A page is swapped out only if it goes unused for longer than this. */
+  static final Duration STAMP_INTERVAL = Duration.ofMillis(500);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HighWaterMarkFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int CURRENT_SLOT_OFFSET = 4;
@@ -53,6 +57,7 @@ final class HighWaterMarkFile {
   private final Path dataDirectory;
   private final byte[] identity;
   private @Nullable ByteBuffer mapping;
+  private long stampNanos;
 
   HighWaterMarkFile(Path memoryDirectory, Path dataDirectory, long clusterId, int nodeId) {
     this.dataDirectory = dataDirectory;
@@ -92,9 +97,16 @@ final class HighWaterMarkFile {
 
   private ByteBuffer mapFile(FileChannel channel) throws IOException {
     ByteBuffer mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
-    // Only the first store into a page can alter the change time.
-    mapped.put(0, Files.readAllBytes(file));
-    return mapped.putLong(CHANGE_TIME_OFFSET, readChangeTimeNanos());
+    recordChangeTime(mapped);
+    return mapped;
+  }
+
+  /** A store alters the change time only if its page is new to the mapping, or was swapped out. */
+  private void recordChangeTime(ByteBuffer mapped) throws IOException {
+    stampNanos = System.nanoTime();
+    byte[] contents = new byte[FILE_BYTES];
+    mapped.get(0, contents).put(0, contents);
+    mapped.putLong(CHANGE_TIME_OFFSET, readChangeTimeNanos());
   }
 
   void deleteFile() throws IOException {
@@ -138,6 +150,14 @@ final class HighWaterMarkFile {
     mapping.putInt(slotOffset, size).put(slotOffset + Integer.BYTES, mark, 0, size);
     VarHandle.releaseFence();
     mapping.putInt(CURRENT_SLOT_OFFSET, slotOffset);
+    // Only now is the file known to have the newest mark, whatever has been copied over it.
+    if (System.nanoTime() - stampNanos >= STAMP_INTERVAL.toNanos()) {
+      try {
+        recordChangeTime(mapping);
+      } catch (IOException e) {
+        LOGGER.debug("cannot read the change time of {}", file, e);
+      }
+    }
   }
 
   private ByteBuffer createMapping() {

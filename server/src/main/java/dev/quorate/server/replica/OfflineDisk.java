@@ -41,10 +41,16 @@ public final class OfflineDisk {
   /**
    * Makes a node of a new cluster out of {@code checkpoint}, which moves into {@code directory}.
    * The cluster starts in {@code term}, so transactions that were undecided in the checkpoint are
-   * aborted. Only {@code currentTerm}, after which the elections continue, may differ between nodes.
+   * aborted. Only {@code currentTerm}, after which the elections continue, may differ between
+   * nodes.
    */
   public static void initializeNode(
-      DataDirectory directory, int nodeId, Path checkpoint, Configuration configuration, long term, long currentTerm)
+      DataDirectory directory,
+      int nodeId,
+      Path checkpoint,
+      Configuration configuration,
+      long term,
+      long currentTerm)
       throws IOException {
     long lsn = Database.readCheckpointState(checkpoint).appliedLsn() + 1;
     Database.writeCheckpointState(
@@ -53,7 +59,11 @@ public final class OfflineDisk {
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
       file.writeRecord(
           new Metadata(
-                  configuration.clusterId(), currentTerm, Member.NO_NODE, IncarnationVector.EMPTY, false)
+                  configuration.clusterId(),
+                  currentTerm,
+                  Member.NO_NODE,
+                  IncarnationVector.EMPTY,
+                  false)
               .encode());
     }
     try (Database database = openDatabase(directory)) {

@@ -72,6 +72,19 @@ class HighWaterMarkFileTest {
     assertThat(openFile("data").loadMark()).isNull();
   }
 
+  /** A store into a page that was swapped out alters the change time, as this test's call does. */
+  @Test
+  void markAfterAChangeOfTheFilesTimeIsStillProof() throws Exception {
+    HighWaterMarkFile original = openFile("data");
+    original.storeMark(new byte[] {1});
+    Thread.sleep(HighWaterMarkFile.STAMP_INTERVAL);
+    Files.setLastModifiedTime(
+        DurableFiles.listDirectory(memoryDirectory).getFirst(), FileTime.fromMillis(0));
+    original.storeMark(new byte[] {2});
+
+    assertThat(openFile("data").loadMark()).containsExactly(2);
+  }
+
   @Test
   void deletesOnlyTheMarksOfDeletedDirectories() throws IOException {
     openFile("data").storeMark(new byte[] {1});

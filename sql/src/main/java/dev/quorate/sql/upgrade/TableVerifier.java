@@ -99,7 +99,10 @@ public final class TableVerifier {
     return problems;
   }
 
-  /** Omits a check that depends on the time or on its writer's settings, which a row may violate without any fault. */
+  /**
+   * Omits a check that depends on the time or on its writer's settings, which a row may violate
+   * without any fault.
+   */
   Set<Constraint.Check> findViolatedChecks() {
     Set<Constraint.Check> violated = new LinkedHashSet<>();
     Map<Constraint.Check, Scalar> conditions = new LinkedHashMap<>();
@@ -116,7 +119,10 @@ public final class TableVerifier {
         violated.add(check);
       }
     }
-    conditions.values().removeIf(condition -> !Scalars.isImmutable(condition) || Scalars.mayFormatFloats(condition));
+    conditions
+        .values()
+        .removeIf(
+            condition -> !Scalars.isImmutable(condition) || Scalars.mayFormatFloats(condition));
     if (!conditions.isEmpty()) {
       visitRows((_, value) -> {
         Object[] row = layout.getRowCodec().decode(value);

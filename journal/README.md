@@ -206,6 +206,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [dropped-superuser-administers-cluster](bugs/dropped-superuser-administers-cluster.md) | A dropped superuser still administered the cluster in its open transaction | fixed |
 | [dumped-whole-row-cast](bugs/dumped-whole-row-cast.md) | PostgreSQL's dump of a view with a whole row did not restore | fixed |
 | [duplicate-foreign-key-cascades-twice](bugs/duplicate-foreign-key-cascades-twice.md) | Two equal foreign keys cascaded an update twice | fixed |
+| [early-start-uses-settings-of-bind](bugs/early-start-uses-settings-of-bind.md) | A query that started at Bind used the settings of its Bind | fixed |
 | [empty-subquery-evaluates-operand](bugs/empty-subquery-evaluates-operand.md) | IN with an empty subquery evaluated its volatile operand | fixed |
 | [enum-cast-index-stale-after-rename](bugs/enum-cast-index-stale-after-rename.md) | An index on a cast from text to an enum was accepted, and went stale when a label was renamed | fixed |
 | [enum-keys-unreadable-after-resolved-commit](bugs/enum-keys-unreadable-after-resolved-commit.md) | The enum keys of a resolved autocommit write could not be read | fixed |
@@ -309,6 +310,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
 | [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
+| [paused-portal-limit](bugs/paused-portal-limit.md) | A portal beyond 512 paused ones gets 53000 | refuted |
+| [paused-portal-locks-extra-row](bugs/paused-portal-locks-extra-row.md) | A paused portal locked one row more than it returned | fixed |
 | [paused-portal-prevents-replay](bugs/paused-portal-prevents-replay.md) | A one-row query of nextval with a row limit prevented a replay | fixed |
 | [paused-portals-exhaust-workers](bugs/paused-portals-exhaust-workers.md) | Idle paused portals took all of the coordinator's workers | fixed |
 | [pg-dump-fails-on-large-bytea](bugs/pg-dump-fails-on-large-bytea.md) | One large bytea value made pg_dump fail | fixed |
@@ -381,6 +384,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
 | [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |
 | [tombstone-scan-deposes-coordinators](bugs/tombstone-scan-deposes-coordinators.md) | A slow scan of tombstones looked like a hung disk, and deposed three coordinators | fixed |
+| [transaction-deferrable-shows-off](bugs/transaction-deferrable-shows-off.md) | `transaction_deferrable` always showed `off` | fixed |
 | [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised got 54000 | fixed |
 | [trim-overtakes-queued-cut](bugs/trim-overtakes-queued-cut.md) | A trim overtook a cut that waited for a stalled log | fixed |
 | [truncate-and-reload-bypasses-ingestion](bugs/truncate-and-reload-bypasses-ingestion.md) | A large commit with a range deletion was copied twice into native memory | fixed |

@@ -11,10 +11,17 @@ a savepoint and started after it got 55000 after ROLLBACK TO.
 
 **Fix.** `BoundQueries` starts a query at Bind unless its Execute follows at once; its rows are then buffered as a cursor's are,
 and an error of its first chunk's rows waits for Execute. The analysis says whether the query or its views call a function with
-side effects. Such a query, or one that locks rows, still starts at Execute, since starting it would cause effects that the client
-may never ask for. That part is open: it needs several suspended statements in one transaction, each with its own snapshot and
-view of the transaction's writes. For the same reason a cursor can still report the error of a row that was not fetched.
+side effects. Such a query, or one that locks rows, starts at Execute, since starting it earlier would cause effects that the client
+may never ask for. Its Bind fixes the snapshot of a serializable transaction. Before the transaction's next write, `PendingPortals` gives
+it a savepoint, and it then treats the later writes as its own: it misses them, and skips their rows if it locks, as PostgreSQL does.
+The savepoint travels as an answered step and a marker among the volatile values, so it needs no request, can be replayed, and is
+ignored by earlier releases. Starting a locking query before that write was rejected: it would return rows that PostgreSQL skips.
 
-**Cost.** A query that is bound and never executed now runs. Bind followed by Execute is unchanged; not measured.
+Two parts are open. At READ COMMITTED such a query sees the commits between its Bind and its Execute, because a savepoint keeps no
+snapshot. After DDL, COPY or DO of its own transaction it sees that transaction's writes, because the new schema may name an index or
+a storage that the old rows lack. A cursor can also still report the error of a row that was not fetched.
 
-**Test.** `BoundPortalTest`; `lockingQueryMissesLaterWrites` is expected to fail.
+**Cost.** A query that is bound and never executed now runs. While a portal waits for its first Execute, pipelines are not forwarded
+in batches, and one with side effects moves its transaction to the coordinator. Bind followed by Execute is unchanged; not measured.
+
+**Test.** `BoundPortalTest`, where `lockingQueryMissesLaterCommitsAtReadCommitted` is expected to fail.

@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
@@ -251,7 +252,12 @@ public final class SqlEngine {
     if (!query.hasEffectsForEachRow()) {
       return RowEffects.NONE;
     }
-    return query.hasEffectsOnlyInOutputs() ? RowEffects.IN_OUTPUTS : RowEffects.ANYWHERE;
+    boolean locksRows =
+        !Trees.findAll(List.of(query.getSyntaxTree(), compiled.viewQueries()), Query.Locking.class)
+            .isEmpty();
+    return query.hasEffectsOnlyInOutputs() && !locksRows
+        ? RowEffects.IN_OUTPUTS
+        : RowEffects.ANYWHERE;
   }
 
   /**

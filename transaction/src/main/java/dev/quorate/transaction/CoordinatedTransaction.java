@@ -38,6 +38,12 @@ public interface CoordinatedTransaction extends Transaction {
   boolean hasAbsentKeyRace();
 
   /**
+   * Makes the running attempt treat the writes since {@code savepoint} as its own: its snapshot
+   * lacks them, and its locking reads skip their rows. None of them may have changed the schema.
+   */
+  void hideWritesSince(int savepoint);
+
+  /**
    * Declares that no successful reply leaves the server before the commit, which is about to
    * follow. Small writes then wait for the commit record, and locks go to whichever commit is ready
    * to use them.

@@ -270,7 +270,7 @@ public final class LocalBackend implements Backend {
         case Step.REVEAL_ID -> revealId(open);
         case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(createSavepoint(open)));
         case Request.RollbackToSavepoint(int handle) -> {
-          int savepoint = handle < 0 ? replayedSavepoints.get(-handle - 1) : handle;
+          int savepoint = resolveSavepoint(handle);
           yield handleOnEventLoop(
               open.startRollbackToSavepoint(savepoint),
               (_, failure) -> {
@@ -286,6 +286,11 @@ public final class LocalBackend implements Backend {
     } catch (RuntimeException failure) {
       return completedFuture(Errors.toReply(failure));
     }
+  }
+
+  /** Returns the transaction's savepoint for a handle of {@link Request.RollbackToSavepoint}. */
+  int resolveSavepoint(int handle) {
+    return handle < 0 ? replayedSavepoints.get(-handle - 1) : handle;
   }
 
   void createReplayedSavepoint(Transaction open) {

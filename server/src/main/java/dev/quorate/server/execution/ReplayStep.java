@@ -53,6 +53,27 @@ public record ReplayStep(
         areProvisional && VolatileValues.hasOrderedValue(values));
   }
 
+  /**
+   * Returns this step, which has not run, as a query that misses its transaction's writes since
+   * {@code savepoint}, if any. That is 0 or a negative handle of {@link
+   * Request.RollbackToSavepoint}.
+   */
+  public ReplayStep withSavepoint(@Nullable Integer savepoint) {
+    if (savepoint == null) {
+      return this;
+    }
+    // A marker's value is never 0.
+    long[] marker = {savepoint - 1L};
+    return withValues(
+        VolatileValues.appendDraws(volatileValues, VolatileValues.SAVEPOINT_MARKER, marker), false);
+  }
+
+  /** Returns the argument of {@link #withSavepoint}. */
+  public @Nullable Integer findSavepoint() {
+    long marker = VolatileValues.findMarker(volatileValues, VolatileValues.SAVEPOINT_MARKER);
+    return marker == 0 ? null : (int) (marker + 1);
+  }
+
   /** Returns this step after an execution that gave {@code reply}. */
   public ReplayStep withResult(
       ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {

@@ -189,6 +189,10 @@ final class Replayer {
                     VolatileValues.findMarker(
                         step.volatileValues(), VolatileValues.ABSENT_KEY_LSN_MARKER));
               }
+              Integer savepoint = step.findSavepoint();
+              if (savepoint != null) {
+                transaction.hideWritesSince(backend.resolveSavepoint(savepoint));
+              }
               Reply reply =
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)

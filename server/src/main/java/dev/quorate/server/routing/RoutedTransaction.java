@@ -133,12 +133,47 @@ public final class RoutedTransaction {
     return dispatch(request, isReadWrite() && admitLocally(request));
   }
 
+  /**
+   * Fixes the snapshot of a serializable transaction, which it starts if none is open, at the node
+   * that would run the query of {@code request}. A later hand-over would take a newer one.
+   */
+  public CompletableFuture<Reply> takeSnapshot(Request.Describe request, boolean expectsNoWrites) {
+    if (state != State.IDLE) {
+      return dispatch(request, false);
+    }
+    forwardsNextTransaction |= !expectsNoWrites;
+    return submitOrStart(request, expectsNoWrites);
+  }
+
+  /**
+   * Returns a savepoint for {@link #submitAtSavepoint}, which travels with the next request. No
+   * statement may be running. It returns null if the transaction or the cluster can have none.
+   */
+  public @Nullable Integer addDeferredSavepoint() {
+    if (!routes.supportsReplay() || (isStarted() && !isReadWrite())) {
+      return null;
+    }
+    return isStarted()
+        ? link.getRecord().addUnsentSavepoint(ReplayStep.of(Step.CREATE_SAVEPOINT, session))
+        : 0;
+  }
+
+  /** Runs a query that misses the writes since {@code savepoint}. It needs {@link #isReadWrite}. */
+  public CompletableFuture<Reply> submitAtSavepoint(Request.Execute request, int savepoint) {
+    return dispatch(request, false, savepoint);
+  }
+
   private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
+    return dispatch(request, mayRunLocally, null);
+  }
+
+  private CompletableFuture<Reply> dispatch(
+      Request request, boolean mayRunLocally, @Nullable Integer savepoint) {
     if (request != Step.STOP && isInterrupted()) {
       return failInterruptedStatement();
     }
     isStatementSuspended = false;
-    return route(request, mayRunLocally)
+    return route(request, mayRunLocally, savepoint)
         .thenCompose(reply -> {
           isStatementSuspended = reply.isIntermediate();
           // The interrupt has crossed this reply, and would otherwise fail a later request.
@@ -162,7 +197,8 @@ public final class RoutedTransaction {
     return (isStatementSuspended ? stopStatement() : COMPLETED).thenApply(_ -> failure);
   }
 
-  private CompletableFuture<Reply> route(Request request, boolean mayRunLocally) {
+  private CompletableFuture<Reply> route(
+      Request request, boolean mayRunLocally, @Nullable Integer savepoint) {
     if (isClosed || unreportedFailure != null) {
       return completedFuture(takeFailure());
     }
@@ -172,8 +208,8 @@ public final class RoutedTransaction {
       case LOCAL ->
           mayRunLocally
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
-              : handOver(ReplayStep.of(request, session));
-      case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session));
+              : handOver(ReplayStep.of(request, session).withSavepoint(savepoint));
+      case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session).withSavepoint(savepoint));
     };
   }
 
@@ -569,7 +605,9 @@ public final class RoutedTransaction {
         && routes.supportsReplay()) {
       link.getRecord()
           .addSent(
-              step.withValues(values, false).withResult(routes.digestReply(reply), null, false));
+              step.withValues(values, false)
+                  .withSavepoint(step.findSavepoint())
+                  .withResult(routes.digestReply(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

@@ -1,19 +1,19 @@
 package dev.quorate.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.pgwire.FrontendMessage.Signal;
 import dev.quorate.pgwire.FrontendMessage.Target;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.error.SqlException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a query the snapshot of its Bind. A transaction keeps no snapshot for a statement that has
- * not started, so the query starts early unless its Execute follows at once. One with side effects
- * does not, since its Execute may never come.
+ * Gives a query the snapshot of its Bind, unless its Execute follows at once. A query without side
+ * effects starts early for that. Any other is left to {@link PendingPortals}, since its Execute may
+ * never come.
  */
 final class BoundQueries {
   private final Session session;
@@ -31,9 +31,7 @@ final class BoundQueries {
 
   void addPortal(String name, Portal portal) {
     SqlStatement statement = portal.prepared.getStatement();
-    if (statement != null
-        && statement.getKind() == StatementKind.READ
-        && statement.getSyntaxTree() instanceof Query) {
+    if (statement != null && statement.isQueryWithoutWrites()) {
       pendingName = name;
     }
   }
@@ -69,15 +67,22 @@ final class BoundQueries {
         .analyze(portal.prepared)
         .thenCompose(analyzed -> {
           portal.prepared = analyzed;
-          return analyzed.isPureQuery() ? run(portal) : CompletableFuture.completedFuture(null);
+          return analyzed.isPureQuery() ? run(portal) : postpone(portal);
         });
+  }
+
+  private CompletableFuture<Void> postpone(Portal portal) {
+    SqlStatement statement = requireNonNull(portal.prepared.getStatement());
+    return statement.isQueryWithoutTables() || statement.mayCallRowWritingFunction()
+        ? CompletableFuture.completedFuture(null)
+        : dispatcher.pendingPortals.addUnstarted(portal);
   }
 
   private CompletableFuture<Void> run(Portal portal) {
     return session
         .prepareForStatement()
         .thenCompose(_ -> {
-          session.block.startStatement(false);
+          session.block.startBoundQuery();
           return dataStatements.start(portal, 0, 0, false);
         })
         .thenAccept(reply -> {
@@ -88,6 +93,7 @@ final class BoundQueries {
           } else {
             dataStatements.attachResult(portal, reply, false);
           }
+          session.portals.addPending(portal);
         });
   }
 }

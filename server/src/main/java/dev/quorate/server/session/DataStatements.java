@@ -51,8 +51,10 @@ final class DataStatements {
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
-    // Prefetched statements would run with the portal's search path too.
-    boolean mayPrefetch = findEarlierSearchPath(portal) == null;
+    // Prefetched statements would run with the portal's search path too, and before a pending
+    // portal
+    // has been prepared for them.
+    boolean mayPrefetch = findEarlierSearchPath(portal) == null && !session.portals.hasPending();
     return runWithBoundSearchPath(portal, () -> execute(portal, options, mayPrefetch));
   }
 
@@ -66,11 +68,14 @@ final class DataStatements {
       return action.get();
     }
     String currentPath = session.state.getSettings().get(SEARCH_PATH);
-    setLocalSearchPath(boundPath);
+    // The space tells this value from the same path if the statement sets that.
+    String temporaryPath = boundPath + " ";
+    setLocalSearchPath(temporaryPath);
     // After an error or a commit, the end of the transaction or savepoint restores the path.
     return Steps.runAfter(action.get(), session.portals::drainRunning)
         .thenRun(() -> {
-          if (session.block.isOpen() && findEarlierSearchPath(portal) == null) {
+          if (session.block.isOpen()
+              && temporaryPath.equals(session.state.getSettings().get(SEARCH_PATH))) {
             setLocalSearchPath(currentPath);
           }
         });
@@ -213,6 +218,10 @@ final class DataStatements {
         && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)) {
       // It only checks a setting against the catalog, which must fix no snapshot and no mode.
       return session.transaction.submitOutsideTransaction(portal.createRequest(flags, rowLimit));
+    }
+    if (portal.savepoint != null && session.transaction.isReadWrite()) {
+      return session.transaction.submitAtSavepoint(
+          portal.createRequest(flags, rowLimit), portal.savepoint);
     }
     boolean isRead = statement.getKind() == StatementKind.READ;
     return session.transaction.submitOrStart(

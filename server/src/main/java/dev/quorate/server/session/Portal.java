@@ -48,6 +48,9 @@ final class Portal {
   /** The settings at Bind or DECLARE, whose search path resolves the statement's names. */
   @Nullable Settings boundSettings;
 
+  /** Set once its transaction may have written rows that the query must not see. */
+  @Nullable Integer savepoint;
+
   /** The time of its Execute messages so far. */
   long elapsedNanos;
 
@@ -62,6 +65,15 @@ final class Portal {
 
   CompletableFuture<?> bindArguments() {
     return argumentBinder == null ? Steps.DONE : argumentBinder.get();
+  }
+
+  /** Forgets an early start, whose statement must have ended. */
+  void discardResult() {
+    if (result != null) {
+      result.close();
+    }
+    result = null;
+    startError = null;
   }
 
   Request.Execute createRequest(int flags, int rowLimit) {

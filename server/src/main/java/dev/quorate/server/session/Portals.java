@@ -3,7 +3,10 @@ package dev.quorate.server.session;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,10 @@ final class Portals {
 
   private final SessionMemory memory;
   private final Map<String, Portal> namedPortals = new HashMap<>();
+
+  /** See {@link PendingPortals}. */
+  private final Set<Portal> pendingPortals = new LinkedHashSet<>();
+
   private @Nullable Portal unnamedPortal;
   private @Nullable Portal lastStarted;
   private long nextNumber;
@@ -82,6 +89,23 @@ final class Portals {
     }
     portal.result = result;
     lastStarted = portal;
+  }
+
+  void addPending(Portal portal) {
+    pendingPortals.add(portal);
+  }
+
+  /** Returns whether {@code portal} was pending. */
+  boolean removePending(Portal portal) {
+    return hasPending() && pendingPortals.remove(portal);
+  }
+
+  boolean hasPending() {
+    return !pendingPortals.isEmpty();
+  }
+
+  List<Portal> listPending() {
+    return List.copyOf(pendingPortals);
   }
 
   /** Returns a mark for {@link #closeSince}. */
@@ -164,6 +188,7 @@ final class Portals {
   }
 
   private void release(Portal portal) {
+    removePending(portal);
     if (portal.reservation != null) {
       memory.release(portal.reservation);
       portal.reservation = null;

@@ -7,6 +7,7 @@ import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import java.util.List;
 import java.util.Objects;
@@ -101,6 +102,14 @@ final class PreparedStatement {
       case UtilityStatement.Vacuum _ -> true;
       case null, default -> false;
     };
+  }
+
+  /** Returns whether the statement gets 25001 in a transaction block. */
+  boolean needsOwnTransaction() {
+    return commitsAtOnce()
+        || (statement != null
+            && statement.getSyntaxTree() instanceof SessionStatement.Discard discard
+            && discard.target() == SessionStatement.DiscardTarget.ALL);
   }
 
   boolean isLong() {

@@ -275,15 +275,27 @@ final class SessionCommands {
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
-          if (declare.hold() || query.isPureQuery() || !statement.isQueryWithoutTables()) {
+          boolean needsSnapshot = !statement.isQueryWithoutTables();
+          if (declare.hold()
+              || query.isPureQuery()
+              || (needsSnapshot && !canKeepSnapshot(statement))) {
             return startCursor(cursor, declare, isAlone);
           }
-          // It needs no snapshot, so its side effects can wait for a FETCH.
+          // Its side effects wait for a FETCH.
           cursor.boundSettings = session.state.getSettings();
           cursor.postponedStart = () -> startCursor(cursor, declare, false);
-          return completedFuture(null);
+          return needsSnapshot
+              ? dispatcher.pendingPortals.addUnstarted(cursor)
+              : completedFuture(null);
         })
         .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));
+  }
+
+  /** Returns whether {@code query} would read the same rows if it started later. */
+  private boolean canKeepSnapshot(SqlStatement query) {
+    return session.state.isSerializable()
+        && session.transaction.supportsPause()
+        && !query.mayCallRowWritingFunction();
   }
 
   private static void checkCursorQuery(SessionStatement.DeclareCursor declare, SqlStatement query) {
@@ -306,6 +318,7 @@ final class SessionCommands {
   CompletableFuture<?> startPostponedCursor(Portal cursor) {
     Supplier<CompletableFuture<?>> start = Objects.requireNonNull(cursor.postponedStart);
     cursor.postponedStart = null;
+    session.portals.removePending(cursor);
     return Steps.runAfter(
         session.prepareForStatement(), () -> dataStatements.runWithBoundSearchPath(cursor, start));
   }
@@ -316,6 +329,7 @@ final class SessionCommands {
     if (cursor.postponedStart != null) {
       return Steps.runAfter(startPostponedCursor(cursor), () -> fetch(fetch, portal, options));
     }
+    session.portals.removePending(cursor);
     BufferedResult result = cursor.result;
     List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());
     if (result == null || (columns == null && !fetch.isMove())) {

@@ -33,6 +33,7 @@ final class StatementDispatcher {
   private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
   final BoundQueries boundQueries;
+  final PendingPortals pendingPortals;
   private final Session session;
   private final SqlEngine engine;
   private final DataStatements dataStatements;
@@ -49,6 +50,7 @@ final class StatementDispatcher {
     dataStatements = new DataStatements(session);
     sessionCommands = new SessionCommands(session, this, dataStatements);
     boundQueries = new BoundQueries(session, this, dataStatements);
+    pendingPortals = new PendingPortals(session, sessionCommands);
   }
 
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
@@ -225,6 +227,15 @@ final class StatementDispatcher {
       return Steps.DONE;
     }
     session.block.checkAllowed(statement);
+    CompletableFuture<?> prepared =
+        session.block.hasOnlyBoundQueries() && portal.prepared.needsOwnTransaction()
+            ? session.block.finishImplicit()
+            : pendingPortals.prepareFor(portal);
+    return Steps.runAfter(prepared, () -> execute(portal, statement, options));
+  }
+
+  private CompletableFuture<?> execute(
+      Portal portal, SqlStatement statement, ExecuteOptions options) {
     if (portal.postponedStart != null) {
       session.block.startStatement(options.isInScript());
       return Steps.runAfter(
@@ -239,6 +250,7 @@ final class StatementDispatcher {
       throw portal.startError;
     }
     if (portal.result != null || portal.completedTag != null) {
+      session.block.recordExecution();
       CompletableFuture<?> described =
           options.describeFlags() == 0
               ? Steps.DONE

@@ -56,6 +56,7 @@ final class TransactionBlock {
   /** When an analysis began the transaction that the next statement opens, or 0. */
   private long analysisTimestamp;
 
+  private boolean hasOnlyBoundQueries;
   private boolean areTemporaryObjectsInDoubt;
 
   /**
@@ -119,16 +120,34 @@ final class TransactionBlock {
 
   /** Opens an implicit transaction if none is open; {@code isInScript} makes it a block at once. */
   void startStatement(boolean isInScript) {
+    recordExecution();
     session.setStatementTimestamp(isInScript ? scriptTimestamp : DateTimes.readClock());
     if (state == State.NONE) {
       state = State.IMPLICIT;
       open(
           session.getSettings().getDefaultIsolationName(),
           session.getSettings().isDefaultReadOnly(),
+          session.getSettings().isDefaultDeferrable(),
           isInScript);
     } else {
       session.setTransactionModes(isolationName, session.isReadOnly(), true);
     }
+  }
+
+  /** Is {@link #startStatement} for a query that starts at its Bind. */
+  void startBoundQuery() {
+    boolean precedesExecution = state == State.NONE || hasOnlyBoundQueries;
+    startStatement(false);
+    hasOnlyBoundQueries = precedesExecution;
+  }
+
+  /** Returns whether the open transaction has run nothing that its client has executed. */
+  boolean hasOnlyBoundQueries() {
+    return hasOnlyBoundQueries;
+  }
+
+  void recordExecution() {
+    hasOnlyBoundQueries = false;
   }
 
   /** Commits the implicit transaction, if there is one, at Sync or the end of a simple query. */
@@ -241,12 +260,13 @@ final class TransactionBlock {
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     boolean wasReadOnly = session.isReadOnly();
+    boolean wasDeferrable = session.getSettings().isDeferrable();
     return Steps.runAfter(
         commits ? commit().thenApply(Reply::requireSuccess) : rollback(),
         () -> {
           if (chains) {
             state = State.EXPLICIT;
-            open(isolationName, wasReadOnly, true);
+            open(isolationName, wasReadOnly, wasDeferrable, true);
           }
           return output.complete(tag);
         });
@@ -354,11 +374,20 @@ final class TransactionBlock {
     }
     isolationName = newIsolationName;
     session.setTransactionModes(isolationName, isReadOnly, true);
+    if (modes.deferrable() != null) {
+      setDeferrable(modes.deferrable());
+    }
   }
 
-  private void open(String newIsolationName, boolean isReadOnly, boolean isBlock) {
+  private void setDeferrable(boolean isDeferrable) {
+    session.setSessionSettings(session.getSessionSettings().withDeferrable(isDeferrable));
+  }
+
+  private void open(
+      String newIsolationName, boolean isReadOnly, boolean isDeferrable, boolean isBlock) {
     isolationName = newIsolationName;
     settingsAtStart = session.getSessionSettings();
+    setDeferrable(isDeferrable);
     long statementTimestamp = session.getStatementTimestamp();
     session.beginTransaction(analysisTimestamp == 0 ? statementTimestamp : analysisTimestamp);
     session.setStatementTimestamp(statementTimestamp);
@@ -373,6 +402,7 @@ final class TransactionBlock {
     }
     state = State.NONE;
     analysisTimestamp = 0;
+    hasOnlyBoundQueries = false;
     savepointRollbackError = null;
     savepoints.clear();
     portals.endTransaction(isCommitted);

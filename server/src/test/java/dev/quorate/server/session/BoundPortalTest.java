@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,11 +27,106 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A query that locks or has side effects takes its snapshot at its first Execute")
   void lockingQueryMissesLaterWrites() throws IOException {
     bindInBlock("SERIALIZABLE", "TABLE item FOR UPDATE");
     client.query("INSERT INTO item VALUES (2)");
     assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
+  void lockingQuerySkipsRowsThatItsTransactionChangedLater(String modes) throws IOException {
+    client.query("ALTER TABLE item ADD amount int; SET quorate.local_execution = always");
+    client.query("BEGIN ISOLATION LEVEL " + modes + "; INSERT INTO item VALUES (2), (3)");
+    client.parse("", "SELECT id FROM item FOR UPDATE").bind("scan", "");
+    client.parse("", "SELECT id FROM item WHERE id = 4 FOR UPDATE").bind("lookup", "").sync();
+    client.query("SAVEPOINT s; DELETE FROM item; ROLLBACK TO s");
+    client.query("UPDATE item SET amount = 1 WHERE id = 1; DELETE FROM item WHERE id = 2");
+    client.query("INSERT INTO item VALUES (4)");
+    assertThat(client.execute("scan", 0).execute("lookup", 0).sync())
+        .isEqualTo("D(3) C(SELECT 1) C(SELECT 0) Z(T)");
+    assertThat(client.query("SELECT id FROM item; COMMIT"))
+        .isEqualTo("T D(1) D(3) D(4) C(SELECT 3) C(COMMIT) Z(I)");
+  }
+
+  @Test
+  void queryWithSideEffectsMissesTheWritesOfItsPipeline() throws IOException {
+    client.query("CREATE SEQUENCE s");
+    client.parse("", "SELECT id, nextval('s') FROM item").bind("p", "");
+    client.run("INSERT INTO item VALUES (2)").run("DELETE FROM item WHERE id = 1");
+    assertThat(client.execute("p", 0).sync()).endsWith("C(DELETE 1) D(1,1) C(SELECT 1) Z(I)");
+    assertThat(client.query("TABLE item")).isEqualTo("T D(2) C(SELECT 1) Z(I)");
+  }
+
+  @Test
+  void lockingQueryMissesLaterCommits() throws IOException {
+    assertLockingQueryMissesLaterCommits("SERIALIZABLE");
+  }
+
+  @Test
+  @ExpectedToFail("At READ COMMITTED, a query that starts at Execute gets the snapshot of Execute")
+  void lockingQueryMissesLaterCommitsAtReadCommitted() throws IOException {
+    assertLockingQueryMissesLaterCommits("READ COMMITTED");
+  }
+
+  @Test
+  void lockingQueryFindsItsRowsInALaterIndex() throws IOException {
+    client.query("ALTER TABLE item ADD amount int DEFAULT 7");
+    bindInBlock("SERIALIZABLE", "SELECT id FROM item WHERE amount = 7 FOR UPDATE");
+    client.query("INSERT INTO item VALUES (2, 8); CREATE INDEX ON item (amount)");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
+  void queryUsesTheSettingsOfItsExecute(String modes) throws IOException {
+    client.query("CREATE ROLE reader; GRANT ALL ON item TO reader; SET app.tenant = a");
+    bindInBlock(
+        modes,
+        "SELECT id, current_user, current_setting('app.tenant'), to_timestamp(id) FROM item");
+    client.query("UPDATE item SET id = 2");
+    client.query("SET ROLE reader; SET app.tenant = b; SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(client.execute("p", 0).sync())
+        .isEqualTo("D(1,reader,b,1970-01-01 09:00:01+09) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  void parameterKeepsTheTimeZoneOfItsBind() throws IOException {
+    byte[] value = "1970-01-01 00:00:01".getBytes(UTF_8);
+    client.query("BEGIN");
+    client.parse("", "SELECT id FROM item WHERE to_timestamp(id) = $1");
+    client.add('B', "p", "", (short) 0, (short) 1, value.length, value, (short) 0).sync();
+    client.query("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  void settingDoesNotRestartAPortalThatHasReturnedRows() throws IOException {
+    bindInBlock("SERIALIZABLE", "SELECT generate_series(1, 2)");
+    assertThat(client.execute("p", 1).sync()).isEqualTo("D(1) s Z(T)");
+    client.query("SET app.tenant = b");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(2) C(SELECT 1) Z(T)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM", "DISCARD ALL", "CREATE INDEX CONCURRENTLY ON item (id)"})
+  void bindOpensNoTransactionBlock(String sql) throws IOException {
+    client.parse("", "SELECT 1").bind("p", "");
+    assertThat(client.run(sql).sync()).startsWith("1 2 1 2 C(").endsWith(") Z(I)");
+    client.parse("", "SELECT 1").bind("p", "").execute("p", 0);
+    assertThat(client.run(sql).sync()).endsWith("E(25001) Z(I)");
+    client.parse("", "SELECT 1").bind("p", "").parse("", "SELECT 2").bind("q", "").execute("p", 0);
+    assertThat(client.run(sql).sync()).endsWith("E(25001) Z(I)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queryCanSetTheSearchPathOfItsBind(boolean isLocal) throws IOException {
+    client.query("SET search_path = public");
+    bindInBlock("SERIALIZABLE", "SELECT set_config('search_path', 'public', " + isLocal + ")");
+    client.query("SET search_path = tenant");
+    client.execute("p", 0).sync();
+    assertThat(client.query("SHOW search_path")).contains("D(public)");
   }
 
   @Test
@@ -66,6 +162,12 @@ class BoundPortalTest extends WireSessionTest {
     client.execute("p", 0).run("INSERT INTO item VALUES (3)").sync();
     assertThat(client.query("COMMIT; TABLE public.item; TABLE item"))
         .isEqualTo("C(COMMIT) T D(1) D(2) C(SELECT 2) T D(3) C(SELECT 1) Z(I)");
+  }
+
+  private void assertLockingQueryMissesLaterCommits(String modes) throws IOException {
+    bindInBlock(modes, "TABLE item FOR UPDATE");
+    queryInOtherSession("INSERT INTO item VALUES (2)");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
   }
 
   private void bindInBlock(String modes, String sql) throws IOException {

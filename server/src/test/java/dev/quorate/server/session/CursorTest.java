@@ -56,8 +56,56 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A cursor that reads a table runs at DECLARE, to have that statement's snapshot")
   void sideEffectsOfAScanWaitForFetch() throws IOException {
+    assertDeclarationSetsNoSequence();
+    assertThat(client.query("FETCH c; SELECT nextval('s')")).contains("D(50)", "D(51)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "At READ COMMITTED, a cursor that reads a table runs at DECLARE, for its snapshot")
+  void sideEffectsOfAScanWaitForFetchAtReadCommitted() throws IOException {
+    client.query("SET default_transaction_isolation = 'read committed'");
+    assertDeclarationSetsNoSequence();
+  }
+
+  @Test
+  @ExpectedToFail("A cursor computes its rows ahead, with the settings of that time")
+  void rowsUseTheSettingsOfTheirFetch() throws IOException {
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT to_timestamp(id) FROM item");
+    assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("+09)");
+  }
+
+  @Test
+  void postponedScanKeepsTheSnapshotOfItsDeclaration() throws IOException {
+    client.query("CREATE SEQUENCE s; SET quorate.local_execution = always");
+    client.query("BEGIN; INSERT INTO item VALUES (2)");
+    client.query("DECLARE c CURSOR FOR SELECT id, nextval('s') FROM item");
+    queryInOtherSession("INSERT INTO item VALUES (3)");
+    client.query("INSERT INTO item VALUES (4); DELETE FROM item WHERE id = 2; SELECT nextval('s')");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1,2) D(2,3) C(FETCH 2) Z(T)");
+  }
+
+  @Test
+  void postponedScanKeepsItsRowsThroughOtherCommands() throws IOException {
+    client.query("CREATE ROLE outsider");
+    for (String sql :
+        List.of(
+            "TRUNCATE item",
+            "SET ROLE outsider",
+            "SET TRANSACTION READ ONLY",
+            "SAVEPOINT s; DELETE FROM item; ROLLBACK TO s")) {
+      client.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+      client.run("SELECT");
+      for (String statement : sql.split(";", -1)) {
+        client.run(statement);
+      }
+      assertThat(client.sync()).as(sql).endsWith("Z(T)");
+      assertThat(client.query("FETCH ALL c; ROLLBACK")).as(sql).startsWith("T D(1) C(FETCH 1)");
+    }
+  }
+
+  private void assertDeclarationSetsNoSequence() throws IOException {
     client.query("CREATE SEQUENCE s; BEGIN; DECLARE c CURSOR FOR SELECT setval('s', 50) FROM item");
     assertThat(client.query("SELECT nextval('s')")).contains("D(1)");
   }

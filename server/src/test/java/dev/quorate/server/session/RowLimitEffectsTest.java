@@ -100,6 +100,18 @@ class RowLimitEffectsTest {
   }
 
   @Test
+  void pausedPortalLocksOnlyTheRowsThatAreFetched() throws IOException {
+    client.query("BEGIN");
+    assertThat(fetchFirstRow("SELECT nextval('s') FROM job FOR UPDATE"))
+        .isEqualTo("1 2 D(1) s Z(T)");
+
+    try (WireClient other = new WireClient(cluster.getPort(COORDINATOR))) {
+      assertThat(other.query("TABLE job FOR UPDATE SKIP LOCKED"))
+          .isEqualTo("T D(2) D(3) C(SELECT 2) Z(I)");
+    }
+  }
+
+  @Test
   void portalInABlockCanBeReadToItsEnd() throws IOException {
     client.query("BEGIN");
     client.parse("", "SELECT nextval('s') FROM job").bind("", "").execute("", 2).execute("", 2);

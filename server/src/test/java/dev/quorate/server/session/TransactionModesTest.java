@@ -47,6 +47,19 @@ class TransactionModesTest extends WireSessionTest {
   }
 
   @Test
+  void deferrableModeLastsForItsTransaction() throws IOException {
+    String show = "; SHOW transaction_deferrable";
+    assertThat(client.query("BEGIN; SET transaction_deferrable = on" + show)).contains("D(on)");
+    assertThat(client.query("RESET ALL; COMMIT AND CHAIN" + show)).contains("D(on)");
+    assertThat(client.query("DELETE FROM item RETURNING current_setting('transaction_deferrable')"))
+        .contains("D(on)");
+    assertThat(client.query("COMMIT" + show)).contains("D(off)");
+    client.query("SET default_transaction_deferrable = on");
+    assertThat(client.query(show)).contains("D(on)");
+    assertThat(client.query("BEGIN NOT DEFERRABLE" + show)).contains("D(off)");
+  }
+
+  @Test
   void modesCanBeSetByName() throws IOException {
     client.query("BEGIN; SET transaction_isolation = 'READ COMMITTED'");
     client.query("SET LOCAL transaction_read_only = true; SET transaction_deferrable = on");

@@ -29,6 +29,9 @@ public final class VolatileValues {
   /** Marks the result of {@code Transaction.getAbsentKeyLsn}. Earlier releases ignore it. */
   public static final long ABSENT_KEY_LSN_MARKER = Long.MIN_VALUE + 2;
 
+  /** Marks the savepoint as of which a query reads its transaction's writes; likewise ignored. */
+  public static final long SAVEPOINT_MARKER = Long.MIN_VALUE + 3;
+
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
 

@@ -99,9 +99,17 @@ public record SessionSettings(
         initial, session, current, temporaryObjects, lastingTemporaryObjects, modes);
   }
 
+  /** Sets {@code transaction_deferrable} until the end of the transaction. */
+  public SessionSettings withDeferrable(boolean isDeferrable) {
+    return isDeferrable == current.isDeferrable()
+        ? this
+        : withSettings(initial, session, current.withDeferrable(isDeferrable));
+  }
+
   /** Does RESET ALL, which keeps the role, the session authorization and what is no setting. */
   public SessionSettings resetAll() {
-    return withSettings(initial, resetExceptRoles(session), resetExceptRoles(current));
+    return withSettings(initial, resetExceptRoles(session), resetExceptRoles(current))
+        .withDeferrable(current.isDeferrable());
   }
 
   /** Returns the settings as they were when the session began, for DISCARD ALL. */

@@ -21,6 +21,8 @@ public final class Settings {
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
 
+  private static final String DEFERRABLE = "transaction_deferrable";
+
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
   /** The settings that a plan depends on. Equal environments are one instance. */
@@ -221,6 +223,21 @@ public final class Settings {
       }
     }
     return withValues(changed, changedOids);
+  }
+
+  /** Returns whether the running transaction is DEFERRABLE, which changes no result. */
+  public boolean isDeferrable() {
+    return values.containsKey(DEFERRABLE);
+  }
+
+  public boolean isDefaultDeferrable() {
+    return "on".equals(values.get("default_transaction_deferrable"));
+  }
+
+  Settings withDeferrable(boolean isDeferrable) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.compute(DEFERRABLE, (_, _) -> isDeferrable ? "on" : null);
+    return withValues(changed, roleOids);
   }
 
   private Settings withValues(Map<String, String> changed, RoleOids changedOids) {

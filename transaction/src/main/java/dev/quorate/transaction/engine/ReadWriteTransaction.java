@@ -112,6 +112,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void hideWritesSince(int savepoint) {
+    statements.hideWritesFrom(getSavepoint(savepoint).writeCount());
+  }
+
+  @Override
   public int startSubstatement() {
     return statements.startSubstatement();
   }

@@ -413,6 +413,11 @@ final class StatementRunner {
     return substatementStart;
   }
 
+  void hideWritesFrom(int index) {
+    writes.hideFrom(index);
+    substatementStart = index;
+  }
+
   /** Returns whether the running statement or substatement has written {@code key}. */
   boolean hasWritten(byte[] key) {
     if (writes.size() == substatementStart) {

@@ -99,6 +99,11 @@ public final class WriteSet {
     exposedCount = changes.size();
   }
 
+  /** Hides the changes from {@code index} on from snapshot reads, until {@link #expose}. */
+  public void hideFrom(int index) {
+    exposedCount = index;
+  }
+
   public boolean isOwn(@Nullable Version version) {
     return version != null && version.commit.equals(commit);
   }

@@ -1,0 +1,147 @@
+package dev.quorate.server.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.server.execution.Request;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Handles the queries between their Bind or DECLARE and their first Execute or FETCH. As in
+ * PostgreSQL, such a query has the settings of the latter, but misses what its transaction writes
+ * meanwhile. So it gets a savepoint before the first such write, and later reads as of that.
+ */
+final class PendingPortals {
+  /** What a statement means for the pending portals. */
+  private enum Effect {
+    NONE,
+    /** They need their savepoint. */
+    WRITE,
+    /** A cursor might no longer be able to start afterwards, or to continue. */
+    MODE_CHANGE,
+    /** The new schema does not describe the rows at their savepoint. */
+    SCHEMA_CHANGE
+  }
+
+  private final Session session;
+  private final SessionCommands sessionCommands;
+
+  PendingPortals(Session session, SessionCommands sessionCommands) {
+    this.session = session;
+    this.sessionCommands = sessionCommands;
+  }
+
+  /** Adds a query that has not started, after fixing the snapshot of a serializable transaction. */
+  CompletableFuture<Void> addUnstarted(Portal portal) {
+    session.portals.addPending(portal);
+    if (!session.block.isOpen() || !session.state.isSerializable()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    boolean expectsNoWrites =
+        session.state.isReadOnly()
+            && requireNonNull(portal.prepared.getStatement()).getKind() == StatementKind.READ;
+    return session
+        .prepareForStatement()
+        .thenCompose(_ ->
+            session.transaction.takeSnapshot(
+                new Request.Describe(portal.prepared.getSource()), expectsNoWrites))
+        .thenAccept(reply -> reply.requireSuccess());
+  }
+
+  /** Precedes each execution of {@code next}. */
+  CompletableFuture<?> prepareFor(Portal next) {
+    if (!session.portals.hasPending()) {
+      return Steps.DONE;
+    }
+    if (session.portals.removePending(next) && hasOutdatedSettings(next)) {
+      next.discardResult();
+    }
+    Effect effect = classify(requireNonNull(next.prepared.getStatement()));
+    return effect == Effect.NONE
+        ? Steps.DONE
+        : prepareEach(session.portals.listPending(), 0, effect);
+  }
+
+  private CompletableFuture<?> prepareEach(List<Portal> portals, int startIndex, Effect effect) {
+    for (int index = startIndex; index < portals.size(); index++) {
+      CompletableFuture<?> step = prepare(portals.get(index), effect);
+      if (!step.isDone() || step.isCompletedExceptionally()) {
+        int nextIndex = index + 1;
+        return Steps.runAfter(step, () -> prepareEach(portals, nextIndex, effect));
+      }
+    }
+    return Steps.DONE;
+  }
+
+  private CompletableFuture<?> prepare(Portal portal, Effect effect) {
+    if (portal.postponedStart != null && effect != Effect.WRITE) {
+      return sessionCommands.startPostponedCursor(portal);
+    }
+    if (effect == Effect.SCHEMA_CHANGE) {
+      portal.savepoint = null;
+      session.portals.removePending(portal);
+      return Steps.DONE;
+    }
+    return portal.savepoint != null
+        ? Steps.DONE
+        : session
+            .portals
+            .drainRunning()
+            .thenRun(() -> portal.savepoint = session.transaction.addDeferredSavepoint());
+  }
+
+  private static Effect classify(SqlStatement statement) {
+    return switch (statement.getSyntaxTree()) {
+      case TransactionStatement.Savepoint _,
+          TransactionStatement.SetTransaction _,
+          TransactionStatement.Begin _,
+          UtilityStatement.LockTables _ ->
+          Effect.MODE_CHANGE;
+      case SessionStatement.SetVariable set
+          when statement.getKind() == StatementKind.READ
+              || set.name().equalsIgnoreCase("transaction_read_only") ->
+          Effect.MODE_CHANGE;
+      case SessionStatement.Discard _ -> Effect.SCHEMA_CHANGE;
+      default -> {
+        if (statement.getKind() != StatementKind.WRITE || statement.isQueryWithoutWrites()) {
+          yield Effect.NONE;
+        }
+        // COPY counts as a schema change too, since a bulk load replaces its table's storage.
+        yield statement.isDataStatement() ? Effect.WRITE : Effect.SCHEMA_CHANGE;
+      }
+    };
+  }
+
+  /** Returns whether {@code portal} started at its Bind, and would now give other values. */
+  private boolean hasOutdatedSettings(Portal portal) {
+    Settings bound = portal.boundSettings;
+    Settings current = session.state.getSettings();
+    return bound != null
+        && (portal.result == null ? portal.startError != null : !portal.result.isRunning())
+        && !bound.getChangedValues().equals(current.getChangedValues())
+        // Reading a parameter in another time zone would select other rows.
+        && (bound.getTimeZone().equals(current.getTimeZone()) || !hasZonedTextParameter(portal));
+  }
+
+  private static boolean hasZonedTextParameter(Portal portal) {
+    int[] typeOids = requireNonNull(portal.prepared.getDescription()).parameterTypeOids();
+    for (int index = 0; index < typeOids.length; index++) {
+      DataType type = Types.findByOid(typeOids[index]);
+      DataType scalarType = type != null && type.isArray() ? type.getElementType() : type;
+      if (scalarType != null
+          && (scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.TIMETZ))
+          && !portal.parameters.formats().isBinary(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -105,10 +105,11 @@ class ReadCommittedTest extends DatabaseTest {
         .isEqualTo("55P03");
   }
 
-  @Test
-  void statementKeepsNoLockOnARowThatWasDeleted() {
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT FROM stock FOR UPDATE", "DO $$ BEGIN UPDATE stock SET quantity = 0 WHERE id = 1; END $$"})
+  void statementKeepsNoLockOnARowThatWasDeleted(String sql) {
     session.execute(BEGIN + "DELETE FROM stock");
-    CompletableFuture<String> sqlState = startBlocked(BEGIN + "SELECT FROM stock FOR UPDATE");
+    CompletableFuture<String> sqlState = startBlocked(BEGIN + sql);
     session.execute("COMMIT");
     assertThat(sqlState.join()).isEqualTo("00000");
     assertThat(session.getSqlState("SET lock_timeout = 1; INSERT INTO stock VALUES (1)"))

@@ -291,6 +291,8 @@ public final class LockOwner {
             ? queued.wakeUp()
             : queued.wakeUp().completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS));
     finishWait();
+    // The caller repeats the request. Discarding that one must restore the modes from before both.
+    held.discardLastRequest();
   }
 
   /** Ends the last wait. A wake-up with neither a grant nor an interrupt is the lock timeout. */

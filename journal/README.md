@@ -168,6 +168,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |
 | [binary-fetch-goes-through-text](bugs/binary-fetch-goes-through-text.md) | A binary FETCH converted the rows from text | fixed |
+| [blocking-wait-keeps-lock-on-deleted-row](bugs/blocking-wait-keeps-lock-on-deleted-row.md) | A statement on a worker kept its lock on a deleted row | fixed |
 | [bound-portal-resolves-names-late](bugs/bound-portal-resolves-names-late.md) | A bound portal followed a later search path, and an unnamed statement inferred its types again | fixed |
 | [bulk-load-aborts-own-transaction](bugs/bulk-load-aborts-own-transaction.md) | The new limit on the log refused bulk loads larger than --max-log-size | fixed |
 | [cached-plans-retain-catalogs](bugs/cached-plans-retain-catalogs.md) | Cached plans retained every obsolete catalog | fixed |

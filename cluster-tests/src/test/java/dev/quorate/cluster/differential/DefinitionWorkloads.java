@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The workloads in which a plan or a definition outlives the statement that it was made for. */
 final class DefinitionWorkloads {
@@ -46,7 +47,8 @@ final class DefinitionWorkloads {
     Grammar grammar = new Grammar("definitions.grammar");
     RandomGenerator random = new SplittableRandom(seed);
     for (int round = 0; round < SETTINGS_ROUND_COUNT; round++) {
-      databases.compare(
+      compareScript(
+          databases,
           "DROP TABLE IF EXISTS public.event CASCADE; DEALLOCATE ALL;"
               + CREATE_SCHEMAS
               + """
@@ -83,7 +85,8 @@ final class DefinitionWorkloads {
     Grammar grammar = new Grammar("definitions.grammar");
     RandomGenerator random = new SplittableRandom(seed);
     for (int index = 0; index < VIEW_COUNT; index++) {
-      databases.compare(
+      compareScript(
+          databases,
           CREATE_SCHEMAS
               + """
               CREATE SEQUENCE counter;
@@ -105,6 +108,11 @@ final class DefinitionWorkloads {
       databases.compare("SELECT * FROM public.v");
       databases.compare("SELECT * FROM public.v_copy");
     }
+  }
+
+  /** For binary results, the driver describes every statement of a script before it runs any. */
+  private static void compareScript(DatabasePair databases, String script) {
+    Stream.of(script.split(";")).map(String::strip).forEach(databases::compare);
   }
 
   private static void copyView(DatabasePair databases, String name, String copyName) {

@@ -106,7 +106,11 @@ class ReadCommittedTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT FROM stock FOR UPDATE", "DO $$ BEGIN UPDATE stock SET quantity = 0 WHERE id = 1; END $$"})
+  @ValueSource(
+      strings = {
+        "SELECT FROM stock FOR UPDATE",
+        "DO $$ BEGIN UPDATE stock SET quantity = 0 WHERE id = 1; END $$"
+      })
   void statementKeepsNoLockOnARowThatWasDeleted(String sql) {
     session.execute(BEGIN + "DELETE FROM stock");
     CompletableFuture<String> sqlState = startBlocked(BEGIN + sql);

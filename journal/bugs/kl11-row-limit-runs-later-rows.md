@@ -16,7 +16,15 @@ with FOR UPDATE. Still open: a portal that stays open while another statement ru
 docs/sessions.md says. A transaction has one running statement, whose snapshot, locks and undo position a second one
 would replace.
 
+Three designs for that were worked out, and none was built. Stopping the portal and running it again [as of a
+savepoint](kb6-portal-snapshot-at-execute.md) must skip the rows already sent, and would lose or repeat rows when the plan, `random()`
+or SKIP LOCKED changes their order. Buffering the scan and deferring only the select list misses calls in WHERE and row locks, which are
+the harmful cases. Suspending the statement would work. But its reads, lock marks, cursors, interrupt and session state belong to the
+transaction, and would each need a stack that the serial model does not cover, and a request to resume it needs a new cluster version.
+The same limit makes a cursor compute its rows with the settings of its start.
+
 **Cost.** A paused query holds a worker, takes a round trip for each fetch, and cannot be replayed. The request flag
 needs cluster version 3. Not measured.
 
-**Test.** `RowLimitEffectsTest`, where `openPortalDrawsNoSequenceValuesForAnotherStatement` is expected to fail.
+**Test.** `RowLimitEffectsTest`, where `openPortalDrawsNoSequenceValuesForAnotherStatement` is expected to fail,
+and so is `CursorTest.rowsUseTheSettingsOfTheirFetch`.

@@ -12,7 +12,8 @@ LEVEL got 25001. SET transaction_isolation got 0A000.
 **Fix.** The two SET commands run in a read-only transaction of their own if none has started. On the coordinator, the first query
 after only such commands moves the snapshot. SET of the three modes by name is SET TRANSACTION. One part is open: the isolation
 level cannot change after LOCK, since it is the class of the transaction that holds the lock. Replaying LOCK in a new transaction
-was rejected, since it would release the lock meanwhile.
+was rejected, since it would release the lock meanwhile. So was changing the level in place: the level travels only with a
+transaction's first request, and a coordinator of an earlier release would silently keep the old one.
 
 **Cost.** One more quorum round for a transaction that begins so; not measured. It can now run locally after SET LOCAL ROLE.
 

@@ -11,10 +11,11 @@ that only reads got 40001.
 hand-over failed when it repeated the read.
 
 **Fix.** The transaction keeps its snapshot as a READ ONLY one does. A query without tables runs in a [companion
-transaction](kl19-read-only-locks.md), and a DO block on the snapshot. Still open: 40001 comes if the query also reads a
-table, or if the hand-over follows a `txid_current()` that ran locally. The retry runs on the coordinator and succeeds.
+transaction](kl19-read-only-locks.md), and a DO block on the snapshot. A query of a table leaves its calls for the ID or a
+transaction-level lock to the companion. Still open: 40001 comes if it draws a sequence value or takes a session-level lock, since
+those calls are not idempotent, or if the hand-over follows a `txid_current()` that ran locally. The retry runs on the coordinator and succeeds.
 
 **Cost.** Not measured.
 
-**Test.** `ReadingTransactionTest.statementThatWritesNoRowsKeepsAStaleSnapshot`. `queryOfATableCanLockAfterAStaleRead`
-is expected to fail.
+**Test.** `ReadingTransactionTest.statementThatWritesNoRowsKeepsAStaleSnapshot` and `queryOfATableCanLockAfterAStaleRead`.
+`queryOfATableCanDrawAfterAStaleRead` is expected to fail.

@@ -18,6 +18,7 @@ import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CompanionCalls;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -410,7 +411,9 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> submitReadOnly(Request request) {
+    CompanionCalls calls = mayMakeCompanionCalls(request) ? new CompanionCalls() : null;
     if (request != Step.CONTINUE && request != Step.STOP) {
+      session.setCompanionCalls(calls);
       if (link.hasLostTransaction()) {
         return completedFuture(Reply.createLost());
       }
@@ -418,7 +421,7 @@ public final class RoutedTransaction {
       session.setCoordinatorState(link.getTransactionId(), link.holdsSessionLocks());
     }
     if (!isReadForwarded) {
-      return state == State.STALE ? submitToStaleSnapshot(request) : replicaBackend.submit(request);
+      return calls == null ? submitToSnapshot(request) : submitWithCalls(request, calls);
     }
     // A savepoint of state LOCAL precedes everything that the coordinator has run.
     Request forwarded =
@@ -441,7 +444,43 @@ public final class RoutedTransaction {
         });
   }
 
-  /** A query that needs the transaction's snapshot stays here, where it cannot lock. */
+  private CompletableFuture<Reply> submitToSnapshot(Request request) {
+    return state == State.STALE ? submitToStaleSnapshot(request) : replicaBackend.submit(request);
+  }
+
+  private boolean mayMakeCompanionCalls(Request request) {
+    SqlStatement statement = request.findStatement();
+    return statement != null
+        && statement.getKind() == StatementKind.WRITE
+        && statement.isQueryWithoutWrites()
+        && (state == State.STALE || session.isReadOnly());
+  }
+
+  /** Runs a query at the snapshot, and again after each call that the coordinator makes for it. */
+  private CompletableFuture<Reply> submitWithCalls(Request request, CompanionCalls calls) {
+    return submitToSnapshot(request)
+        .thenCompose(reply -> {
+          CompanionCalls.Call call = reply.error() == null ? null : calls.getMissingCall();
+          if (call == null || session.hasIrreversibleEffect()) {
+            return completedFuture(reply);
+          }
+          return link.send(ReplayStep.of(CompanionRequests.createRequest(call), session))
+              // The coordinator's own node answers at once, which would deepen the stack.
+              .thenCombine(routes.awaitDelay(0), (callReply, _) -> callReply)
+              .thenCompose(callReply -> {
+                link.getRecord().forbidReplay();
+                if (callReply.error() != null || isInterrupted()) {
+                  return completedFuture(
+                      callReply.error() != null ? callReply : createInterruptReply());
+                }
+                calls.addResult(call, CompanionRequests.readResult(callReply));
+                session.setCoordinatorState(link.getTransactionId(), link.holdsSessionLocks());
+                return submitWithCalls(request, calls);
+              });
+        });
+  }
+
+  /** A query that needs the transaction's snapshot stays here; see {@link CompanionCalls}. */
   private boolean needsCoordinator(Request request) {
     if (request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint) {
       return !link.isUnopened();
@@ -486,6 +525,8 @@ public final class RoutedTransaction {
         statement == null
             || statement.getKind() == StatementKind.READ
             || statement.isQueryWithoutTables()
+            || (statement.isQueryWithoutWrites()
+                && !statement.getLockDeferral().mayLockStoredRows())
             || statement.getSyntaxTree() instanceof UtilityStatement.Do;
     if (!mayWriteNoRows || link.getRecord().hasWrites() || !link.isUnopened()) {
       leaveLocalState(State.FORWARDED);

@@ -87,8 +87,63 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
   void queryOfATableCanLock() {
     assertThat(session.query(BEGIN + "; " + LOCK + " FROM item")).isEqualTo(GRANTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void queryLocksTheRowsOfItsSnapshot(int nodeId) {
+    String claim = "SELECT id FROM item WHERE pg_try_advisory_xact_lock(-7, id) LIMIT 1";
+    ClientConnection holder = connect(2);
+    holder.query("INSERT INTO item VALUES (2), (3)");
+    holder.query("BEGIN; " + claim);
+    session = connect(nodeId);
+    session.query(BEGIN);
+    queryInOtherSession("DELETE FROM item");
+
+    assertThat(session.query(claim)).isEqualTo("D(2) C(SELECT 1)");
+    String lockAll = "SELECT pg_try_advisory_xact_lock(-7, generate_series(1, 3))";
+    assertThat(queryInOtherSession(lockAll)).startsWith("D(f) D(f) D(t)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(queryInOtherSession(lockAll)).startsWith("D(f) D(t) D(t)");
+  }
+
+  @Test
+  void queryOfATableWaitsForItsLock() {
+    ClientConnection holder = connect(2);
+    holder.query("BEGIN; " + LOCK);
+    session.query(BEGIN);
+    var pending = session.sendQuery("SELECT id, pg_advisory_xact_lock_shared(id) FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    holder.query("COMMIT");
+    assertThat(session.awaitLastReply(pending)).isEqualTo("D(1,) C(SELECT 1)");
+
+    failOver(false);
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void queryOfATableCanTakeTheId() {
+    assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))
+        .startsWith("D(")
+        .isEqualTo(session.query("SELECT txid_current()"));
+  }
+
+  @Test
+  void queryWithTooManyLocksFailsAndKeepsNone() {
+    session.query(BEGIN);
+    assertThat(
+            session.query("SELECT pg_advisory_xact_lock(n) FROM item, generate_series(1, 101) n"))
+        .isEqualTo("E(25006)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanTakeASessionLock() {
+    assertThat(session.query(BEGIN + "; SELECT pg_try_advisory_lock(id) FROM item"))
+        .isEqualTo(GRANTED);
   }
 }

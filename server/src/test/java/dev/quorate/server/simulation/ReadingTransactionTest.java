@@ -99,12 +99,24 @@ class ReadingTransactionTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
   void queryOfATableCanLockAfterAStaleRead() {
     session.query("BEGIN; " + SUM);
     queryInOtherSession(UPDATE);
     assertThat(session.query("SELECT pg_try_advisory_xact_lock(id) FROM account WHERE id = 2"))
         .startsWith("D(t)");
+    assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(2)")).startsWith("D(f)");
+    assertThat(session.query(SUM)).startsWith("D(1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanDrawAfterAStaleRead() {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query("SELECT nextval('account_id_seq') FROM account WHERE id = 2"))
+        .startsWith("D(1001)");
   }
 
   @ParameterizedTest
@@ -112,7 +124,8 @@ class ReadingTransactionTest extends ScriptedClusterTest {
       strings = {
         UPDATE,
         "SELECT quorate_set_idempotency_key('key')",
-        "SELECT pg_advisory_xact_lock(id) FROM account WHERE id = 2",
+        "SELECT quorate_set_idempotency_key('key') FROM account WHERE id = 2",
+        "SELECT pg_advisory_xact_lock(id) FROM account WHERE id = 2 FOR UPDATE",
         "DO $$ BEGIN " + UPDATE + "; EXCEPTION WHEN OTHERS THEN NULL; END $$"
       })
   void writeFailsOnAStaleSnapshot(String sql) {

@@ -77,26 +77,37 @@ public final class AdvisoryLockFunctions implements Extension {
         .markVolatile()
         .asUnary((context, key) ->
             run(
+                name,
                 variant,
                 ExecutionContext.from(context),
-                new AdvisoryLocks.Key((Long) key, 1),
-                mode));
+                new AdvisoryLocks.Request(new AdvisoryLocks.Key((Long) key, 1), mode),
+                key));
     builder
         .define(name + "(int4, int4) " + variant.resultType())
         .markVolatile()
         .asBinary((context, high, low) ->
             run(
+                name,
                 variant,
                 ExecutionContext.from(context),
-                new AdvisoryLocks.Key((Long) high << 32 | ((Long) low & 0xffff_ffffL), 2),
-                mode));
+                new AdvisoryLocks.Request(
+                    new AdvisoryLocks.Key((Long) high << 32 | ((Long) low & 0xffff_ffffL), 2),
+                    mode),
+                high,
+                low));
   }
 
   private static Object run(
-      Variant variant, ExecutionContext context, AdvisoryLocks.Key key, LockMode mode) {
-    return variant
-        .operation()
-        .run(getLocks(context), context, new AdvisoryLocks.Request(key, mode));
+      String name,
+      Variant variant,
+      ExecutionContext context,
+      AdvisoryLocks.Request request,
+      Object... arguments) {
+    String result = name.contains("_xact_") ? context.findCompanionResult(name, arguments) : null;
+    if (result == null) {
+      return variant.operation().run(getLocks(context), context, request);
+    }
+    return variant.resultType().equals("void") ? result : (Object) result.equals("t");
   }
 
   private static AdvisoryLocks getLocks(ExecutionContext context) {

@@ -28,7 +28,7 @@ public final class TransactionFunctions implements Extension {
     builder
         .define(currentName + "() " + idType)
         .markReplayableVolatile()
-        .asNary((context, _) -> getTransaction(context).revealId());
+        .asNary((context, _) -> revealId(ExecutionContext.from(context), currentName));
     builder
         .define(currentName + "_if_assigned() " + idType)
         .markReplayableVolatile()
@@ -41,6 +41,11 @@ public final class TransactionFunctions implements Extension {
 
   private static Transaction getTransaction(FunctionContext context) {
     return ExecutionContext.from(context).getTransaction();
+  }
+
+  private static long revealId(ExecutionContext context, String functionName) {
+    String result = context.findCompanionResult(functionName);
+    return result == null ? context.getTransaction().revealId() : Long.parseLong(result);
   }
 
   private static @Nullable Long findAssignedId(ExecutionContext context) {

@@ -395,6 +395,14 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
+  /** Returns the result of one of the {@link CompanionCalls}, or null if the caller must run it. */
+  public @Nullable String findCompanionResult(String functionName, Object... arguments) {
+    CompanionCalls calls = transaction.isReadOnly() ? session.getCompanionCalls() : null;
+    return calls == null
+        ? null
+        : calls.findResult(new CompanionCalls.Call(functionName, List.of(arguments)));
+  }
+
   /** Throws 25001 if other statements can share the transaction. */
   public void requireNoTransactionBlock(String commandName) {
     if (session.isInTransactionBlock()) {

@@ -43,6 +43,7 @@ public final class SessionState implements TypeContext {
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
   private @Nullable Runnable effectListener;
+  private @Nullable CompanionCalls companionCalls;
   private long coordinatorTransactionId;
   private boolean holdsCoordinatorLocks;
   private SessionSettings settings;
@@ -156,6 +157,15 @@ public final class SessionState implements TypeContext {
   public void setCoordinatorState(long transactionId, boolean holdsSessionLocks) {
     coordinatorTransactionId = transactionId;
     holdsCoordinatorLocks = holdsSessionLocks;
+  }
+
+  /** Precedes each statement of a read-only transaction on a replica. */
+  public void setCompanionCalls(@Nullable CompanionCalls calls) {
+    companionCalls = calls;
+  }
+
+  @Nullable CompanionCalls getCompanionCalls() {
+    return companionCalls;
   }
 
   /** On a replica, returns the ID that the coordinator has given the transaction, or 0. */

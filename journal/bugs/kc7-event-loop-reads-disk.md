@@ -4,14 +4,15 @@ Status: open
 
 **Found by** the developers, as KC7.
 
-**Symptom.** A read of an uncached sequence state or outcome, of a cursor's spilled rows, or of an uncached row while no
-worker is free, delays every session of its event loop. After 60 s the node exits.
+**Symptom.** A read of a cursor's spilled rows, of an uncached outcome while a failover settles a commit, or of an uncached row while no
+worker is free, delays every session of its event loop. After 60 s the node exits. So did a read of an uncached sequence state, and any query of an outcome.
 
-**Cause.** These reads do not take the `DiskPolicy` of their statement, or run outside of a statement.
+**Cause.** These reads did not take the `DiskPolicy` of their statement, or run outside of a statement.
 
-**Fix.** None was tried. It needs asynchronous cursor files, and a worker for sequence draws outside of statements. No
-data is at risk.
+**Fix.** In part. A statement's reads of sequences and outcomes now take its policy, before any effect, so it moves to a worker as for a row. A draw for
+another node's statement first caches the state on a worker. Cursor files were not attempted: their writes and reads are synchronous throughout `BufferedResult`, and
+normally reach only the page cache. No data is at risk.
 
-**Cost.** None.
+**Cost.** A statement runs once more when it meets an uncached state. Not measured.
 
-**Test.** `UncachedReadTest.movesReadOfSequenceStateToWorker`, which is expected to fail.
+**Test.** `UncachedReadTest`, and `RowSpoolTest.readsSpilledRowsOnAWorker`, which is expected to fail.

@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 final class ClockStepCheck {
   /**
-   * Concurrent commits read the clock before they are ordered, so their times can decrease by this
+   * Earlier releases read the clock before they ordered commits, so times can decrease by this
    * much. Such a commit is acknowledged after its predecessor's time. NTP steps by 128 ms or more.
    */
   private static final long MAX_REORDERING_MICROS = 100_000;

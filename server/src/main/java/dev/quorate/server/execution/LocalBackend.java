@@ -315,11 +315,30 @@ public final class LocalBackend implements Backend {
       return completedFuture(Reply.createLost());
     }
     return handleOnEventLoop(
-        COMPLETED.thenCompose(_ -> source.drawSequenceValues(draw.demand(), draw.schemaVersion())),
+        COMPLETED
+            .thenCompose(_ -> cacheSequence(source, draw.demand().sequenceId()))
+            .thenCompose(_ -> source.drawSequenceValues(draw.demand(), draw.schemaVersion())),
         (values, failure) ->
             failure == null
                 ? Reply.createComplete(new Reply.DrawnValues(values))
                 : Errors.toReply(failure));
+  }
+
+  /** Never fails: the draw then reads the disk itself, and reports any error. */
+  private CompletableFuture<Reply> cacheSequence(Coordinator source, long sequenceId) {
+    return COMPLETED
+        .thenCompose(done ->
+            source.isSequenceCached(sequenceId)
+                ? COMPLETED
+                : services
+                    .workers()
+                    .supply(
+                        () -> {
+                          source.cacheSequence(sequenceId);
+                          return done;
+                        },
+                        eventLoop))
+        .exceptionally(_ -> Reply.COMPLETE);
   }
 
   private CompletableFuture<Reply> execute(Transaction open, Request.Execute request) {

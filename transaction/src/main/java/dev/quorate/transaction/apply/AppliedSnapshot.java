@@ -1,5 +1,6 @@
 package dev.quorate.transaction.apply;
 
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.Outcome;
 
@@ -10,7 +11,7 @@ import dev.quorate.transaction.Outcome;
  */
 public record AppliedSnapshot(
     RowSnapshot rows, AppliedState state, long schemaVersion, long commitCount) {
-  public Outcome getOutcome(long transactionId) {
-    return OutcomeBitmaps.read(rows, state.appliedTerm(), transactionId);
+  public Outcome getOutcome(long transactionId, DiskPolicy policy) {
+    return OutcomeBitmaps.read(rows, state.appliedTerm(), transactionId, policy);
   }
 }

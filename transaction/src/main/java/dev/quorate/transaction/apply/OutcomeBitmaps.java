@@ -2,6 +2,7 @@ package dev.quorate.transaction.apply;
 
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.ReservedKeys;
@@ -24,7 +25,7 @@ final class OutcomeBitmaps {
     Long chunkIndex = getChunkIndex(transactionId);
     byte[] chunk = dirtyChunks.get(chunkIndex);
     if (chunk == null) {
-      chunk = cachedChunks.computeIfAbsent(chunkIndex, index -> readChunk(rows, index));
+      chunk = cachedChunks.computeIfAbsent(chunkIndex, index -> readChunk(rows, index, DiskPolicy.ALWAYS));
       dirtyChunks.put(chunkIndex, chunk);
     }
     int bit = committed ? COMMITTED_BIT : ABORTED_BIT;
@@ -40,15 +41,15 @@ final class OutcomeBitmaps {
   }
 
   /** Returns the outcome in {@code rows}, whose last applied event is of {@code appliedTerm}. */
-  static Outcome read(RowSnapshot rows, long appliedTerm, long transactionId) {
+  static Outcome read(RowSnapshot rows, long appliedTerm, long transactionId, DiskPolicy policy) {
     long term = TransactionIds.getTerm(transactionId);
     if (transactionId < 0 || term > appliedTerm) {
       return Outcome.FUTURE;
     }
-    if (term == 0 || transactionId < OutcomeRetention.readFloor(rows)) {
+    if (term == 0 || transactionId < OutcomeRetention.readFloor(rows, policy)) {
       return Outcome.EXPIRED;
     }
-    byte[] chunk = readChunk(rows, getChunkIndex(transactionId));
+    byte[] chunk = readChunk(rows, getChunkIndex(transactionId), policy);
     int bits = chunk[getByteIndex(transactionId)] >> getShift(transactionId);
     if ((bits & COMMITTED_BIT) != 0) {
       return Outcome.COMMITTED;
@@ -61,8 +62,8 @@ final class OutcomeBitmaps {
     return transactionId / IDS_PER_CHUNK;
   }
 
-  private static byte[] readChunk(RowSnapshot rows, long chunkIndex) {
-    byte[] chunk = rows.get(ReservedKeys.forOutcomeChunk(chunkIndex));
+  private static byte[] readChunk(RowSnapshot rows, long chunkIndex, DiskPolicy policy) {
+    byte[] chunk = rows.get(ReservedKeys.forOutcomeChunk(chunkIndex), policy);
     return chunk == null ? new byte[IDS_PER_CHUNK / IDS_PER_BYTE] : chunk;
   }
 

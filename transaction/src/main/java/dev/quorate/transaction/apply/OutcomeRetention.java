@@ -1,5 +1,6 @@
 package dev.quorate.transaction.apply;
 
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.ExpiringKeys;
 import dev.quorate.transaction.ReservedKeys;
@@ -24,8 +25,8 @@ public final class OutcomeRetention {
   private OutcomeRetention() {}
 
   /** Returns the lowest transaction ID whose outcome is kept. */
-  static long readFloor(RowSnapshot rows) {
-    return ByteBuffer.wrap(readMarks(rows)).getLong();
+  static long readFloor(RowSnapshot rows, DiskPolicy policy) {
+    return ByteBuffer.wrap(readMarks(rows, policy)).getLong();
   }
 
   /** Returns the number of marks that have ever been taken. */
@@ -35,7 +36,7 @@ public final class OutcomeRetention {
   }
 
   public static List<Change> addMark(RowSnapshot rows, long nextTransactionId) {
-    byte[] stored = readMarks(rows);
+    byte[] stored = readMarks(rows, DiskPolicy.ALWAYS);
     int droppedBytes = stored.length > MARK_COUNT * Long.BYTES ? Long.BYTES : 0;
     ByteBuffer marks = ByteBuffer.allocate(stored.length - droppedBytes + Long.BYTES);
     marks.put(stored, droppedBytes, stored.length - droppedBytes).putLong(nextTransactionId);
@@ -72,8 +73,8 @@ public final class OutcomeRetention {
     return deletions;
   }
 
-  private static byte[] readMarks(RowSnapshot rows) {
-    byte[] stored = rows.get(ReservedKeys.OUTCOME_RETENTION);
+  private static byte[] readMarks(RowSnapshot rows, DiskPolicy policy) {
+    byte[] stored = rows.get(ReservedKeys.OUTCOME_RETENTION, policy);
     return stored == null ? new byte[Long.BYTES] : stored;
   }
 }

@@ -65,6 +65,14 @@ public final class Payload {
     return isTimed(payload) ? payload.getLong(COMMIT_HEADER_BYTES) : NO_TIME;
   }
 
+  /** Replaces the time of a commit's {@code payload}, if it has one. */
+  public static void updateCommitMicros(byte[] payload, long commitMicros) {
+    ByteBuffer buffer = ByteBuffer.wrap(payload);
+    if (isTimed(buffer)) {
+      buffer.putLong(COMMIT_HEADER_BYTES, commitMicros);
+    }
+  }
+
   private static boolean isTimed(ByteBuffer payload) {
     return (payload.get(0) & TIMED) != 0;
   }

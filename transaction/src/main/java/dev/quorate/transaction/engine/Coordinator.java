@@ -3,6 +3,9 @@ package dev.quorate.transaction.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.quorate.storage.rows.DiskPolicy;
+import dev.quorate.transaction.WouldBlockException;
+import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.RowStore;
@@ -195,6 +198,26 @@ public final class Coordinator implements AutoCloseable {
     checkSchemaStable(schemaVersion);
     CompletableFuture<?> barrier = joinBarriers(reservation, BaseTransaction.COMPLETED);
     return barrier == null ? completedFuture(values) : barrier.thenApply(_ -> values);
+  }
+
+  /** Returns false if {@link #drawSequenceValues} would read the disk. */
+  public boolean isSequenceCached(long sequenceId) {
+    if (sequences.isLoaded(sequenceId)) {
+      return true;
+    }
+    StatementControl control = new StatementControl();
+    control.setBlocking(false);
+    try {
+      sequences.cacheState(sequenceId, control);
+      return true;
+    } catch (WouldBlockException _) {
+      return false;
+    }
+  }
+
+  /** Reads the disk, so that {@link #drawSequenceValues} need not. */
+  public void cacheSequence(long sequenceId) {
+    sequences.cacheState(sequenceId, DiskPolicy.ALWAYS);
   }
 
   private CompletableFuture<long[]> readSequenceState(long sequenceId) {
@@ -403,8 +426,8 @@ public final class Coordinator implements AutoCloseable {
     return log.appendDurably(transactionId, EventStatus.ABORTED, Payload.EMPTY);
   }
 
-  Outcome getOutcome(long transactionId) {
-    CompletableFuture<Outcome> outcome = findOutcome(transactionId);
+  Outcome getOutcome(long transactionId, DiskPolicy policy) {
+    CompletableFuture<Outcome> outcome = findOutcome(transactionId, policy);
     return outcome.state() == Future.State.SUCCESS ? outcome.resultNow() : Outcome.IN_PROGRESS;
   }
 
@@ -425,6 +448,8 @@ public final class Coordinator implements AutoCloseable {
 
   @GuardedBy("commitMutex")
   private void append(Commit commit, boolean changesSchema, byte[] payload, long sizeBytes) {
+    // A time from before the mutex would look like a step of the clock after a stall.
+    Payload.updateCommitMicros(payload, commitClock.readMicros());
     history.link(commit, changesSchema, COMMIT_OVERHEAD_BYTES + sizeBytes);
     CompletableFuture<Void> durability = commit.durability;
 
@@ -444,11 +469,15 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
+  private CompletableFuture<Outcome> findOutcome(long transactionId) {
+    return findOutcome(transactionId, DiskPolicy.ALWAYS);
+  }
+
   /**
    * Returns the outcome, which is pending while an appended commit record is not durable. The rows
    * and the commits after them must come from one view, or a commit could be missing from both.
    */
-  private CompletableFuture<Outcome> findOutcome(long transactionId) {
+  private CompletableFuture<Outcome> findOutcome(long transactionId, DiskPolicy policy) {
     while (true) {
       try (View view = history.acquireView()) {
         List<Commit> commits = view.getCommitsUpTo(history.getLast());
@@ -460,7 +489,7 @@ public final class Coordinator implements AutoCloseable {
             return commit.durability.thenApply(done -> Outcome.COMMITTED);
           }
         }
-        return CompletableFuture.completedFuture(view.applied.getOutcome(transactionId));
+        return CompletableFuture.completedFuture(view.applied.getOutcome(transactionId, policy));
       }
     }
   }

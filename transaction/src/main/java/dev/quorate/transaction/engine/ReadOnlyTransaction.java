@@ -191,7 +191,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
 
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
-    return Sequences.readState(getSnapshot().rows(), sequenceId);
+    return Sequences.readState(getSnapshot().rows(), sequenceId, control);
   }
 
   @Override
@@ -208,7 +208,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   public Outcome getOutcome(long transactionId) {
     AppliedSnapshot newest = database.acquireSnapshot();
     try {
-      return newest.getOutcome(transactionId);
+      return newest.getOutcome(transactionId, control);
     } finally {
       newest.rows().close();
     }

@@ -266,6 +266,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
+    coordinator.sequences.cacheState(sequenceId, control);
     Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, generator);
     dependOnReservation(draw.reservation());
     return draw.value();
@@ -280,11 +281,13 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public int getRewindCount(long sequenceId) {
+    coordinator.sequences.cacheState(sequenceId, control);
     return coordinator.sequences.getRewindCount(sequenceId);
   }
 
   @Override
   public void setSequenceState(long sequenceId, SequenceState state, long increment) {
+    coordinator.sequences.cacheState(sequenceId, control);
     statements.draws.clear();
     dependOnReservation(
         coordinator.sequences.setState(sequenceId, state, increment, locks.getGroup()));
@@ -292,6 +295,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
+    coordinator.sequences.cacheState(sequenceId, control);
     return coordinator.sequences.getState(sequenceId, statements.getSnapshot()::dependOn);
   }
 
@@ -342,7 +346,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public Outcome getOutcome(long transactionId) {
-    return coordinator.getOutcome(transactionId);
+    return coordinator.getOutcome(transactionId, control);
   }
 
   @Override

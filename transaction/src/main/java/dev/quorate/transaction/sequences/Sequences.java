@@ -1,6 +1,7 @@
 package dev.quorate.transaction.sequences;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.SequenceRange;
@@ -85,8 +86,8 @@ public final class Sequences {
     this.committer = committer;
   }
 
-  public static @Nullable SequenceState readState(RowSnapshot rows, long sequenceId) {
-    byte[] stored = rows.get(ReservedKeys.forSequence(sequenceId));
+  public static @Nullable SequenceState readState(RowSnapshot rows, long sequenceId, DiskPolicy policy) {
+    byte[] stored = rows.get(ReservedKeys.forSequence(sequenceId), policy);
     return stored == null
         ? null
         : new SequenceState(ByteBuffer.wrap(stored).getLong(), stored[Long.BYTES] != 0);
@@ -97,6 +98,18 @@ public final class Sequences {
     return stored == null || stored.length == STATE_BYTES
         ? 0
         : ByteBuffer.wrap(stored).getInt(STATE_BYTES);
+  }
+
+  /**
+   * Brings the stored state into the row store's cache if {@code policy} allows it, or else throws
+   * before any effect. The other methods then need no disk.
+   */
+  public void cacheState(long sequenceId, DiskPolicy policy) {
+    if (!isLoaded(sequenceId)) {
+      try (View view = history.acquireView()) {
+        var _ = readState(view.rows, sequenceId, policy);
+      }
+    }
   }
 
   /** Does not load the sequence, which may have been dropped. */
@@ -213,7 +226,7 @@ public final class Sequences {
     try (View view = history.acquireView()) {
       return sequences.computeIfAbsent(
           sequenceId,
-          id -> new Sequence(readState(view.rows, id), readRewindCount(view.rows, id), view.base));
+          id -> new Sequence(readState(view.rows, id, DiskPolicy.ALWAYS), readRewindCount(view.rows, id), view.base));
     }
   }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
@@ -18,12 +21,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement in non-blocking mode never reads a file. */
 class UncachedReadTest extends TransactionFixture {
   private static final int ID = 5_000;
   private static final int RANGE_STRIDE = 8;
+  private static final SequenceState STATE = new SequenceState(1, true);
 
   @BeforeEach
   void storeRowsAndEmptyCaches() {
@@ -73,23 +76,52 @@ class UncachedReadTest extends TransactionFixture {
     assertThatCode(this::openDatabase).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesReadOfSequenceStateToWorker(boolean readOnly) {
+    storeSequencesAndEmptyCaches();
+    Transaction reader = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();
+    assertBlocksOnce(reader, () -> reader.runStatement(() -> reader.getSequenceState(ID)), STATE);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "an event loop reads an uncached sequence state from the disk",
-      withExceptions = AssertionError.class)
-  void movesReadOfSequenceStateToWorker() {
-    SequenceState state = new SequenceState(1, true);
+  void movesFirstDrawToWorkerAndSkipsNoValue() {
+    storeSequencesAndEmptyCaches();
     Transaction writer = begin();
-    run(writer, () -> IntStream.range(1, 2 * ID).forEach(id -> writer.setSequenceState(id, state)));
+    SequenceRange range = new SequenceRange(1, 1, 1, Long.MAX_VALUE, false);
+    Supplier<Long> draw = () -> writer.runStatement(() -> writer.nextSequenceValue(ID, range));
+    writer.setBlocking(false);
+    assertThatThrownBy(draw::get).isInstanceOf(WouldBlockException.class);
+    assertThat(database.getCoordinator().isSequenceCached(ID)).isFalse();
+
+    database.getCoordinator().cacheSequence(ID);
+    assertThat(database.getCoordinator().isSequenceCached(ID)).isTrue();
+    assertThat(draw.get()).isEqualTo(2);
+    writer.rollback().join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesReadOfOutcomeToWorker(boolean readOnly) {
+    long transactionId = TransactionIds.of(database.getCoordinator().getTerm() + 750, 100);
+    // Each term adds a chunk of outcomes, so that opening the store does not cache the middle one.
+    IntStream.range(0, 1_500).forEach(id -> {
+      database.restartTerm();
+      commitValue(id, 0);
+    });
+    closeDatabase();
+    openDatabase();
+    Transaction reader = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();
+    assertBlocksOnce(
+        reader, () -> reader.runStatement(() -> reader.getOutcome(transactionId)), Outcome.ABORTED);
+  }
+
+  private void storeSequencesAndEmptyCaches() {
+    Transaction writer = begin();
+    run(writer, () -> IntStream.range(1, 2 * ID).forEach(id -> writer.setSequenceState(id, STATE)));
     writer.commit().join();
     closeDatabase();
     openDatabase();
-    Transaction reader = database.beginReadOnly(Isolation.SERIALIZABLE);
-    try {
-      assertBlocksOnce(reader, () -> reader.runStatement(() -> reader.getSequenceState(ID)), state);
-    } finally {
-      reader.rollback().join();
-    }
   }
 
   private static ThrowingCallable scanRanges(Transaction transaction, int firstId, int rangeCount) {

@@ -11,7 +11,10 @@ second, that takes 249 days. Existing tables stay readable and writable.
 their never being reused.
 
 **Fix.** Only the error: it was 2200H, "nextval: reached maximum value of sequence", and is now 54000 with the cause and the
-remedy. docs/limits.md lists the limit. Reuse was not attempted, since a late cleanup could then delete a new table's rows.
+remedy. docs/limits.md lists the limit. Reuse was tried and reverted. The counter wrapped, and skipped each ID that the catalog or a session's claim on storage still had.
+`newTableGetsAnUnusedId` passed, but an ID can then return right after its object's drop, while sessions still hold it. A session of a dropped role became a
+new superuser, and `currval` of a new sequence gave the value of a dropped one. Sessions on other nodes hold such IDs for any length of time, so a safe reuse
+needs a stored generation in every reference, which is a new format. The error is the lesser harm.
 
 **Cost.** None.
 

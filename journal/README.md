@@ -371,6 +371,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |
 | [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |
+| [stalled-commit-looks-like-clock-step](bugs/stalled-commit-looks-like-clock-step.md) | A commit that stalled for 100 ms looked like a step of the clock | fixed |
 | [stalled-follower-keeps-row-locks](bugs/stalled-follower-keeps-row-locks.md) | A follower with a stalled disk kept its row locks | fixed |
 | [stored-setval-runs-twice](bugs/stored-setval-runs-twice.md) | A setval in a view or a default ran twice after a lost reply | fixed |
 | [streamed-locking-read-two-snapshots](bugs/streamed-locking-read-two-snapshots.md) | A streamed locking query might send rows of two snapshots | refuted |

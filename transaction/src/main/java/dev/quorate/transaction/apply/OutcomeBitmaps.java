@@ -1,8 +1,8 @@
 package dev.quorate.transaction.apply;
 
 import dev.quorate.replication.TransactionIds;
-import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.DiskPolicy;
+import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.ReservedKeys;
@@ -25,7 +25,9 @@ final class OutcomeBitmaps {
     Long chunkIndex = getChunkIndex(transactionId);
     byte[] chunk = dirtyChunks.get(chunkIndex);
     if (chunk == null) {
-      chunk = cachedChunks.computeIfAbsent(chunkIndex, index -> readChunk(rows, index, DiskPolicy.ALWAYS));
+      chunk =
+          cachedChunks.computeIfAbsent(
+              chunkIndex, index -> readChunk(rows, index, DiskPolicy.ALWAYS));
       dirtyChunks.put(chunkIndex, chunk);
     }
     int bit = committed ? COMMITTED_BIT : ABORTED_BIT;

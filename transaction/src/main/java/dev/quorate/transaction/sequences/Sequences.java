@@ -86,7 +86,8 @@ public final class Sequences {
     this.committer = committer;
   }
 
-  public static @Nullable SequenceState readState(RowSnapshot rows, long sequenceId, DiskPolicy policy) {
+  public static @Nullable SequenceState readState(
+      RowSnapshot rows, long sequenceId, DiskPolicy policy) {
     byte[] stored = rows.get(ReservedKeys.forSequence(sequenceId), policy);
     return stored == null
         ? null
@@ -226,7 +227,11 @@ public final class Sequences {
     try (View view = history.acquireView()) {
       return sequences.computeIfAbsent(
           sequenceId,
-          id -> new Sequence(readState(view.rows, id, DiskPolicy.ALWAYS), readRewindCount(view.rows, id), view.base));
+          id ->
+              new Sequence(
+                  readState(view.rows, id, DiskPolicy.ALWAYS),
+                  readRewindCount(view.rows, id),
+                  view.base));
     }
   }
 

@@ -105,10 +105,11 @@ class UncachedReadTest extends TransactionFixture {
   void movesReadOfOutcomeToWorker(boolean readOnly) {
     long transactionId = TransactionIds.of(database.getCoordinator().getTerm() + 750, 100);
     // Each term adds a chunk of outcomes, so that opening the store does not cache the middle one.
-    IntStream.range(0, 1_500).forEach(id -> {
-      database.restartTerm();
-      commitValue(id, 0);
-    });
+    IntStream.range(0, 1_500)
+        .forEach(id -> {
+          database.restartTerm();
+          commitValue(id, 0);
+        });
     closeDatabase();
     openDatabase();
     Transaction reader = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
@@ -41,6 +42,10 @@ final class JoinGraph {
       addNode(root);
     }
     for (Scalar conjunct : List.copyOf(conjuncts)) {
+      if ((conjunct instanceof Not not ? not.operand() : conjunct) instanceof Subquery exists
+          && exists.findJoinCondition() != null) {
+        planner.semiJoinNodes.add(exists.getNode());
+      }
       if (conjunct instanceof Subquery subquery
           && !planner.recheckedSubqueryNodes.contains(subquery.getNode())
           && tryJoinSubquery(subquery, planner.slots)) {

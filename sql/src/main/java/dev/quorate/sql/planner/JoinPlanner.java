@@ -47,12 +47,14 @@ final class JoinPlanner {
   private final List<Scalar> gates = new ArrayList<>();
   private final List<BitSet> prerequisites = new ArrayList<>();
   private final BitSet requiredSlots;
+  private final boolean isSemiJoin;
   private final Map<MemberKey, LookupPlanner.Choice> memberPlans = new HashMap<>();
 
   JoinPlanner(Planner planner, LogicalNode root, PlanRequirements request) {
     this.planner = planner;
     this.graph = new JoinGraph(root, request.conjuncts(), planner);
     this.request = request;
+    this.isSemiJoin = planner.semiJoinNodes.contains(root);
     this.requiredSlots = (BitSet) request.requiredSlots().clone();
     for (Scalar conjunct : graph.conjuncts) {
       addEdge(conjunct);
@@ -236,7 +238,7 @@ final class JoinPlanner {
     boolean isDirect =
         memberRequest.loopCount() <= 1
             || isLateral
-            || (prefix == null && member.node().hasSideEffects());
+            || (prefix == null && !isSemiJoin && member.node().hasSideEffects());
     if (graph.members.size() == 1) {
       return planMember(member.node(), memberRequest, isDirect);
     }

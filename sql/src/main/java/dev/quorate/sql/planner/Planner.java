@@ -72,6 +72,9 @@ public final class Planner {
   final Set<LogicalNode> recheckedSubqueryNodes =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The EXISTS subqueries whose uncorrelated FROM items run once, whatever their side effects. */
+  final Set<LogicalNode> semiJoinNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+
   final ParallelPlanner parallel = new ParallelPlanner(this);
   final FunctionRegistry functions;
   private final QueryContext context;

@@ -108,6 +108,18 @@ final class ScalarCompiler {
     return compiled;
   }
 
+  /** Returns whether PostgreSQL can hash an EXISTS that is no conjunct of its query. */
+  private static boolean isCorrelatedByEqualities(Subquery subquery, BitSet freeSlots) {
+    Scalar condition = subquery.findJoinCondition();
+    if (condition == null) {
+      return false;
+    }
+    BitSet ownSlots = subquery.getNode().getProducedSlots();
+    return Simplifier.toConjuncts(condition).stream()
+        .filter(conjunct -> Scalars.getSlots(conjunct).intersects(freeSlots))
+        .allMatch(conjunct -> LookupPlanner.orientEquality(conjunct, ownSlots) != null);
+  }
+
   private Subplan planSubquery(Subquery subquery, BitSet freeSlots) {
     LogicalNode node = subquery.getNode();
     Subplan.Kind kind = subquery.getKind();
@@ -124,6 +136,9 @@ final class ScalarCompiler {
       input = new LookupPlanner(planner).planIndex(node, equalities, request);
       kind = equalities.isEmpty() ? kind : Subplan.Kind.HASHED_ANY;
     } else {
+      if (isCorrelatedByEqualities(subquery, freeSlots)) {
+        planner.semiJoinNodes.add(node);
+      }
       input =
           planner.planNode(node, request.withLoops(CORRELATED_LOOP_COUNT, freeSlots)).operator();
     }

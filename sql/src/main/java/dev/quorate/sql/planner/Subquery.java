@@ -56,6 +56,16 @@ public final class Subquery implements Scalar {
     return mayBeSemiJoin;
   }
 
+  /** Returns the WHERE clause of an EXISTS that PostgreSQL can join or hash, or else null. */
+  @Nullable Scalar findJoinCondition() {
+    return mayBeSemiJoin
+            && kind == Subplan.Kind.EXISTS
+            && node instanceof LogicalNode.Filter filter
+            && !Scalars.isVolatile(filter.condition())
+        ? filter.condition()
+        : null;
+  }
+
   /** Returns a copy that runs once for each value of {@code runCounter}, whatever it calls. */
   public Subquery withRunCounter(Slot runCounter) {
     Subquery copy = new Subquery(kind, type, node, value);

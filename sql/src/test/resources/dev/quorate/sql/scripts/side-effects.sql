@@ -82,3 +82,17 @@ SELECT * FROM address ORDER BY id
   66|NULL
   86|NULL
   96|NULL
+-- An EXISTS that PostgreSQL joins or hashes reads its uncorrelated FROM items once.
+CREATE TABLE job AS SELECT generate_series(1, 60) AS id
+  SELECT 60
+DELETE FROM job WHERE EXISTS (SELECT FROM (SELECT id FROM job ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) batch WHERE batch.id = job.id)
+  DELETE 2
+DELETE FROM job WHERE id < 0 OR EXISTS (SELECT FROM (SELECT id FROM job ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) batch WHERE batch.id = job.id LIMIT 1)
+  DELETE 2
+DELETE FROM job WHERE EXISTS (SELECT FROM (SELECT id FROM job ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) batch WHERE batch.id >= job.id)
+  DELETE 2
+SELECT count(*) FROM job WHERE NOT EXISTS (SELECT FROM (SELECT id FROM job ORDER BY random() LIMIT 2) batch WHERE batch.id = job.id)
+  52
+CREATE SEQUENCE job_runs
+SELECT count(*) FILTER (WHERE EXISTS (SELECT FROM (SELECT nextval('job_runs')) s WHERE nextval > job.id - 100)), currval('job_runs') FROM job
+  54|54

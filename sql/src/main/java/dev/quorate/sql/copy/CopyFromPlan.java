@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Column;
@@ -62,6 +63,10 @@ public final class CopyFromPlan implements StatementPlan {
         statement.where() == null
             ? null
             : TableExpressions.forUserText(context, table).compileCondition(statement.where());
+    // The condition runs before the generated columns are computed. Its slots are positions.
+    if (condition != null && Scalars.getSlots(condition).stream().anyMatch(slot -> slot < table.columns().size() && table.columns().get(slot).generation() == Column.Generation.STORED)) {
+      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "generated columns are not supported in COPY FROM WHERE conditions");
+    }
     defaults = new Scalar[table.columns().size()];
     table.getLivePositions().stream()
         .filter(position -> !copied.contains(position))

@@ -32,8 +32,8 @@ final class LockingBinder {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, construct + " " + lockable.restriction());
       }
+      lockable.relations().forEach(use -> use.resolver().requirePrivilege(use.relation(), Privilege.UPDATE));
       for (BoundTable table : lockable.tables()) {
-        scope.resolver.requirePrivilege(table.getTable(), Privilege.UPDATE);
         RowLock lock = new RowLock(table, toLockMode(clause.strength()), clause.waitPolicy(), null);
         locks.merge(table, lock, LockingBinder::mergeLocks);
         scope.statement.locksRows = true;

@@ -52,7 +52,7 @@ public final class Scope {
 
   /** Returns this scope with the columns of {@code table} added. */
   public Scope withTable(BoundTable table) {
-    return withSources(List.of(Source.ofTable(table)));
+    return withSources(List.of(Source.ofTable(table, resolver)));
   }
 
   /** Returns the scope of a nested query. */

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
@@ -48,9 +49,9 @@ record Source(
     return new Source(name, relation, columns, columns, lockable, false, false, null);
   }
 
-  static Source ofTable(BoundTable table) {
+  static Source ofTable(BoundTable table, NameResolver resolver) {
     return ofRelation(
-        table.getName(), table.getTable(), table.getColumns(), new Lockable(List.of(table), null));
+        table.getName(), table.getTable(), table.getColumns(), new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
   }
 
   /** Returns the columns as the text of the view that has {@code reference} knows them. */

@@ -184,6 +184,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [concurrent-index-blocks-writers](bugs/concurrent-index-blocks-writers.md) | CREATE INDEX CONCURRENTLY blocked and aborted writers | fixed |
 | [concurrent-index-ignores-lock-timeout](bugs/concurrent-index-ignores-lock-timeout.md) | CREATE INDEX CONCURRENTLY ignored lock_timeout and deadlocks | fixed |
 | [conflict-predicate-inference](bugs/conflict-predicate-inference.md) | ON CONFLICT did not find a partial index whose predicate it implied | fixed |
+| [copy-condition-reads-generated-column](bugs/copy-condition-reads-generated-column.md) | COPY with a condition on a generated column skipped every row | fixed |
 | [copy-loses-bulk-path](bugs/copy-loses-bulk-path.md) | A large COPY got 54000 after a concurrent ANALYZE, or with a deferrable constraint | fixed |
 | [copy-timeout-returns-wrong-rows](bugs/copy-timeout-returns-wrong-rows.md) | After a COPY timed out, each query got the previous query's rows | fixed |
 | [copy-where-ignores-time-zone](bugs/copy-where-ignores-time-zone.md) | COPY ... WHERE and conflict targets ignored the time zone and search path | fixed |
@@ -213,6 +214,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [enum-keys-unreadable-after-resolved-commit](bugs/enum-keys-unreadable-after-resolved-commit.md) | The enum keys of a resolved autocommit write could not be read | fixed |
 | [enum-label-internal-error](bugs/enum-label-internal-error.md) | A statement got XX000 for an enum label that was added while it waited | fixed |
 | [execute-of-cursor-returns-wrong-rows](bugs/execute-of-cursor-returns-wrong-rows.md) | An Execute message for a declared cursor returned wrong rows | fixed |
+| [exists-reruns-locking-limit](bugs/exists-reruns-locking-limit.md) | EXISTS over a locking LIMIT wrote the whole table | fixed |
 | [exists-with-limit-keeps-changed-row](bugs/exists-with-limit-keeps-changed-row.md) | EXISTS with LIMIT 1 kept a changed row after a lock wait | fixed |
 | [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
@@ -229,6 +231,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
+| [generated-scale-fails-verify](bugs/generated-scale-fails-verify.md) | verify reports a generated column after its scale is raised | refuted |
 | [getter-between-transactions-gets-40001](bugs/getter-between-transactions-gets-40001.md) | A getter between transactions got 40001, and failed the next transaction | fixed |
 | [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
 | [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
@@ -277,6 +280,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl9-prefetched-settings-applied-early](bugs/kl9-prefetched-settings-applied-early.md) | A prefetched reply changed the session's settings before its turn | fixed |
 | [kt10-tests-adapted-to-the-code](bugs/kt10-tests-adapted-to-the-code.md) | Tests were adapted to the default memory and to deferred locks | refuted |
 | [kt8-resource-inputs](bugs/kt8-resource-inputs.md) | The earlier resource faults had been run again only in part | refuted |
+| [label-rename-rewrites-text](bugs/label-rename-rewrites-text.md) | Renaming a label also changed equal text in a default | fixed |
 | [laggard-elected-in-obsolete-configuration](bugs/laggard-elected-in-obsolete-configuration.md) | An old and an empty disk elected an intact laggard of their three-voter period | fixed |
 | [laggard-of-a-later-configuration-elected](bugs/laggard-of-a-later-configuration-elected.md) | An old disk judged a candidate by its own configuration | fixed |
 | [large-catalog-prevents-restart](bugs/large-catalog-prevents-restart.md) | A node could not restart once the catalog was over half of its heap | fixed |
@@ -411,11 +415,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [verify-inherits-statement-timeout](bugs/verify-inherits-statement-timeout.md) | A default statement_timeout canceled verify | fixed |
 | [verify-skips-indexes-with-exit-0](bugs/verify-skips-indexes-with-exit-0.md) | verify passed without comparing any index | fixed |
 | [view-expansion-ends-node](bugs/view-expansion-ends-node.md) | A short query that named a large view many times ended its node | fixed |
+| [view-lock-checks-base-table](bugs/view-lock-checks-base-table.md) | Locking through a view checked the caller's privilege on the table | fixed |
 | [volatile-calls-merged](bugs/volatile-calls-merged.md) | Equal volatile calls shared one value | fixed |
 | [wide-copy-ends-node](bugs/wide-copy-ends-node.md) | One COPY field of 120 MiB ended the node | fixed |
 | [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |
 | [widening-fails-open-transactions](bugs/widening-fails-open-transactions.md) | Raising a column's limit gave 40001 to open transactions that had selected it | fixed |
+| [widening-skips-check](bugs/widening-skips-check.md) | Widening an integer did not validate a check that depends on its width | fixed |
 | [window-arguments-run-for-every-row](bugs/window-arguments-run-for-every-row.md) | The arguments of window calls ran for rows that did not use them | fixed |
 | [with-query-in-set-corrupts-indexes](bugs/with-query-in-set-corrupts-indexes.md) | A data-modifying WITH query in SET corrupted indexes | fixed |
 | [wrapper-autocommit-fails-after-add-column](bugs/wrapper-autocommit-fails-after-add-column.md) | An autocommit write through the wrapper got 0A000 after ADD COLUMN | fixed |

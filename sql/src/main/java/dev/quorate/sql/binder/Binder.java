@@ -260,6 +260,14 @@ public final class Binder {
   }
 
   /**
+   * Returns the quoted literals of {@code tree} with the type {@code typeOid}; call it after
+   * binding that.
+   */
+  public List<TypedLiteral> findLiterals(Object tree, int typeOid) {
+    return statement.literals.findLiterals(tree, type -> type.getOid() == typeOid);
+  }
+
+  /**
    * Returns {@code expression} with the implicit casts that {@code binding} by this binder adds.
    */
   public Expr addImplicitCasts(Expr expression, Consumer<Expr> binding) {

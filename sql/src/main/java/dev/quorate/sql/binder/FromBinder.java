@@ -99,7 +99,8 @@ final class FromBinder {
         switch (relation) {
           case Table table -> {
             BoundTable bound = new BoundTable(table, referenceName, statement.slots);
-            yield new Result(new LogicalNode.TableScan(bound), Source.ofTable(bound, scope.resolver));
+            yield new Result(
+                new LogicalNode.TableScan(bound), Source.ofTable(bound, scope.resolver));
           }
           case ViewDefinition view when statement.resolvedNames != null ->
               bindComputed(view, referenceName, _ -> List.of());
@@ -174,7 +175,9 @@ final class FromBinder {
     BoundQuery rows =
         QueryBinder.materializeColumns(query.withColumns(columns), scope, hasGroupingSets());
     return new Result(
-        rows.node(), Source.ofRelation(name, view, rows.getValues(), rows.lockable().withRelation(view, scope.resolver)));
+        rows.node(),
+        Source.ofRelation(
+            name, view, rows.getValues(), rows.lockable().withRelation(view, scope.resolver)));
   }
 
   private Result bindSubquery(FromItem.Subquery item, Scope lateralScope) {

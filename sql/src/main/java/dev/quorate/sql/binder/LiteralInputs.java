@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -92,11 +93,16 @@ final class LiteralInputs {
     if (!hasContextualInputs) {
       return List.of();
     }
+    return findLiterals(tree, TypedLiteral::hasContextualInput);
+  }
+
+  /** Returns the literals of {@code tree} that have a type that {@code isSelected} accepts. */
+  List<TypedLiteral> findLiterals(Object tree, Predicate<DataType> isSelected) {
     IdentityHashMap<String, Set<DataType>> typesByText = groupTypes();
     List<TypedLiteral> literals = new ArrayList<>();
     for (Expr.Literal literal : Trees.findAll(tree, Expr.Literal.class)) {
       Set<DataType> types = typesByText.getOrDefault(literal.text(), Set.of());
-      if (types.stream().anyMatch(TypedLiteral::hasContextualInput)) {
+      if (types.stream().anyMatch(isSelected)) {
         literals.add(new TypedLiteral(literal, List.copyOf(types)));
       }
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param relations the tables and the views around them, on which locking needs UPDATE
  * @param restriction if not null, why it cannot be locked; it continues "FOR UPDATE ..."
  */
-record Lockable(List<BoundTable> tables, List<RelationUse> relations, @Nullable String restriction) {
+record Lockable(
+    List<BoundTable> tables, List<RelationUse> relations, @Nullable String restriction) {
   /** {@code resolver} has the role that names {@code relation}: the caller, or a view's owner. */
   record RelationUse(Relation relation, NameResolver resolver) {}
 
@@ -45,6 +46,7 @@ record Lockable(List<BoundTable> tables, List<RelationUse> relations, @Nullable 
   Lockable asNullable() {
     return tables.isEmpty()
         ? this
-        : new Lockable(List.of(), List.of(), "cannot be applied to the nullable side of an outer join");
+        : new Lockable(
+            List.of(), List.of(), "cannot be applied to the nullable side of an outer join");
   }
 }

@@ -32,7 +32,9 @@ final class LockingBinder {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, construct + " " + lockable.restriction());
       }
-      lockable.relations().forEach(use -> use.resolver().requirePrivilege(use.relation(), Privilege.UPDATE));
+      lockable
+          .relations()
+          .forEach(use -> use.resolver().requirePrivilege(use.relation(), Privilege.UPDATE));
       for (BoundTable table : lockable.tables()) {
         RowLock lock = new RowLock(table, toLockMode(clause.strength()), clause.waitPolicy(), null);
         locks.merge(table, lock, LockingBinder::mergeLocks);

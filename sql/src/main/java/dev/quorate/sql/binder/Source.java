@@ -1,8 +1,8 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.expression.Scalar;
@@ -51,7 +51,10 @@ record Source(
 
   static Source ofTable(BoundTable table, NameResolver resolver) {
     return ofRelation(
-        table.getName(), table.getTable(), table.getColumns(), new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
+        table.getName(),
+        table.getTable(),
+        table.getColumns(),
+        new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
   }
 
   /** Returns the columns as the text of the view that has {@code reference} knows them. */

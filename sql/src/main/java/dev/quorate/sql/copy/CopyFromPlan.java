@@ -1,6 +1,5 @@
 package dev.quorate.sql.copy;
 
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Column;
@@ -14,6 +13,7 @@ import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
@@ -64,8 +64,14 @@ public final class CopyFromPlan implements StatementPlan {
             ? null
             : TableExpressions.forUserText(context, table).compileCondition(statement.where());
     // The condition runs before the generated columns are computed. Its slots are positions.
-    if (condition != null && Scalars.getSlots(condition).stream().anyMatch(slot -> slot < table.columns().size() && table.columns().get(slot).generation() == Column.Generation.STORED)) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "generated columns are not supported in COPY FROM WHERE conditions");
+    if (condition != null
+        && Scalars.getSlots(condition).stream()
+            .anyMatch(slot ->
+                slot < table.columns().size()
+                    && table.columns().get(slot).generation() == Column.Generation.STORED)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "generated columns are not supported in COPY FROM WHERE conditions");
     }
     defaults = new Scalar[table.columns().size()];
     table.getLivePositions().stream()

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.SequenceOption;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -84,7 +85,11 @@ final class ColumnTypeChange {
     }
     for (Change change : changes) {
       recheckConstraints(
-          context, context.getTable(table.oid()), change.position(), change.hasNewValues());
+          context,
+          context.getTable(table.oid()),
+          change.position(),
+          change.hasNewValues(),
+          widensInteger(table.columns().get(change.position()).type(), change.column().type()));
     }
   }
 
@@ -276,7 +281,7 @@ final class ColumnTypeChange {
   }
 
   private static void recheckConstraints(
-      DdlContext context, Table table, int position, boolean hasNewValues) {
+      DdlContext context, Table table, int position, boolean hasNewValues, boolean isWidened) {
     for (Constraint constraint : table.constraints()) {
       if (constraint.columns().contains(position)) {
         if (constraint instanceof Constraint.ForeignKey foreignKey) {
@@ -286,7 +291,8 @@ final class ColumnTypeChange {
           DeferredChecks.requireNone(context.createExecutionContext(), table);
         } else if (constraint instanceof Constraint.Check check) {
           context.createExpressions(table).compileCheck(check.expression());
-          if (hasNewValues && check.validated()) {
+          if (check.validated()
+              && (hasNewValues || (isWidened && mayDependOnWidth(table, check, position)))) {
             ConstraintValidation.checkLockedRows(context, table, check);
           }
         }
@@ -297,6 +303,16 @@ final class ColumnTypeChange {
         recheckForeignKey(context, referrer.table(), referrer.foreignKey(), hasNewValues);
       }
     }
+  }
+
+  /** Comparisons and arithmetic do not, so the usual check needs no scan while writers wait. */
+  private static boolean mayDependOnWidth(Table table, Constraint.Check check, int position) {
+    return Trees.findAll(Parser.parseExpression(check.expression()), Expr.class).stream()
+        .filter(node ->
+            node instanceof Expr.FunctionCall
+                || (node instanceof Expr.Binary binary
+                    && Set.of("<<", ">>").contains(binary.operator())))
+        .anyMatch(node -> RowReferences.findColumns(table, node).contains(position));
   }
 
   private static void recheckForeignKey(

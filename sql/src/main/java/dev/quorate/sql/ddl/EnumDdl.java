@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -17,7 +18,9 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -99,10 +102,11 @@ final class EnumDdl {
             labels.get(index).oid(),
             labels.get(index).sortOrder(),
             checkLength(action.newLabel())));
-    context.editor.put(type.withLabels(labels));
+    // The defaults are bound for the types of their literals, which needs the old label.
     for (Table table : context.getCatalog().list(Table.class)) {
       renameInDefaults(context, table, type, action);
     }
+    context.editor.put(type.withLabels(labels));
     try {
       compileStoredText(context, action.label());
     } catch (SqlException e) {
@@ -119,13 +123,22 @@ final class EnumDdl {
       Column column = table.columns().get(position);
       if (column.type().getOid() == type.oid()
           && column.generation() == Column.Generation.NONE
-          && column.expression() != null) {
+          && column.expression() != null
+          && mayContain(column.expression(), action.label(), Parser::parseExpression)) {
+        Expr value = Parser.parseExpression(column.expression());
+        TableExpressions expressions = context.createExpressions(table);
+        var _ = expressions.compileDefault(value, column);
+        // Identity tells a label from equal text of another type.
+        Set<String> labelTexts = Collections.newSetFromMap(new IdentityHashMap<>());
+        expressions
+            .findLiterals(value, type.oid())
+            .forEach(typed -> labelTexts.add(typed.literal().text()));
         Expr renamed =
             Trees.rewrite(
-                Parser.parseExpression(column.expression()),
+                value,
                 node ->
                     node instanceof Expr.Literal literal
-                            && literal.kind() == Expr.LiteralKind.STRING
+                            && labelTexts.contains(literal.text())
                             && literal.text().equals(action.label())
                         ? new Expr.Literal(literal.kind(), action.newLabel(), literal.position())
                         : node);

@@ -50,6 +50,11 @@ public final class TableExpressions {
     return binder.findContextualLiterals(expression);
   }
 
+  /** See {@link Binder#findLiterals}. */
+  public List<TypedLiteral> findLiterals(Expr expression, int typeOid) {
+    return binder.findLiterals(expression, typeOid);
+  }
+
   /** See {@link Binder#addImplicitCasts}. */
   public Expr addImplicitCasts(
       Expr expression, BiFunction<TableExpressions, Expr, Scalar> compiler) {

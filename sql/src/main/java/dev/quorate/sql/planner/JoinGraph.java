@@ -1,11 +1,11 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Junction;
+import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;

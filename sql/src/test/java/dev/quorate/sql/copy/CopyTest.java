@@ -65,12 +65,17 @@ class CopyTest extends DatabaseTest {
   @ParameterizedTest
   @ValueSource(strings = {"total > 0", "line IS NOT NULL"})
   void conditionCannotReadAGeneratedColumn(String condition) {
-    session.execute("CREATE TABLE line (price int, total int GENERATED ALWAYS AS (2 * price) STORED)");
+    session.execute(
+        "CREATE TABLE line (price int, total int GENERATED ALWAYS AS (2 * price) STORED)");
     byte[] data = "1\n".getBytes(UTF_8);
-    SqlException error = catchThrowableOfType(SqlException.class, () -> session.copyIn("COPY line FROM STDIN WHERE " + condition, data));
+    SqlException error =
+        catchThrowableOfType(
+            SqlException.class,
+            () -> session.copyIn("COPY line FROM STDIN WHERE " + condition, data));
 
     assertThat(error.getState().getCode()).isEqualTo("42P10");
-    assertThat(session.copyIn("COPY line FROM STDIN WHERE price > 0", data).tag).isEqualTo("COPY 1");
+    assertThat(session.copyIn("COPY line FROM STDIN WHERE price > 0", data).tag)
+        .isEqualTo("COPY 1");
   }
 
   @Test

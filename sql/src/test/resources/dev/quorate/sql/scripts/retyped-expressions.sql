@@ -81,3 +81,19 @@ CREATE TABLE listed (code text CHECK (code IN ('a ', 'b')))
 ALTER TABLE listed ALTER code TYPE char(5)
 INSERT INTO listed VALUES ('a')
   ERROR 23514
+-- A wider integer can change the result of a check.
+CREATE TABLE widened (code int CHECK (length(to_hex(code)) <= 8), bits int CHECK (bits << 31 < 0), size int CHECK (abs(size) > 0))
+INSERT INTO widened VALUES (-1, 1, 1)
+  INSERT 0 1
+ALTER TABLE widened ALTER code TYPE bigint
+  ERROR 23514
+ALTER TABLE widened ALTER bits TYPE bigint
+  ERROR 23514
+ALTER TABLE widened ALTER size TYPE bigint
+-- The rename of a label leaves equal text.
+CREATE TYPE gate AS ENUM ('open', 'held')
+CREATE TABLE gated (plain gate DEFAULT 'open', chosen gate DEFAULT CASE WHEN lower('OPEN') = 'open' THEN 'open'::gate ELSE 'held' END)
+ALTER TYPE gate RENAME VALUE 'open' TO 'active'
+INSERT INTO gated DEFAULT VALUES RETURNING *
+  active|active
+  INSERT 0 1

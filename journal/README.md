@@ -373,6 +373,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that was short of disk aborted transactions on healthy nodes | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
+| [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |
 | [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |
 | [stalled-commit-looks-like-clock-step](bugs/stalled-commit-looks-like-clock-step.md) | A commit that stalled for 100 ms looked like a step of the clock | fixed |

@@ -1,7 +1,5 @@
 package dev.quorate.sql.executor;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.lang.foreign.MemorySegment;
@@ -10,9 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * A {@link RowHashTable} in a memory-mapped temporary file. Add all rows, finish the build, then
- * look rows up. The file holds the records (hash, length, encoded row), an entry for each record
- * (offset, hash, link), and the buckets. A link or bucket is an entry number plus one.
+ * A {@link RowHashTable} in a temporary file. Add all rows, finish the build, then look rows up.
+ * The file holds the records (hash, length, encoded row), an entry for each record (offset, hash,
+ * link), and the buckets. A link or bucket is an entry number plus one.
+ *
+ * <p>Only the entries and buckets are mapped, since mapped pages add to the resident size.
  */
 final class FileHashTable implements AutoCloseable {
   private static final ValueLayout.OfInt INT =
@@ -29,7 +29,7 @@ final class FileHashTable implements AutoCloseable {
 
   private final TemporaryFile file;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-  private MemorySegment records = MemorySegment.NULL;
+  private long recordBytes;
   private MemorySegment entries = MemorySegment.NULL;
   private MemorySegment buckets = MemorySegment.NULL;
   private int bucketMask;
@@ -61,7 +61,7 @@ final class FileHashTable implements AutoCloseable {
 
   void finishBuild(QueryContext context) {
     flushBuffer();
-    long recordBytes = file.getSizeBytes();
+    recordBytes = file.getSizeBytes();
     long entryBytes = (long) ENTRY_BYTES * entryCount;
     bucketMask = Integer.highestOneBit(entryCount) * 2 - 1;
     // Writing the zeros allocates the blocks, so a full disk is an error here and not a SIGBUS
@@ -70,18 +70,9 @@ final class FileHashTable implements AutoCloseable {
     while (file.getSizeBytes() < recordBytes + entryBytes + Integer.BYTES * (bucketMask + 1L)) {
       file.append(ByteBuffer.wrap(zeros));
     }
-    records = file.mapContents();
-    entries = records.asSlice(recordBytes);
+    entries = file.mapContents(recordBytes);
     buckets = entries.asSlice(entryBytes);
-    long offset = 0;
-    for (int entry = 0; entry < entryCount; entry++) {
-      context.chargeWork(1);
-      int hash = records.get(INT, offset);
-      long entryOffset = (long) ENTRY_BYTES * entry;
-      entries.set(LONG, entryOffset, offset);
-      entries.set(INT, entryOffset + ENTRY_HASH_OFFSET, hash);
-      offset += RECORD_HEADER_BYTES + records.get(INT, offset + Integer.BYTES);
-    }
+    writeEntries(context);
     // Prepending from the last entry leaves each chain in insertion order.
     for (int entry = entryCount - 1; entry >= 0; entry--) {
       context.chargeWork(1);
@@ -105,11 +96,9 @@ final class FileHashTable implements AutoCloseable {
   }
 
   Object[] getRow(int entry) {
-    long offset = entries.get(LONG, (long) ENTRY_BYTES * entry);
-    byte[] encoded = new byte[records.get(INT, offset + Integer.BYTES)];
-    MemorySegment.copy(
-        records, JAVA_BYTE, offset + RECORD_HEADER_BYTES, encoded, 0, encoded.length);
-    return layout.decodeRow(encoded);
+    long start = getOffset(entry) + RECORD_HEADER_BYTES;
+    long end = entry + 1 == entryCount ? recordBytes : getOffset(entry + 1);
+    return layout.decodeRow(file.readBytes(start, (int) (end - start)));
   }
 
   int getEntryCount() {
@@ -119,6 +108,31 @@ final class FileHashTable implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  /** Copies the offset and the hash of each record to its entry. */
+  private void writeEntries(QueryContext context) {
+    ByteBuffer block = ByteBuffer.allocate(0);
+    long blockOffset = 0;
+    long offset = 0;
+    for (int entry = 0; entry < entryCount; entry++) {
+      context.chargeWork(1);
+      if (offset + RECORD_HEADER_BYTES > blockOffset + block.limit()) {
+        blockOffset = offset;
+        block =
+            ByteBuffer.wrap(
+                file.readBytes(offset, (int) Math.min(BUFFER_BYTES, recordBytes - offset)));
+      }
+      block.position((int) (offset - blockOffset));
+      long entryOffset = (long) ENTRY_BYTES * entry;
+      entries.set(LONG, entryOffset, offset);
+      entries.set(INT, entryOffset + ENTRY_HASH_OFFSET, block.getInt());
+      offset += RECORD_HEADER_BYTES + block.getInt();
+    }
+  }
+
+  private long getOffset(int entry) {
+    return entries.get(LONG, (long) ENTRY_BYTES * entry);
   }
 
   private int getHash(int entry) {

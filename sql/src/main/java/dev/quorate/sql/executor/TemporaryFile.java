@@ -112,12 +112,12 @@ public final class TemporaryFile implements AutoCloseable {
     return bytes.array();
   }
 
-  /** Maps all that has been appended, for reading and writing until the file is closed. */
+  /** Maps the bytes from {@code offset} on, for reading and writing until the file is closed. */
   @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-  MemorySegment mapContents() {
+  MemorySegment mapContents(long offset) {
     mapping = Arena.ofShared();
     try {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, mapping);
+      return channel.map(FileChannel.MapMode.READ_WRITE, offset, sizeBytes - offset, mapping);
     } catch (IOException e) {
       throw toSqlException(e);
     }

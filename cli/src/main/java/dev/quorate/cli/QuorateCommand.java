@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +50,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class QuorateCommand implements IVersionProvider {
   public static void main(String[] arguments) {
+    // Stored text, file names and messages must not get the digits of the host's locale.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -151,7 +151,7 @@ public record NodeConfig(
     }
 
     private static @Nullable String readSecret(Map<String, String> environment, String name) {
-      String value = environment.getOrDefault(name, "");
+      String value = Environment.readExactly(environment, name);
       Path file = getPath(environment, name + "_FILE");
       if (file != null) {
         if (!value.isEmpty()) {

@@ -288,6 +288,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [lastval-stale-after-sequence-reset](bugs/lastval-stale-after-sequence-reset.md) | lastval returned another sequence's value after a repeated draw | fixed |
 | [lateral-recheck-gives-nulls](bugs/lateral-recheck-gives-nulls.md) | A recheck took a lateral row for absent if no column of its source was read | fixed |
 | [like-copies-whole-row-reference](bugs/like-copies-whole-row-reference.md) | LIKE gave the wrong error for a check or index with a whole-row reference | fixed |
+| [locale-digits-corrupt-password-verifier](bugs/locale-digits-corrupt-password-verifier.md) | A locale with its own digits corrupted password verifiers | fixed |
 | [lock-holder-gets-coordinator-status](bugs/lock-holder-gets-coordinator-status.md) | A session with an advisory lock got the coordinator's quorate_status() | fixed |
 | [lock-view-exhausts-heap](bugs/lock-view-exhausts-heap.md) | Queries of quorate_locks beside a transaction with wide keys ended the coordinator | fixed |
 | [locked-join-wrong-rows](bugs/locked-join-wrong-rows.md) | A locked join with ORDER BY and LIMIT returned wrong rows | fixed |
@@ -304,6 +305,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [moved-connection-loses-currval](bugs/moved-connection-loses-currval.md) | A connection that moved to another node has no currval | refuted |
 | [nesting-limit-overflows-stack](bugs/nesting-limit-overflows-stack.md) | Expressions within the nesting limit overflowed the stack | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
+| [non-ascii-secret-loses-characters](bugs/non-ascii-secret-loses-characters.md) | Without a UTF-8 locale, a secret lost its non-ASCII characters | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |

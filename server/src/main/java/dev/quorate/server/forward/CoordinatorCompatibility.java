@@ -38,7 +38,6 @@ final class CoordinatorCompatibility {
   private static final Set<String> VERSION_2_NAMES =
       Set.of(
           SettingsCodec.TEMPORARY_OBJECTS,
-          SettingsCodec.CONSTRAINT_MODES,
           "session_replication_role");
 
   private CoordinatorCompatibility() {}
@@ -91,7 +90,9 @@ final class CoordinatorCompatibility {
     SettingDefinition definition = SettingDefinitions.find(name);
     boolean isCustomOrDefault =
         definition == null ? name.contains(".") : definition.defaultValue().equals(value);
-    if (isCustomOrDefault || VERSION_1_SETTINGS.contains(name) || ROLE_OID_NAMES.contains(name)) {
+    if (isCustomOrDefault || VERSION_1_SETTINGS.contains(name) || ROLE_OID_NAMES.contains(name)
+        // At cluster version 1, the coordinator has executed the SET CONSTRAINTS itself.
+        || name.equals(SettingsCodec.CONSTRAINT_MODES)) {
       return ClusterVersion.V1;
     }
     return VERSION_2_NAMES.contains(name) ? ClusterVersion.V2 : ClusterVersion.NEWEST;

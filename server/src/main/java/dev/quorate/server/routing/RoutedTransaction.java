@@ -253,6 +253,12 @@ public final class RoutedTransaction {
     return link.hasPrefetched();
   }
 
+  /** Returns whether every coordinator takes the constraint modes from the session's settings. */
+  public boolean forwardsConstraintModes() {
+    // Both came with cluster version 2.
+    return routes.supportsReplay();
+  }
+
   /** Runs {@code request} in a read-only transaction of its own; none may be open. */
   public CompletableFuture<Reply> submitOutsideTransaction(Request request) {
     state = State.READ_ONLY;

@@ -81,6 +81,17 @@ class OlderCoordinatorTest {
     assertThat(execute(connection, "DELETE FROM item")).isOne();
   }
 
+  @Test
+  void firstReleaseExecutesSetConstraintsItself() throws SQLException {
+    cluster.getNode(FOLLOWER).setClusterVersion(ClusterVersion.V1);
+    failOverToRelease(ClusterVersion.V1);
+    execute(connection, "BEGIN; SET CONSTRAINTS ALL DEFERRED");
+
+    assertThat(cluster.database.getCoordinator().getOpenTransactionCount()).isPositive();
+    assertThat(execute(connection, "DELETE FROM item")).isOne();
+    execute(connection, "COMMIT");
+  }
+
   private void failOverToRelease(ClusterVersion supportedVersion) throws SQLException {
     cluster.getNode(COORDINATOR).setSupportedVersion(supportedVersion);
     cluster.failOverTo(COORDINATOR);

@@ -55,6 +55,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   private volatile boolean diskStalled;
   private volatile boolean isolated;
   private volatile ClusterVersion supportedVersion = ClusterVersion.NEWEST;
+  private volatile ClusterVersion clusterVersion = ClusterVersion.NEWEST;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
   private Function<DiagnosticRequest, Object> diagnosticHandler;
@@ -152,6 +153,11 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
     supportedVersion = version;
   }
 
+  /** Makes this node route as it does at {@code version}. The catalog keeps the newest. */
+  void setClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
+  }
+
   void setIsolated(boolean isIsolated) {
     isolated = isIsolated;
   }
@@ -163,7 +169,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
 
   @Override
   public ClusterVersion getClusterVersion() {
-    return ClusterVersion.NEWEST;
+    return clusterVersion;
   }
 
   @Override

@@ -373,7 +373,8 @@ public final class SqlEngine {
 
   /**
    * A writer can read a row that is newer than its plan, with an enum label that was added since.
-   * Then this makes the attempt stale, and returns the error for a statement that cannot run again.
+   * Then this reruns it with that label, on the same snapshot if it can, and returns the error for a
+   * statement that cannot run again.
    */
   private SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
     Transaction transaction = context.getTransaction();
@@ -382,6 +383,7 @@ public final class SqlEngine {
             error.getFields().get(SqlException.Field.ROUTINE))) {
       return error;
     }
+    catalogStore.tryRerunWithLaterLabels(transaction);
     transaction.refreshSnapshot();
     if (catalogStore.getCatalog(transaction).equals(context.getCatalog().getPermanent())) {
       return error;

@@ -100,4 +100,15 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   default void requestRerun() {
     refreshSnapshot();
   }
+
+  /**
+   * Ends the attempt, and reruns the statement on its present snapshot with {@code input}. It
+   * returns unless the statement {@link #rechecksChangedRows} and may run again.
+   */
+  default void tryRerunOnSnapshot(Object input) {}
+
+  /** Returns the running statement's last input of {@link #tryRerunOnSnapshot}, if any. */
+  default @Nullable Object findRerunInput() {
+    return null;
+  }
 }

@@ -91,7 +91,12 @@ public final class CatalogStore {
 
   /** Returns that catalog with the temporary objects that {@code settings} carry. */
   public Catalog getCatalog(Transaction transaction, SessionSettings settings) {
-    return addOverlay(getCatalog(transaction), settings);
+    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), settings);
+  }
+
+  /** See {@link LaterLabels#tryRerun}. */
+  public void tryRerunWithLaterLabels(Transaction transaction) {
+    LaterLabels.tryRerun(getCatalog(transaction), transaction);
   }
 
   /** Locks the schema and returns an editor of its newest version. */

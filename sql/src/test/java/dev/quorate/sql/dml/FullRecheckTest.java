@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A READ COMMITTED statement keeps its snapshot whatever changes. The rows are PostgreSQL 15's. */
 class FullRecheckTest extends DatabaseTest {
@@ -129,7 +128,6 @@ class FullRecheckTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("a row with a label that the plan lacks reruns the statement on a new snapshot")
   void newEnumLabelKeepsTheSnapshot() {
     session.execute(
         "CREATE TYPE state AS ENUM ('open'); ALTER TABLE stock ADD state state DEFAULT 'open'");

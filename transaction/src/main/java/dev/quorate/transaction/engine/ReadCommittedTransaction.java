@@ -92,6 +92,16 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public void tryRerunOnSnapshot(Object input) {
+    statements.tryRerunOnSnapshot(input);
+  }
+
+  @Override
+  public @Nullable Object findRerunInput() {
+    return statements.findRerunInput();
+  }
+
+  @Override
   public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
     byte[] value = get(key, ColumnMasks.NONE);
     LockedRow row =

@@ -89,6 +89,8 @@ final class StatementRunner {
   /** Whether the running statement has had an attempt that ended in a wait. */
   private boolean isSuspended;
 
+  private @Nullable Object rerunInput;
+
   private boolean isAdmitted;
   private boolean expectsCommit;
   private boolean revealsColumns;
@@ -138,7 +140,7 @@ final class StatementRunner {
         cursors.closeFrom(firstCursor);
         transaction.undoTo(statementStart);
         // An error of a stale attempt may come from its inconsistent reads.
-        boolean rerun = snapshot != null && snapshot.isStale() && !rerunForbidden;
+        boolean rerun = e instanceof RerunException || (snapshot != null && snapshot.isStale() && !rerunForbidden);
         if (e instanceof WouldBlockException wait) {
           isSuspended = true;
           discardAttempt();
@@ -329,6 +331,7 @@ final class StatementRunner {
     locks.endStatement();
     statementCount++;
     isSuspended = false;
+    rerunInput = null;
     rerunsWithoutNewLocks = 0;
     draws.clear();
     writes.expose();
@@ -355,6 +358,23 @@ final class StatementRunner {
     if (getSnapshot().isStale()) {
       throw rerunForbidden ? Snapshot.createSerializationFailure() : new RerunException();
     }
+  }
+
+  void tryRerunOnSnapshot(Object input) {
+    if (!rerunForbidden) {
+      rerunInput = input;
+      // The next attempt keeps the snapshot as it would after a wait, unless that is stale.
+      isSuspended = true;
+      throw new RerunException();
+    }
+  }
+
+  @Nullable Object findRerunInput() {
+    if (rerunInput != null) {
+      // The input may come from any later commit.
+      getSnapshot().dependOn(coordinator.history.getLast());
+    }
+    return rerunInput;
   }
 
   Snapshot getSnapshot() {

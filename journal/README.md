@@ -156,7 +156,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
 | [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
-| [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gives a READ COMMITTED statement a new snapshot | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
@@ -304,6 +303,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
 | [moved-connection-loses-currval](bugs/moved-connection-loses-currval.md) | A connection that moved to another node has no currval | refuted |
 | [nesting-limit-overflows-stack](bugs/nesting-limit-overflows-stack.md) | Expressions within the nesting limit overflowed the stack | fixed |
+| [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gave a READ COMMITTED statement a new snapshot | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [non-ascii-secret-loses-characters](bugs/non-ascii-secret-loses-characters.md) | Without a UTF-8 locale, a secret lost its non-ASCII characters | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
@@ -408,6 +408,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [unreadable-io-counters-hide-hung-read](bugs/unreadable-io-counters-hide-hung-read.md) | Without I/O counters, a hung read went unnoticed | fixed |
 | [upgrade-ignores-replication-role](bugs/upgrade-ignores-replication-role.md) | A coordinator of 0.1.0 ignored session_replication_role | fixed |
 | [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
+| [upgrade-refuses-set-constraints](bugs/upgrade-refuses-set-constraints.md) | Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000 | fixed |
 | [upgrade-stores-newer-overload](bugs/upgrade-stores-newer-overload.md) | DDL in a mixed cluster stored operators that older members cannot bind | fixed |
 | [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
 | [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |

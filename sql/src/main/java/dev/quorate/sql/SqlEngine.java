@@ -373,8 +373,8 @@ public final class SqlEngine {
 
   /**
    * A writer can read a row that is newer than its plan, with an enum label that was added since.
-   * Then this reruns it with that label, on the same snapshot if it can, and returns the error for a
-   * statement that cannot run again.
+   * Then this reruns it with that label, on the same snapshot if it can, and returns the error for
+   * a statement that cannot run again.
    */
   private SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
     Transaction transaction = context.getTransaction();

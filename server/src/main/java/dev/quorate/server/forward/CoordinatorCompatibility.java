@@ -36,9 +36,7 @@ final class CoordinatorCompatibility {
           SettingsCodec.CURRENT_USER_OID);
 
   private static final Set<String> VERSION_2_NAMES =
-      Set.of(
-          SettingsCodec.TEMPORARY_OBJECTS,
-          "session_replication_role");
+      Set.of(SettingsCodec.TEMPORARY_OBJECTS, "session_replication_role");
 
   private CoordinatorCompatibility() {}
 
@@ -90,7 +88,9 @@ final class CoordinatorCompatibility {
     SettingDefinition definition = SettingDefinitions.find(name);
     boolean isCustomOrDefault =
         definition == null ? name.contains(".") : definition.defaultValue().equals(value);
-    if (isCustomOrDefault || VERSION_1_SETTINGS.contains(name) || ROLE_OID_NAMES.contains(name)
+    if (isCustomOrDefault
+        || VERSION_1_SETTINGS.contains(name)
+        || ROLE_OID_NAMES.contains(name)
         // At cluster version 1, the coordinator has executed the SET CONSTRAINTS itself.
         || name.equals(SettingsCodec.CONSTRAINT_MODES)) {
       return ClusterVersion.V1;

@@ -13,7 +13,8 @@ import java.util.HashSet;
 record LaterLabels(Catalog original, Catalog extended) {
   /** Returns {@code catalog} with the labels that the running statement has been rerun for. */
   static Catalog apply(Catalog catalog, Transaction transaction) {
-    return transaction.findRerunInput() instanceof LaterLabels labels && labels.original.equals(catalog)
+    return transaction.findRerunInput() instanceof LaterLabels labels
+            && labels.original.equals(catalog)
         ? labels.extended
         : catalog;
   }
@@ -35,7 +36,8 @@ record LaterLabels(Catalog original, Catalog extended) {
       }
     }
     if (!extended.equals(current)) {
-      transaction.tryRerunOnSnapshot(new LaterLabels(original, extended.withRefreshedColumnTypes()));
+      transaction.tryRerunOnSnapshot(
+          new LaterLabels(original, extended.withRefreshedColumnTypes()));
     }
   }
 }

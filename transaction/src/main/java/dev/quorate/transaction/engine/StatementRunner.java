@@ -140,7 +140,9 @@ final class StatementRunner {
         cursors.closeFrom(firstCursor);
         transaction.undoTo(statementStart);
         // An error of a stale attempt may come from its inconsistent reads.
-        boolean rerun = e instanceof RerunException || (snapshot != null && snapshot.isStale() && !rerunForbidden);
+        boolean rerun =
+            e instanceof RerunException
+                || (snapshot != null && snapshot.isStale() && !rerunForbidden);
         if (e instanceof WouldBlockException wait) {
           isSuspended = true;
           discardAttempt();

@@ -298,6 +298,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [long-catalog-string-stops-cluster](bugs/long-catalog-string-stops-cluster.md) | A definition with a string of over 20,000,000 characters stopped the cluster | fixed |
 | [long-writer-fails-on-unrelated-ddl](bugs/long-writer-fails-on-unrelated-ddl.md) | A long writer got 40001 after writes to unrelated key ranges | fixed |
 | [merge-cascade-deletes-moved-children](bugs/merge-cascade-deletes-moved-children.md) | A MERGE deleted the children of a surviving parent | fixed |
+| [merge-recheck-order](bugs/merge-recheck-order.md) | MERGE gave 21000 after a lock wait where PostgreSQL wrote a row | refuted |
 | [merge-reused-key-gets-21000](bugs/merge-reused-key-gets-21000.md) | MERGE got 21000 for a deleted row whose key another target had taken | fixed |
 | [merge-skips-recheck-on-second-match](bugs/merge-skips-recheck-on-second-match.md) | MERGE did not recheck the second match of a changed row | fixed |
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |

@@ -579,6 +579,31 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void autocommitUpdateOfAWholeTableSucceedsBesideSteadyInserts() throws Exception {
+    executeDirectly("INSERT INTO item VALUES (0)");
+    AtomicBoolean running = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Connection inserter = cluster.connect(1);
+        Connection writer = connect()) {
+      Future<?> inserts =
+          executor.submit(() -> {
+            while (running.get()) {
+              insert(inserter, true);
+            }
+            return null;
+          });
+      try {
+        // The sleep makes each attempt long enough for an insert to commit meanwhile.
+        String update = "UPDATE item SET value = 2 WHERE value <> 0 OR pg_sleep(0.2)::text = ''";
+        assertThat(writer.createStatement().executeUpdate(update)).isPositive();
+      } finally {
+        running.set(false);
+        inserts.get();
+      }
+    }
+  }
+
+  @Test
   void commitComputesNoUnreadRow() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);

@@ -24,6 +24,9 @@ final class ConnectionHandler implements Invocation.Handler {
   /** As many as a node makes for a statement outside a transaction block. */
   private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
 
+  /** As many as a node makes before a long statement locks its table. */
+  private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
+
   private static final Set<String> RESET_METHODS =
       Set.of(
           "rollback",
@@ -364,7 +367,7 @@ final class ConnectionHandler implements Invocation.Handler {
       throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return executeInOwnTransaction(physical, execution, attempt > 1);
+        return executeInOwnTransaction(physical, execution, attempt);
       } catch (SQLException e) {
         if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
             || physical.isClosed()
@@ -379,15 +382,15 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /** Gives an autocommit write an explicit commit, so that its outcome can be resolved by ID. */
   private @Nullable Object executeInOwnTransaction(
-      BaseConnection physical, Execution execution, boolean isRetry) throws SQLException {
+      BaseConnection physical, Execution execution, int attempt) throws SQLException {
     Statement statement = execution.statement();
     // In a transaction block a fetch size opens a cursor, which the commit would close.
     int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
     physical.setAutoCommit(false);
     try {
-      if (isRetry) {
-        run(physical, () -> disableDeferredLocks(physical), SqlKind.WRITE);
+      if (attempt > 1) {
+        run(physical, () -> disableDeferredLocks(physical, attempt), SqlKind.WRITE);
       }
       PhysicalCall write =
           () -> {
@@ -406,10 +409,14 @@ final class ConnectionHandler implements Invocation.Handler {
     }
   }
 
-  /** A write that waits for its locks before it replies cannot lose the same race again. */
-  private static boolean disableDeferredLocks(BaseConnection physical) throws SQLException {
+  /**
+   * A write that waits for its locks before it replies cannot lose the same race again. If it still
+   * loses, to new rows, it keeps other writers out of its table.
+   */
+  private static boolean disableDeferredLocks(BaseConnection physical, int attempt) throws SQLException {
     try (Statement setting = physical.createStatement()) {
-      return setting.execute("SET LOCAL quorate.local_execution = off");
+      return setting.execute("SET LOCAL quorate.local_execution = off"
+ + (attempt > MAX_OPTIMISTIC_ATTEMPTS ? "; SET LOCAL quorate.exclude_writers = on" : ""));
     }
   }
 

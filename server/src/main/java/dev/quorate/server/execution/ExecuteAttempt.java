@@ -152,7 +152,7 @@ final class ExecuteAttempt extends ResultEncoder {
         request.expectedResult().requireMatch(columns);
       }
       writeDescription(output, columns, request.resultFormats(), request.flags());
-      if (request.hasFlag(Execute.EXCLUDE_WRITERS) && transaction.isBlocking()) {
+      if (transaction.isBlocking() && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
         WriterExclusion.lockTargetTables(
             engine.createContext(session, transaction), statement.getSyntaxTree());
       }

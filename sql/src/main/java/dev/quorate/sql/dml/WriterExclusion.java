@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -18,6 +19,14 @@ public final class WriterExclusion {
   private static final long LOCK_TIMEOUT_MILLIS = 500;
 
   private WriterExclusion() {}
+
+  /**
+   * Returns whether a client that retries in blocks of its own asks for the locks. The setting is a
+   * custom one, so that earlier releases accept it.
+   */
+  public static boolean isRequestedBy(SessionState session) {
+    return "on".equals(session.getSettings().find("quorate.exclude_writers"));
+  }
 
   /** Tries to lock the tables whose rows {@code tree} changes. Its privileges must be checked. */
   public static void lockTargetTables(ExecutionContext context, Statement tree) {

@@ -434,5 +434,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |
 | [wrapper-commit-drains-cursor](bugs/wrapper-commit-drains-cursor.md) | The wrapper's commit computed every unread row | fixed |
 | [wrapper-retries-consumed-reader](bugs/wrapper-retries-consumed-reader.md) | The wrapper retried a write with a consumed Reader | fixed |
+| [wrapper-whole-table-update-never-succeeds](bugs/wrapper-whole-table-update-never-succeeds.md) | Through the wrapper, an autocommit UPDATE of a whole table never succeeded beside inserts | fixed |
 | [write-after-long-reads-times-out](bugs/write-after-long-reads-times-out.md) | A short write timed out because it repeated earlier long queries | fixed |
 | [write-with-obsolete-schema](bugs/write-with-obsolete-schema.md) | A statement repeated from a savepoint after 40001 wrote with an obsolete schema | fixed |

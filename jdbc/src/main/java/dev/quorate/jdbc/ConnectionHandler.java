@@ -413,10 +413,14 @@ final class ConnectionHandler implements Invocation.Handler {
    * A write that waits for its locks before it replies cannot lose the same race again. If it still
    * loses, to new rows, it keeps other writers out of its table.
    */
-  private static boolean disableDeferredLocks(BaseConnection physical, int attempt) throws SQLException {
+  private static boolean disableDeferredLocks(BaseConnection physical, int attempt)
+      throws SQLException {
     try (Statement setting = physical.createStatement()) {
-      return setting.execute("SET LOCAL quorate.local_execution = off"
- + (attempt > MAX_OPTIMISTIC_ATTEMPTS ? "; SET LOCAL quorate.exclude_writers = on" : ""));
+      return setting.execute(
+          "SET LOCAL quorate.local_execution = off"
+              + (attempt > MAX_OPTIMISTIC_ATTEMPTS
+                  ? "; SET LOCAL quorate.exclude_writers = on"
+                  : ""));
     }
   }
 

@@ -152,7 +152,8 @@ final class ExecuteAttempt extends ResultEncoder {
         request.expectedResult().requireMatch(columns);
       }
       writeDescription(output, columns, request.resultFormats(), request.flags());
-      if (transaction.isBlocking() && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
+      if (transaction.isBlocking()
+          && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
         WriterExclusion.lockTargetTables(
             engine.createContext(session, transaction), statement.getSyntaxTree());
       }

@@ -14,6 +14,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionPacerTest {
   private final Queue<Runnable> iterations = new ArrayDeque<>();
@@ -88,11 +90,12 @@ class TransactionPacerTest {
     assertThat(last).isCompletedExceptionally();
   }
 
-  @Test
-  void pauseOfTheProcessRefusesNothing() {
-    List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
-    runIterations(1, 10_000);
-    runIterations(2, 1);
-    assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000, 2_000})
+  void slowIterationsDoNotExtendTheTimeout(int iterationMillis) {
+    List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
+    runIterations(
+        (int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() / iterationMillis, iterationMillis);
+    assertThat(starts).allMatch(CompletableFuture::isDone);
   }
 }

@@ -9,9 +9,8 @@ connections. A quiet host had up to 2.70 s.
 
 **Cause.** A successor and a login wait for the applier, whose [backlog](../large-commits.md) is bounded in bytes and not in time.
 
-**Fix.** None.
+**Fix.** Such writes and logins are [now refused](slow-takeover-holds-writes-and-logins.md) instead of held. Writes still resume only after the backlog.
 
 **Cost.** None.
 
-**Test.** `benchmarks/replicas.sh commit 11000000`. No test is marked as expected to fail: the bug needs starved cores and a load
-of 11 million rows, and does not show in every run.
+**Test.** `TakeoverTest.takesOverWithinThreeSecondsOfACommitThatIsSlowToApply`, expected to fail, and `benchmarks/replicas.sh commit 11000000 32`.

@@ -8,8 +8,10 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.TakeoverDecision;
 import dev.quorate.replication.TransactionEntry;
 import dev.quorate.replication.protocol.Scenario.Transaction;
+import dev.quorate.replication.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakeoverTest {
   @Test
@@ -36,6 +38,26 @@ class TakeoverTest {
         .containsExactly(new TransactionEntry(undone.id, EventStatus.ACTIVE, 4, 5, 2));
     assertThat(decision.missingEventCount()).isBetween(2L, 3L);
     assertThat(scenario.getProcess(5).getReplica().listUndecidedTransactions()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The backlog of the appliers is bounded in bytes, and not in time")
+  void takesOverWithinThreeSecondsOfACommitThatIsSlowToApply() {
+    Scenario scenario = Scenario.start();
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      SimulatedNode node = scenario.getNode(nodeId);
+      // Each replica needs 4 s for the transaction.
+      node.setApplierStalled(true);
+      scenario.cluster.scheduler.schedule(4_000, () -> node.setApplierStalled(false));
+    }
+    Transaction large = scenario.begin(1).write();
+    large.commit();
+    scenario.waitUntil(large::isCommitted);
+    long startMillis = scenario.cluster.getNowMillis();
+    scenario.getNode(1).kill();
+    scenario.waitForCoordinator(2, 3, 4, 5);
+
+    assertThat(scenario.cluster.getNowMillis() - startMillis).isLessThan(3_000);
   }
 
   @Test

@@ -37,6 +37,12 @@ public final class Router implements Routes {
 
   private static final long WAIT_CHECK_INTERVAL_MILLIS = 250;
 
+  /** From the start of an outage. With the interval of the checks, it stays under 3 s. */
+  private static final Duration TAKEOVER_DEADLINE = Duration.ofMillis(2_500);
+
+  /** A coordinator that is elected after that deadline, as after a lost quorum, gets this long. */
+  private static final Duration LATE_TAKEOVER_TIMEOUT = Duration.ofSeconds(2);
+
   /** The clients of a failed node have noticed and reconnected by then. */
   private static final long RECENT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -46,6 +52,10 @@ public final class Router implements Routes {
   private final TransactionPacer pacer;
   private final Set<ForwardingServer> servers = new LinkedHashSet<>();
   private List<CompletableFuture<Route>> waiters = new ArrayList<>();
+
+  /** Those of {@link #waiters} that {@link #awaitRouteWithDeadline} has returned. */
+  private List<CompletableFuture<Route>> deadlineWaiters = new ArrayList<>();
+
   private CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
 
@@ -59,6 +69,10 @@ public final class Router implements Routes {
   private boolean isAvailable;
   private long unavailableSinceNanos;
   private long outageEndNanos;
+  private boolean hasLostRoute;
+
+  /** When the view last changed to another term or coordinator. */
+  private long electionNanos;
 
   /** A node that can receive but not send follows its successor, and still has no route. */
   private boolean wasIsolatedInOutage;
@@ -89,6 +103,15 @@ public final class Router implements Routes {
     }
     CompletableFuture<Route> waiter = new CompletableFuture<>();
     waiters.add(waiter);
+    return waiter;
+  }
+
+  @Override
+  public CompletableFuture<Route> awaitRouteWithDeadline() {
+    CompletableFuture<Route> waiter = awaitRoute();
+    if (!waiter.isDone()) {
+      deadlineWaiters.add(waiter);
+    }
     return waiter;
   }
 
@@ -154,6 +177,11 @@ public final class Router implements Routes {
     return isAvailable ? 0 : readNanos() - unavailableSinceNanos;
   }
 
+  /** Returns whether this loop has lost a coordinator, and had none at a time within {@code age}. */
+  public boolean hadFailoverWithin(Duration age) {
+    return hasLostRoute && (!isAvailable || readNanos() - outageEndNanos < age.toNanos());
+  }
+
   /** Returns whether statements wait for a fault of this node, which other nodes may not have. */
   public boolean isNodeFaulty() {
     return node.isDiskStalled() || isIsolated();
@@ -172,7 +200,11 @@ public final class Router implements Routes {
 
   /** Follows the node's current view of the coordinator. */
   public void refreshView() {
+    CoordinatorView previous = view;
     view = node.getCoordinatorView();
+    if (view.term() != previous.term() || view.coordinatorId() != previous.coordinatorId()) {
+      electionNanos = readNanos();
+    }
     servers.forEach(server -> server.handleView(view));
     // During an election the channel is kept, since the same coordinator may be heard again.
     boolean keepsTarget =
@@ -286,12 +318,14 @@ public final class Router implements Routes {
   }
 
   private void updateAvailability() {
-    if (isAvailable) {
+    boolean wasAvailable = isAvailable;
+    if (wasAvailable) {
       unavailableSinceNanos = readNanos();
     } else {
       outageEndNanos = readNanos();
     }
     isAvailable = route != null && view.coordinatorId() != CoordinatorView.NO_COORDINATOR;
+    hasLostRoute |= wasAvailable && !isAvailable;
     wasIsolatedInOutage = !isAvailable && isIsolated();
   }
 
@@ -309,10 +343,23 @@ public final class Router implements Routes {
             failWaiters();
           } else {
             scheduleWaitCheck(round, startNanos);
+            refuseIfTakeoverIsOverdue();
           }
         },
         WAIT_CHECK_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  private void refuseIfTakeoverIsOverdue() {
+    boolean isElectedLate = electionNanos - unavailableSinceNanos >= TAKEOVER_DEADLINE.toNanos();
+    if (view.coordinatorId() == CoordinatorView.NO_COORDINATOR
+        || getOutageNanos() < TAKEOVER_DEADLINE.toNanos()
+        || (isElectedLate && readNanos() - electionNanos < LATE_TAKEOVER_TIMEOUT.toNanos())) {
+      return;
+    }
+    List<CompletableFuture<Route>> overdue = deadlineWaiters;
+    deadlineWaiters = new ArrayList<>();
+    overdue.forEach(waiter -> waiter.completeExceptionally(createUnavailableError()));
   }
 
   private void failWaiters() {
@@ -322,6 +369,7 @@ public final class Router implements Routes {
   private List<CompletableFuture<Route>> takeWaiters() {
     List<CompletableFuture<Route>> taken = waiters;
     waiters = new ArrayList<>();
+    deadlineWaiters = new ArrayList<>();
     waitRound++;
     return taken;
   }

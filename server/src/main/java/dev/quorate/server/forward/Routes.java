@@ -21,6 +21,12 @@ public interface Routes {
    */
   CompletableFuture<Route> awaitRoute();
 
+  /**
+   * Is {@link #awaitRoute} for a request that has no effect yet. It also fails with 57P03 if the
+   * coordinator is too slow to take over within the three seconds of a failover.
+   */
+  CompletableFuture<Route> awaitRouteWithDeadline();
+
   /** See {@link TransactionPacer#awaitStart}. */
   CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos);
 

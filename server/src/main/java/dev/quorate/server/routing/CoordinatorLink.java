@@ -254,7 +254,7 @@ final class CoordinatorLink {
     }
     Route current = routes.getRoute();
     if (current == null) {
-      return attemptAfter(routes.awaitRoute(), call);
+      return attemptAfter(routes.awaitRouteWithDeadline(), call);
     }
     if (hasLostSessionLocks()) {
       state = State.ABORTED;

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,12 @@ final class Login implements HandshakeListener {
 
   /** A login waits through an ordinary failover. After that, its client should try another node. */
   private static final Duration MAX_OUTAGE = Duration.ofMillis(750);
+
+  /** How long a login in a failover waits for this node to apply the log. Another may have. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(2_500);
+
+  /** That applies to the logins that begin within 3 s after the failover. */
+  private static final Duration MAX_FAILOVER_AGE = FAILOVER_TIMEOUT.plusSeconds(3);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -73,7 +81,7 @@ final class Login implements HandshakeListener {
     }
     long startNanos = System.nanoTime();
     ExecutionServices execution = services.execution();
-    return execution
+    CompletableFuture<Catalog> current = execution
         .readCurrentData(
             channel.eventLoop(),
             reader -> {
@@ -81,8 +89,17 @@ final class Login implements HandshakeListener {
               return execution.engine().getCatalog(reader);
             })
         .thenCompose(
-            found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()))
+            found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()));
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> refuseIfInFailover(current),
+                FAILOVER_TIMEOUT.toMillis(),
+                TimeUnit.MILLISECONDS);
+    return current
         .handle((found, failure) -> {
+          timeout.cancel(false);
           services.diagnostics().getRequestWaits().recordRequest(channel, startNanos);
           if (failure != null) {
             throw toRefusal(Errors.toSqlException(failure));
@@ -94,6 +111,16 @@ final class Login implements HandshakeListener {
           return new Authentication(
               needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
         });
+  }
+
+  private void refuseIfInFailover(CompletableFuture<?> wait) {
+    if (router.hadFailoverWithin(MAX_FAILOVER_AGE)) {
+      wait.completeExceptionally(
+          new SqlException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "this node has not caught up after a failover within %d ms; retry, or connect to another node"
+                  .formatted(FAILOVER_TIMEOUT.toMillis())));
+    }
   }
 
   @Override

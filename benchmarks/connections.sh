@@ -115,12 +115,12 @@ for pid in "${poller_pids[@]}"; do
     wait "$pid" || { echo "A node did not report its metrics, so longest_node_wait_ms may be too low." >&2 && exit_code=1; }
 done
 cat "$directory"/client*.log
+echo "longest wait on each node, in ms: $(for node in "${nodes[@]}"; do sort -n "$directory/waits$node.log" | tail -n 1; done | paste -sd' ')"
 summary=$("$root/benchmarks/summarize-failover.sh" "$directory"/client*.log)
 "$root/bin/quorate" bench check --hosts "$hosts" --acknowledged "$(grep -oP 'acknowledged=\K[0-9]+' <<<"$summary")"
 echo "writes/p99 in ms, for each second:"
 awk '$2 == "s" { writes[$1] += $3; if ($11 > p99[$1]) p99[$1] = $11; if ($1 > last) last = $1 }
     END { for (second = 1; second <= last; second++) printf "%d/%.0f ", writes[second], p99[second]; print "" }' \
     "$directory"/progress*.log
-echo "longest wait on each node, in ms: $(for node in "${nodes[@]}"; do sort -n "$directory/waits$node.log" | tail -n 1; done | paste -sd' ')"
 echo "$summary longest_node_wait_ms=$(sort -n "$directory"/waits*.log | tail -n 1) elections=$(($(get_status_field $((coordinator % 5 + 1)) term) - first_term))"
 exit "$exit_code"

@@ -8,13 +8,13 @@ Status: open
 writes a second, three trials took 4.7, 5.5 and 6.5 s. These figures predate the latest fixes.
 
 **Cause.** The dead node's sockets take 0.3 to 1.1 s to reset, and its clients then log in to nodes that have a backlog. The
-queues' deadline starts when a node begins a request, so it omits logins and the time that the request is unread in a socket. The
-clients share the host, and their part was not separated.
+queues' deadline starts when a node begins a request, so it omits the time that the request is unread in a socket. A request also
+passes several event loops, each of which can take a second for an iteration when it is far past its capacity.
 
-**Fix.** None. The [queues now share one deadline](ke6-queue-timeouts-add-up.md), but the benchmark was not repeated, since it
-needs a quiet host. [Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
+**Fix.** In part: [one deadline for the queues](ke6-queue-timeouts-add-up.md), [in real time](kc5-failover-in-overload.md), and
+[for row locks](failover-backlog-holds-row-waiters.md). The benchmark now reports the nodes' part as `longest_node_wait_ms`.
+[Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
 
 **Cost.** None.
 
-**Test.** `benchmarks/connections.sh 6800 15000 7 kill`, also with `DRIVER=jdbc`. No test is marked as expected to fail: the bug
-needs 32 cores to itself, and does not show in every run.
+**Test.** `FailoverLockWaitTest.deadlineCountsFromTheArrivalInTheSocket`, expected to fail, and `benchmarks/connections.sh 6800 10000 7 kill`.

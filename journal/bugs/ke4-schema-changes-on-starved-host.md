@@ -7,12 +7,12 @@ Status: open
 **Symptom.** With three clusters on 32 cores, at a load average of up to 109, schema changes waited up to 4.7 s, and 11 of 12 runs
 failed.
 
-**Cause.** All DDL takes one lock. CPU starvation is likely, and the queue for long statements was [not
-excluded](../longest-waits.md).
+**Cause.** All DDL takes one lock, which the suite's 11 DDL clients hold across their round trips. On eight saturated cores, a transaction's first
+`DROP TABLE` waited 2.5 s on average for it, and each later statement took 20 to 150 ms. With less load the wait was 0.4 s.
 
-**Fix.** None.
+**Fix.** Two contributions are gone: [the suite starved its own nodes](clock-jumps-starve-fault-runs.md), and
+[the holder queued for a worker](schema-lock-holder-queues.md). A lock for each object was not attempted: a catalog is one versioned value.
 
 **Cost.** None.
 
-**Test.** `scripts/fault-test --clusters 3`. No test is marked as expected to fail: the bug needs a starved 32-core host, and does
-not show in every run.
+**Test.** `FailoverLockWaitTest.schemaChangeDoesNotWaitForAnUnrelatedOne`, expected to fail, and `scripts/fault-test --clusters 3`.

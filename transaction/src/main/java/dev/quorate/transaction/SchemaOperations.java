@@ -24,6 +24,11 @@ public interface SchemaOperations {
    */
   void lockSchemaKeepingPlan();
 
+  /** Returns whether this transaction holds the schema lock. It needs no running statement. */
+  default boolean holdsSchemaLock() {
+    return false;
+  }
+
   /** Releases the schema lock unless the schema has been changed; returns whether it did. */
   boolean unlockUnchangedSchema();
 

@@ -21,6 +21,7 @@ public record ExecutionServices(
     Database database,
     WorkerPool workers,
     AdmissionGate admissionGate,
+    FailoverBacklog failoverBacklog,
     PlanningMemory planningMemory,
     ReplayCounters replayCounters,
     BackendRegistry backends) {

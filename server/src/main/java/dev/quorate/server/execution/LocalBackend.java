@@ -11,6 +11,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.system.LockTargets;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
@@ -49,6 +50,9 @@ public final class LocalBackend implements Backend {
 
   private boolean isBeginPending;
   private long waitedNanos;
+
+  /** When the current request arrived, less the waits that its session's node has reported. */
+  private long requestStartNanos;
 
   /** An interrupt of the current request, which may come while none of its statements runs. */
   private @Nullable SqlException interruptReason;
@@ -104,6 +108,7 @@ public final class LocalBackend implements Backend {
   @Override
   public CompletableFuture<Reply> submit(Request request) {
     interruptReason = null;
+    requestStartNanos = System.nanoTime() - (isBeginPending ? waitedNanos : 0);
     lastReply = isBeginPending ? admitAndDispatch(request) : dispatch(request);
     return lastReply;
   }
@@ -227,6 +232,10 @@ public final class LocalBackend implements Backend {
     return admission
         .acquire(waitedNanos)
         .handle((_, refusal) -> {
+          long nowNanos = System.nanoTime();
+          services
+              .failoverBacklog()
+              .recordStart(coordinator.getTerm(), nowNanos - requestStartNanos, nowNanos);
           if (refusal != null) {
             return completedFuture(Errors.toReply(refusal));
           }
@@ -396,6 +405,9 @@ public final class LocalBackend implements Backend {
       Transaction open, int positionOffset, CompletableFuture<Reply> pendingReply) {
     idleStartNanos = 0;
     admission.renewForStatement();
+    if (coordinator != null && running != null && running.hasBlocked() && !pendingReply.isDone()) {
+      setFailoverDeadline(coordinator.getTerm(), running, pendingReply);
+    }
     return pendingReply.thenApply(reply -> {
       idleStartNanos = System.nanoTime();
       admission.renewForIdleTime();
@@ -416,6 +428,44 @@ public final class LocalBackend implements Backend {
           reply.detail(),
           error == null ? null : Errors.shiftPosition(error, positionOffset));
     });
+  }
+
+  /** See {@link FailoverBacklog}. */
+  private void setFailoverDeadline(
+      long term, RunningStatement statement, CompletableFuture<Reply> pendingReply) {
+    FailoverBacklog backlog = services.failoverBacklog();
+    long nowNanos = System.nanoTime();
+    if (!backlog.isRecent(term, nowNanos)) {
+      return;
+    }
+    long timeoutNanos = QueueDeadline.getRemainingNanos(nowNanos - requestStartNanos);
+    var _ =
+        pendingReply
+            .thenApply(_ -> false)
+            .completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS)
+            .thenAccept(isOverdue -> {
+              if (isOverdue && backlog.isLarge()) {
+                eventLoop.execute(() -> refuseIfWaiting(statement, pendingReply));
+              }
+            });
+  }
+
+  /** A statement that computes goes on, and so does one that waits for DDL or an advisory lock. */
+  private void refuseIfWaiting(RunningStatement statement, CompletableFuture<Reply> pendingReply) {
+    LockGroup.Wait wait = lockGroup.findWait();
+    boolean isWaiting =
+        wait == null
+            ? statement.isQueued()
+            : LockTargets.Type.of(wait.key()) == LockTargets.Type.TUPLE;
+    if (isWaiting && !pendingReply.isDone()) {
+      statement.interrupt(
+          new SqlException(
+                  SqlState.INSUFFICIENT_RESOURCES,
+                  "the cluster is overloaded after a failover: the statement waited %d ms for other transactions"
+                      .formatted(
+                          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestStartNanos)))
+              .with(SqlException.Field.HINT, "It has no effect. Retry after a delay."));
+    }
   }
 
   private CompletableFuture<Reply> commit(Transaction open) {

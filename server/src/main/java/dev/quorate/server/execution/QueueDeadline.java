@@ -12,6 +12,11 @@ final class QueueDeadline {
 
   private QueueDeadline() {}
 
+  /** Returns the timeout of a queue that has none of its own. */
+  static long getRemainingNanos(long waitedNanos) {
+    return limitTimeout(DEADLINE_NANOS, waitedNanos);
+  }
+
   /** Cuts a queue's {@code timeoutNanos} to what remains after {@code waitedNanos} elsewhere. */
   static long limitTimeout(long timeoutNanos, long waitedNanos) {
     // After a lost quorum, an early refusal could no longer keep the promise.

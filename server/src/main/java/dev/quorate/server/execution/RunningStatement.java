@@ -56,6 +56,11 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile boolean isShed;
   private volatile boolean hasEnded;
 
+  /** Whether an attempt has been discarded, to wait or to move to a worker. */
+  private volatile boolean hasBlocked;
+
+  private volatile boolean isAwaitingReadiness;
+
   /** What the worker waits on until the session's next request, and since when. */
   private record ClientWait(CompletableFuture<?> wakeUp, long startNanos) {}
 
@@ -86,6 +91,16 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
       runInline();
     }
     return firstReply;
+  }
+
+  /** Returns false if the first attempt has given the reply, so that no queue can delay it. */
+  boolean hasBlocked() {
+    return hasBlocked;
+  }
+
+  /** Returns whether the statement waits for another attempt, or for a worker. */
+  boolean isQueued() {
+    return !hasEnded && (isAwaitingReadiness || (startSlot != null && worker == null));
   }
 
   /** Answers the last intermediate reply. */
@@ -246,6 +261,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void runInline() {
+    isAwaitingReadiness = false;
     transaction.setBlocking(false);
     runNonBlocking(true);
   }
@@ -255,8 +271,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     try (var _ = StatementMemory.open(this)) {
       reply = transaction.runStatement(this);
     } catch (WouldBlockException wait) {
+      hasBlocked = true;
       CompletableFuture<?> readiness = wait.getReadiness();
       if (readiness != null) {
+        isAwaitingReadiness = true;
         readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
       } else if (isOnEventLoop && wait.isDiskRead()) {
         runWithDiskReads();
@@ -283,9 +301,11 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   private void moveToWorker(boolean isLong) {
     this.isLong = isLong;
+    hasBlocked = true;
     StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
     startSlot = slot;
-    if (!isLong || interruptReason != null) {
+    // All DDL waits for the one holder of the schema lock, as do the writers of its tables.
+    if (!isLong || interruptReason != null || transaction.holdsSchemaLock()) {
       slot.startOutOfOrder();
     }
   }

@@ -7,6 +7,7 @@ import dev.quorate.server.NodeContext;
 import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.FailoverBacklog;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.server.execution.WorkerPool;
@@ -171,6 +172,7 @@ public final class SqlServer implements AutoCloseable {
             node.getDatabase(),
             workers,
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
+            new FailoverBacklog(),
             new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(node.getMeterRegistry()),
             diagnostics.getBackends());

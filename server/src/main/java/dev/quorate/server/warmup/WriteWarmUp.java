@@ -7,6 +7,7 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.BackendRegistry;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.execution.FailoverBacklog;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.server.execution.WorkerPool;
@@ -131,6 +132,7 @@ public final class WriteWarmUp {
             database,
             new WorkerPool(),
             new AdmissionGate(SESSION_COUNT),
+            new FailoverBacklog(),
             new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(new SimpleMeterRegistry()),
             new BackendRegistry(_ -> {}));

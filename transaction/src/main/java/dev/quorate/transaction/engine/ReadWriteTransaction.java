@@ -225,6 +225,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public boolean holdsSchemaLock() {
+    return schema.holdsSchemaLock();
+  }
+
+  @Override
   public boolean unlockUnchangedSchema() {
     return schema.unlockIfUnchanged();
   }

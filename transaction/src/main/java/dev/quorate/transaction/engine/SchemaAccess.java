@@ -101,6 +101,10 @@ final class SchemaAccess {
     return entry;
   }
 
+  boolean holdsSchemaLock() {
+    return holdsSchemaLock;
+  }
+
   boolean unlockIfUnchanged() {
     if (!holdsSchemaLock || isChanged()) {
       return false;

@@ -91,6 +91,20 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <excludedGroups>exclusive</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- It adds its results to the summary that the verify goal above reads. -->
+          <execution>
+            <id>exclusive</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <groups>exclusive</groups>
+              <forkCount>1</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -141,7 +141,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
-| [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
 | [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
 | [kd5-earlier-holes](bugs/kd5-earlier-holes.md) | An upgrade from 0.1.0 does not close its privilege holes by itself | open |
 | [ke10-read-committed-gets-40001](bugs/ke10-read-committed-gets-40001.md) | READ COMMITTED can get 40001 with no failover | open |
@@ -176,6 +175,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [cancel-lost-in-failover](bugs/cancel-lost-in-failover.md) | A write that was canceled in a failover ran again and committed | fixed |
 | [canceled-advisory-upgrade-is-granted](bugs/canceled-advisory-upgrade-is-granted.md) | A canceled pg_advisory_lock was granted later | fixed |
 | [catch-up-loses-snapshot](bugs/catch-up-loses-snapshot.md) | A snapshot that caught up during a commit could later get a needless 40001 | fixed |
+| [clock-jumps-starve-fault-runs](bugs/clock-jumps-starve-fault-runs.md) | After a backward clock jump, the fault suite's nodes spun | fixed |
 | [clock-step-truncates-restore](bugs/clock-step-truncates-restore.md) | A brief clock step made restore --to-time omit later commits | fixed |
 | [column-collation-differs-by-node](bugs/column-collation-differs-by-node.md) | A column from COLLATE "default" gave different results on different nodes | fixed |
 | [comment-defeats-failover](bugs/comment-defeats-failover.md) | A comment with an asterisk turned off the wrapper's failover | fixed |
@@ -219,6 +219,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
 | [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
 | [failed-savepoint-rollback-loses-commit](bugs/failed-savepoint-rollback-loses-commit.md) | A driver reported a commit of a transaction that was lost at ROLLBACK TO SAVEPOINT | fixed |
+| [failover-backlog-holds-row-waiters](bugs/failover-backlog-holds-row-waiters.md) | A write in a failover's backlog waited over 3 s for a row lock | fixed |
 | [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | fixed |
 | [failover-timeout-is-exceeded](bugs/failover-timeout-is-exceeded.md) | The wrapper exceeded failoverTimeout | fixed |
 | [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
@@ -249,6 +250,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kc2-forwarded-requests](bugs/kc2-forwarded-requests.md) | Forwarded requests were not in the coordinator's budget | fixed |
 | [kc3-idle-coordinator-disk-hang](bugs/kc3-idle-coordinator-disk-hang.md) | An idle coordinator whose disk hung was never replaced | fixed |
 | [kc4-busy-coordinator-row-store-hang](bugs/kc4-busy-coordinator-row-store-hang.md) | A hung row store caused no failover, even while other sessions committed | fixed |
+| [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | An overloaded node's queue timed out many times too late | fixed |
 | [kc6-savepoint-rollback-on-event-loop](bugs/kc6-savepoint-rollback-on-event-loop.md) | ROLLBACK TO SAVEPOINT undid any number of writes on an event loop | fixed |
 | [kc9-rebuild-never-converges](bugs/kc9-rebuild-never-converges.md) | A rebuild never ended if the rows changed faster than the snapshot rate | fixed |
 | [ke1-two-hung-disks](bugs/ke1-two-hung-disks.md) | A batch waited over three seconds when two coordinators' disks hung in a row | fixed |
@@ -370,10 +372,12 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal ran past its row limit if a view had the side effects | fixed |
 | [row-subquery-runs-per-column](bugs/row-subquery-runs-per-column.md) | A volatile row subquery ran once for each column | fixed |
 | [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
+| [schema-lock-holder-queues](bugs/schema-lock-holder-queues.md) | The holder of the schema lock queued behind other long statements | fixed |
 | [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
+| [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that was short of disk aborted transactions on healthy nodes | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |

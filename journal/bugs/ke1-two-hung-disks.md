@@ -17,9 +17,10 @@ over 2 s before them. A statement cannot avoid the stalled disk either, because 
 A later run failed with 3.0003 s, at about 180. A read's age was then counted in samples of a nominal 50 ms, which a busy host stretches. With the measured intervals, the rounds took
 2.25, 2.28, 2.17 and 2.13 s, at 100 to 180. That does not separate the change from the load, and such a host can still pass three seconds.
 
-`STALL_COORDINATOR_DISK` in the fault suite forbade any election in its 2 s. Its timing is unchanged, and it now excuses only a resignation for blocked statements that comes after the first 1.2 s.
+`STALL_COORDINATOR_DISK` in the fault suite forbade any election in its 2 s. Its timing is unchanged.
 
 **Test.** `BlockedSessionsTest.twoHungDisksInARowLeaveASecondOfSlack` and `stalledLogIsCutShortOnceAStatementWaitsForTheApplier`.
 
-Two independent checks (by models) found the first replacement of `STALL_COORDINATOR_DISK` too lenient. As the second proposed, it
-now allows one election, no earlier than 1.4 s into the stall, and only if a client's recorded write took that long.
+Independent checks (by models) found two replacements of `STALL_COORDINATOR_DISK` too lenient. It now allows one election, only if the
+coordinator's log shows the resignation by the repair, and only if a recorded write other than a batch overlaps the stall for 1.4 s before
+that resignation. The 1.4 s are the node's 1.5 s, less two samples of 50 ms.

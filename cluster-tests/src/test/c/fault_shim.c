@@ -7,6 +7,8 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -16,6 +18,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -54,16 +58,24 @@ __attribute__((constructor)) static void map_control_file(void) {
 }
 
 /* Only the data directory is on the faulty disk: not sockets, the JDK or the node's own output. */
+static bool is_data_path(const char *path) {
+    return strncmp(path, data_directory, strlen(data_directory)) == 0;
+}
+
 static bool is_data_file(int fd) {
     char link[32], path[PATH_MAX] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, sizeof path - 1) > 0 &&
-           strncmp(path, data_directory, strlen(data_directory)) == 0;
+    return readlink(link, path, sizeof path - 1) > 0 && is_data_path(path);
 }
 
 static void wait_while_stalled(int fd) {
     while (control->disk_state == STALLED && is_data_file(fd)) usleep(1000);
     if (control->disk_state == SLOW && is_data_file(fd)) usleep(5000);
+}
+
+static void wait_while_path_stalled(const char *path) {
+    char resolved[PATH_MAX];
+    while (control->disk_state == STALLED && realpath(path, resolved) && is_data_path(resolved)) usleep(1000);
 }
 
 static bool admit_sync(void) {
@@ -114,6 +126,67 @@ ssize_t pread64(int fd, void *buffer, size_t count, off64_t offset) {
     return pread(fd, buffer, count, offset);
 }
 
+ssize_t read(int fd, void *buffer, size_t count) {
+    wait_while_stalled(fd);
+    return CALL_NEXT(read, fd, buffer, count);
+}
+
+ssize_t readv(int fd, const struct iovec *buffers, int buffer_count) {
+    wait_while_stalled(fd);
+    return CALL_NEXT(readv, fd, buffers, buffer_count);
+}
+
+ssize_t writev(int fd, const struct iovec *buffers, int buffer_count) {
+    size_t count = 0;
+    for (int index = 0; index < buffer_count; index++) count += buffers[index].iov_len;
+    return admit_write(fd, -1, count) ? CALL_NEXT(writev, fd, buffers, buffer_count) : -1;
+}
+
+/* The wait follows the call, since only the descriptor gives the real path of a new file. */
+int open(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    bool has_mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE;
+    int fd = openat(AT_FDCWD, path, flags, has_mode ? va_arg(arguments, mode_t) : 0);
+    va_end(arguments);
+    if (fd >= 0) wait_while_stalled(fd);
+    return fd;
+}
+
+int open64(const char *path, int flags, ...) __attribute__((alias("open")));
+
+int rename(const char *old_path, const char *new_path) {
+    wait_while_path_stalled(old_path);
+    return CALL_NEXT(rename, old_path, new_path);
+}
+
+int unlink(const char *path) {
+    wait_while_path_stalled(path);
+    return CALL_NEXT(unlink, path);
+}
+
+int ftruncate(int fd, off_t length) {
+    wait_while_stalled(fd);
+    return CALL_NEXT(ftruncate, fd, length);
+}
+
+int ftruncate64(int fd, off64_t length) {
+    return ftruncate(fd, length);
+}
+
+/*
+ * No library can stall a page fault, so a mapped file stalls when it is mapped. A memory allocator
+ * calls this before dlsym works.
+ */
+void *mmap(void *address, size_t length, int protection, int flags, int fd, off_t offset) {
+    if (fd >= 0) wait_while_stalled(fd);
+    return (void *) syscall(SYS_mmap, address, length, protection, flags, fd, offset);
+}
+
+void *mmap64(void *address, size_t length, int protection, int flags, int fd, off64_t offset) {
+    return mmap(address, length, protection, flags, fd, offset);
+}
+
 ssize_t recv(int fd, void *buffer, size_t count, int flags) {
     if (control->receive_delay_millis > 0) usleep(control->receive_delay_millis * 1000);
     return CALL_NEXT(recv, fd, buffer, count, flags);
@@ -130,4 +203,21 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = CALL_NEXT(clock_gettime, clock, time);
     if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += control->clock_offset_seconds;
     return result;
+}
+
+/*
+ * The kernel's wall clock has not moved, so a deadline on the node's has to be moved back. After a
+ * backward jump every such wait would otherwise end at once, and its thread would spin. A condition
+ * variable does not tell its clock, but no monotonic deadline is 30 years after the boot.
+ */
+int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *deadline) {
+    bool is_wall_clock = deadline->tv_sec > 1000000000;
+    return pthread_cond_clockwait(condition, mutex, is_wall_clock ? CLOCK_REALTIME : CLOCK_MONOTONIC, deadline);
+}
+
+int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock,
+                           const struct timespec *deadline) {
+    struct timespec kernel_deadline = *deadline;
+    if (clock == CLOCK_REALTIME) kernel_deadline.tv_sec -= control->clock_offset_seconds;
+    return CALL_NEXT(pthread_cond_clockwait, condition, mutex, clock, &kernel_deadline);
 }

@@ -2,12 +2,17 @@ package dev.quorate.cluster.faults;
 
 import dev.quorate.cluster.faults.Attempt.Failure;
 import dev.quorate.cluster.faults.Attempt.Kind;
+import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Checks that clients were served when they had to be, and only then. */
@@ -16,6 +21,24 @@ final class AvailabilityChecker {
 
   /** The documented 5 s, and 2 s to notice that the coordinator or its quorum is lost. */
   static final Duration MAX_WAIT_WITHOUT_QUORUM = Duration.ofSeconds(7);
+
+  /**
+   * A coordinator resigns once a stall has blocked a statement for 1.5 s. It samples the wait every
+   * 50 ms, so a client may measure up to 100 ms less.
+   */
+  static final Duration MIN_BLOCKED_WRITE = Duration.ofMillis(1_400);
+
+  /** Well under the 2 s of the shortest fault of a follower. */
+  private static final Duration MAX_COMMIT_GAP = Duration.ofMillis(1_500);
+
+  private static final Set<Fault> FOLLOWER_FAULTS =
+      EnumSet.of(
+          Fault.KILL_TWO_FOLLOWERS,
+          Fault.PAUSE_FOLLOWERS,
+          Fault.ISOLATE_FOLLOWERS,
+          Fault.CUT_TWO_LINKS,
+          Fault.STALL_FOLLOWER_DISKS,
+          Fault.HANG_FOLLOWER_DISKS);
 
   private static final String TRANSACTION_ROLLBACK_CLASS = "40";
 
@@ -37,7 +60,12 @@ final class AvailabilityChecker {
           && !isHandoverForBlockedWrite(round)) {
         violations.add(Promise.NO_NEEDLESS_ELECTION, "%s", round);
       }
+      if (FOLLOWER_FAULTS.contains(round.fault())) {
+        checkCommitGaps(round);
+      }
     }
+    checkTermsBetweenRounds();
+    checkOfferedLoad();
     checkProbeAborts();
     for (Attempt attempt : history.attempts) {
       Failure failure = attempt.failure();
@@ -49,6 +77,48 @@ final class AvailabilityChecker {
           checkQuorumLoss(attempt, loss);
         }
       }
+    }
+  }
+
+  private void checkCommitGaps(Round round) {
+    LongStream commitNanos =
+        history.attempts.stream()
+            .filter(Attempt::isAcknowledgedWrite)
+            .mapToLong(Attempt::endNanos)
+            .filter(endNanos -> round.overlaps(endNanos, endNanos));
+    long previousNanos = round.startNanos();
+    for (long nanos :
+        LongStream.concat(commitNanos, LongStream.of(round.endNanos())).sorted().toArray()) {
+      Duration gap = Duration.ofNanos(nanos - previousNanos);
+      if (gap.compareTo(MAX_COMMIT_GAP) > 0) {
+        violations.add(Promise.NO_WAIT_FOR_FOLLOWERS, "no commit for %s in %s", gap, round);
+      }
+      previousNanos = nanos;
+    }
+  }
+
+  private void checkTermsBetweenRounds() {
+    List<Round> rounds =
+        history.rounds.stream().sorted(Comparator.comparingLong(Round::startNanos)).toList();
+    long highestTerm = rounds.isEmpty() ? 0 : rounds.getFirst().startTerm();
+    for (Round round : rounds) {
+      if (round.startTerm() > highestTerm) {
+        violations.add(Promise.NO_NEEDLESS_ELECTION, "term %d ended before %s", highestTerm, round);
+      }
+      highestTerm = Math.max(highestTerm, round.endTerm());
+    }
+  }
+
+  /** Faults stop clients, so it is enough that a quarter of the seconds reach half of the rate. */
+  private void checkOfferedLoad() {
+    double offeredRate = history.offeredRates.values().stream().mapToDouble(rate -> rate).sum();
+    long reachedRate = history.findUpperQuartileRate();
+    if (reachedRate < offeredRate / 2) {
+      violations.add(
+          Promise.OFFERED_LOAD,
+          "the upper quartile is %d transactions a second, of %.0f offered",
+          reachedRate,
+          offeredRate);
     }
   }
 
@@ -68,7 +138,8 @@ final class AvailabilityChecker {
 
   /**
    * Only a failover may abort a probe on a healthy node, and each new term only once. The first
-   * successor must replay a plain transaction instead. No probe can deadlock, on any node.
+   * successor must replay a plain transaction instead. A probe of the wrapper may also lose each
+   * faulty node once. No probe can deadlock, on any node.
    */
   private void checkProbeAborts() {
     record Budget(int clientId, Round round) {}
@@ -81,14 +152,17 @@ final class AvailabilityChecker {
           || !failure.sqlState().startsWith(TRANSACTION_ROLLBACK_CLASS)) {
         continue;
       }
-      int replayCount = probe == Probe.EXPLICIT && attempt.nodeId() != Attempt.WRAPPER ? 1 : 0;
+      boolean usesWrapper = attempt.nodeId() == Attempt.WRAPPER;
+      int replayCount = probe == Probe.EXPLICIT && !usesWrapper ? 1 : 0;
       boolean isExplained =
           failure.sqlState().equals(SqlStates.SERIALIZATION_FAILURE)
-              && (mayHaveUsedFaultyNode(attempt)
+              && (wasFaultySince(attempt, attempt.startNanos())
                   || findRounds(attempt.startNanos(), attempt.endNanos())
                       .anyMatch(round ->
                           abortCounts.merge(new Budget(attempt.clientId(), round), 1, Integer::sum)
-                              <= round.getUnplannedTermCount() - replayCount));
+                              <= round.getUnplannedTermCount()
+                                  - replayCount
+                                  + (usesWrapper ? round.faultyNodeIds().size() : 0)));
       if (!isExplained) {
         violations.add(Promise.NO_NEEDLESS_ABORT, "%s probe: %s", probe, attempt);
       }
@@ -154,15 +228,24 @@ final class AvailabilityChecker {
     return history.rounds.stream().filter(round -> round.overlaps(startNanos, endNanos));
   }
 
-  /** A short stall may cause one election, and only if a client has seen it block a write. */
+  /**
+   * A short stall may cause one election, and only if a client has seen it block a write before the
+   * resignation. A batch is no evidence, since it can take that long by itself.
+   */
   private boolean isHandoverForBlockedWrite(Round round) {
-    return history.blockedTerms.contains(round.startTerm())
+    BlockingStall stall = history.blockingStalls.get(round.startTerm());
+    return stall != null
         && round.endTerm() == round.startTerm() + 1
         && history.attempts.stream()
+            .filter(attempt -> attempt.kind() != Kind.READ_ONLY && !isBatch(attempt))
             .anyMatch(attempt ->
-                attempt.kind() != Attempt.Kind.READ_ONLY
-                    && round.overlaps(attempt.startNanos(), attempt.endNanos())
-                    && attempt.endNanos() - attempt.startNanos()
-                        >= Duration.ofMillis(FaultInjector.TOLERATED_STALL_MILLIS).toNanos());
+                Math.min(attempt.endNanos(), stall.resignationNanos())
+                        - Math.max(attempt.startNanos(), stall.startNanos())
+                    >= MIN_BLOCKED_WRITE.toNanos());
+  }
+
+  private boolean isBatch(Attempt attempt) {
+    return history.probes.get(attempt.clientId()) == Probe.BATCH
+        || attempt.getAppends().stream().anyMatch(append -> append.key() < 0);
   }
 }

@@ -6,6 +6,7 @@ import static dev.quorate.cluster.faults.Attempt.Result.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cluster.faults.Attempt.Kind;
+import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import java.util.List;
@@ -50,17 +51,83 @@ class AvailabilityCheckerTest extends HistoryFixture {
 
   @Test
   void allowsOneElectionAfterADiskStallThatBlockedAWrite() {
-    history.blockedTerms.add(1L);
-    history.rounds.add(
-        new History.Round(
-            Fault.STALL_COORDINATOR_DISK, Set.of(2), toNanos(0), toNanos(2), 1, 2, 0));
+    addBlockingStall(0, 2);
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
     addWrite(0, 1, 0, 2);
     assertBroken();
-    history.rounds.add(
-        new History.Round(
-            Fault.STALL_COORDINATOR_DISK, Set.of(2), toNanos(0), toNanos(2), 1, 3, 0));
+    history.rounds.add(new Round(Fault.STALL_COORDINATOR_DISK, Set.of(2), 0, toNanos(2), 1, 3, 0));
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionWhoseSlowWritesLieOutsideTheStall() {
+    addBlockingStall(3, 5);
+    addWrite(0, 1, 1, 4);
+    addWrite(0, 1, 4, 7);
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionWhoseOnlySlowWritesAreBatches() {
+    addBlockingStall(0, 2);
+    add(0, 2, ABORTED, append(BATCH, 1));
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+    addProbe(Probe.BATCH);
+    addWrite(0, 1, 0, 2);
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionBetweenRounds() {
+    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
+    history.rounds.add(new Round(Fault.JUMP_CLOCKS, Set.of(), toNanos(3), toNanos(4), 2, 2, -1));
+    assertBroken();
+    history.rounds.add(new Round(Fault.JUMP_CLOCKS, Set.of(), toNanos(5), toNanos(6), 3, 3, -1));
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsCommitsThatWaitForAStalledFollower() {
+    history.rounds.add(new Round(Fault.STALL_FOLLOWER_DISKS, Set.of(2), 0, toNanos(3), 1, 1, -1));
+    addWrite(0, 1, 0, 1);
+    assertBroken(Promise.NO_WAIT_FOR_FOLLOWERS);
+    addWrite(0, 1, 1, 2);
+    assertBroken();
+  }
+
+  @Test
+  void findsALoadThatMissesItsRate() {
+    for (int second = 0; second < 4; second++) {
+      addWrite(0, 1, second, second + 1);
+    }
+    history.offeredRates.put(0, 2.0);
+    assertBroken();
+    history.offeredRates.put(0, 3.0);
+    assertBroken(Promise.OFFERED_LOAD);
+  }
+
+  @Test
+  void findsMoreAbortsOfAWrapperProbeThanTermsAndFaultyNodes() {
+    history.writerNodeIds.put(0, Attempt.WRAPPER);
+    history.probes.put(0, Probe.EXPLICIT);
+    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
+    Attempt abort =
+        new Attempt(
+            0,
+            Attempt.WRAPPER,
+            Kind.READ_WRITE,
+            0,
+            0,
+            toNanos(1),
+            ABORTED,
+            new Attempt.Failure("40001", ""),
+            List.of(),
+            null,
+            null);
+    history.attempts.addAll(List.of(abort, abort));
+    assertBroken();
+    history.attempts.add(abort);
+    assertBroken(Promise.NO_NEEDLESS_ABORT);
   }
 
   @Test
@@ -186,7 +253,7 @@ class AvailabilityCheckerTest extends HistoryFixture {
   @Test
   void findsAnAbortOfAProbeWithoutAFailover() {
     addProbe(Probe.EXPLICIT);
-    history.rounds.add(new Round(Fault.PAUSE_FOLLOWERS, Set.of(2), 0, toNanos(2), 1, 1, -1));
+    history.rounds.add(new Round(Fault.PAUSE_FOLLOWERS, Set.of(2), 0, toNanos(1), 1, 1, -1));
     addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "40001", null, null);
     assertBroken(Promise.NO_NEEDLESS_ABORT);
   }
@@ -234,6 +301,11 @@ class AvailabilityCheckerTest extends HistoryFixture {
     addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
     addAttempt(0, 1, Kind.READ_WRITE, ABORTED, "40001", null, null);
     assertBroken(Promise.NO_NEEDLESS_ABORT);
+  }
+
+  private void addBlockingStall(int start, int resignation) {
+    addRound(Fault.STALL_COORDINATOR_DISK, Set.of(2), 10);
+    history.blockingStalls.put(1L, new BlockingStall(toNanos(start), toNanos(resignation)));
   }
 
   private void addProbe(Probe probe) {

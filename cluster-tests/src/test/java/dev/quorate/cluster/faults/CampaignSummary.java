@@ -43,7 +43,9 @@ final class CampaignSummary {
       transactionRates.accept(FaultRun.getTransactionRate(history, round));
     }
     if (run.failure().isEmpty()) {
-      System.out.printf("seed %d passed, with %d failovers%n", seed, run.getFailoverCount());
+      System.out.printf(
+          "seed %d passed, with %d failovers, and a fixed load that reached %d a second%n",
+          seed, run.getFailoverCount(), history.findUpperQuartileRate());
     } else {
       failedSeeds.add(seed);
       System.out.printf("seed %d FAILED, see %s%n%s%n", seed, run.directory(), run.failure());

@@ -1,8 +1,5 @@
 package dev.quorate.cluster.faults;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.OperatingSystemMXBean;
-
 /**
  * Scales the workload to the cores of one cluster and its clients. A saturated machine would queue
  * every request, and the outages would measure that queue. No limit of a check depends on this.
@@ -26,11 +23,10 @@ record Capacity(int coreCount) {
     return Math.min(FULL_CORE_COUNT, Runtime.getRuntime().availableProcessors());
   }
 
-  /** Returns half of the idle cores, for a run beside other tests, but at least two. */
+  /** Returns half of this machine's cores, which may be hardware threads, but at least two. */
   static int getSharedCoreCount() {
-    OperatingSystemMXBean system = ManagementFactory.getOperatingSystemMXBean();
-    long idleCount = Math.round(system.getAvailableProcessors() - system.getSystemLoadAverage());
-    return Math.clamp(idleCount / 2, RESERVED_CORE_COUNT, FULL_CORE_COUNT);
+    return Math.clamp(
+        Runtime.getRuntime().availableProcessors() / 2, RESERVED_CORE_COUNT, FULL_CORE_COUNT);
   }
 
   /** Returns the transactions a second that {@link ClientGroup#LOAD} offers. */

@@ -12,6 +12,8 @@ enum ClientGroup {
   LOAD,
   /** On each node, a writer, and transactions that run a {@link RevealingStatement} and abort. */
   REVEALERS,
+  /** On each node, a {@link JobClient}, and a writer that sends cancel requests. */
+  JOBS,
   /** On each node, several instances of {@link ImplicitBlockClient}. */
   IMPLICIT_BLOCKS
 }

@@ -50,7 +50,9 @@ enum Fault {
   KILL_COORDINATOR_OF_SIX(Election.EXPECTED),
   SWITCH_OVER(Election.EXPECTED),
   /** Sends SIGTERM. */
-  STOP_COORDINATOR(Election.EXPECTED);
+  STOP_COORDINATOR(Election.EXPECTED),
+  /** Gives the coordinator an empty disk, and at the same time a follower an empty or old one. */
+  LOSE_TWO_DISKS(Election.EXPECTED);
 
   enum Election {
     EXPECTED,

@@ -31,6 +31,9 @@ public final class FaultCampaign implements Callable<Integer> {
   /** At full load, a cluster and its clients use about nine. */
   private static final int CORES_PER_CLUSTER = 10;
 
+  /** Further faults come last, so that a new one does not change the order of a recorded seed. */
+  private static final int MAX_SHUFFLED_FAULT_COUNT = 31;
+
   @Option(names = "--failovers", description = "Start runs until this many failovers are planned.")
   int targetFailoverCount = 200;
 
@@ -91,7 +94,9 @@ public final class FaultCampaign implements Callable<Integer> {
     while (planRun()) {
       long seed = firstSeed + startedRunCount.getAndIncrement();
       List<Fault> shuffledFaults = new ArrayList<>(faults);
-      Collections.shuffle(shuffledFaults, new SplittableRandom(seed));
+      Collections.shuffle(
+          shuffledFaults.subList(0, Math.min(faults.size(), MAX_SHUFFLED_FAULT_COUNT)),
+          new SplittableRandom(seed));
       Files.createDirectories(outputDirectory);
       Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
       FaultRun run = FaultRun.execute(directory, sqlPort, seed, workloadOptions, shuffledFaults);

@@ -4,6 +4,7 @@ import static dev.quorate.cluster.faults.Timing.sleepMillis;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.FaultShim.DiskState;
+import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
 import dev.quorate.server.NodeStatus;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  */
 final class FaultInjector {
   private static final int SHORT_FAULT_MILLIS = 2_000;
-  static final int TOLERATED_STALL_MILLIS = 1_400;
+  private static final int LOG_POLL_MILLIS = 10;
   private static final int LONG_FAULT_MILLIS = 4_000;
   private static final int HANG_MILLIS = 10_000;
   private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;
@@ -81,6 +82,7 @@ final class FaultInjector {
     Round round;
     try {
       workload.waitForBatch(random.nextInt(1, ListTransactions.BATCH_STATEMENT_COUNT + 1));
+      workload.wakeLargeProbes(followerIds.getLast());
       injectAndRepair(fault);
       cluster.waitUntilCaughtUp();
       workload.waitForRecovery(faultyNodeIds);
@@ -153,6 +155,7 @@ final class FaultInjector {
       case JUMP_CLOCKS -> jumpClocks();
       case WIPE_COORDINATOR_DISK -> loseCoordinatorDisk(false);
       case RESTORE_OLD_COORDINATOR_DISK -> loseCoordinatorDisk(true);
+      case LOSE_TWO_DISKS -> loseDisks(coordinatorAndFollower);
       case FORM_STALE_MAJORITY -> formStaleMajority();
       case KILL_MAJORITY -> crashMajority();
       case KILL_COORDINATOR_OF_SIX -> crashCoordinatorOfSix();
@@ -303,19 +306,23 @@ final class FaultInjector {
 
   private void stallCoordinatorDisk() throws IOException {
     setDiskState(List.of(coordinatorId), DiskState.STALLED);
-    sleepMillis(TOLERATED_STALL_MILLIS);
-    boolean hasResignedEarly = hasResignedOverBlockedStatements();
-    sleepMillis(SHORT_FAULT_MILLIS - TOLERATED_STALL_MILLIS);
-    setDiskState(List.of(coordinatorId), DiskState.HEALTHY);
-    waitForHealthyWriters();
-    if (!hasResignedEarly && hasResignedOverBlockedStatements()) {
-      history.blockedTerms.add(startTerm);
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < Duration.ofMillis(SHORT_FAULT_MILLIS).toNanos()) {
+      recordResignation(startNanos);
+      sleepMillis(LOG_POLL_MILLIS);
     }
+    setDiskState(List.of(coordinatorId), DiskState.HEALTHY);
+    // The last reading is at the repair, so nothing excuses a later resignation.
+    recordResignation(startNanos);
   }
 
-  private boolean hasResignedOverBlockedStatements() throws IOException {
-    return Files.readString(cluster.getLogFile(coordinatorId))
-        .contains("in term " + startTerm + ", because its disk or row store blocked statements");
+  /** Records when the coordinator's log first shows a resignation over blocked statements. */
+  private void recordResignation(long stallStartNanos) throws IOException {
+    if (Files.readString(cluster.getLogFile(coordinatorId))
+        .contains("in term " + startTerm + ", because its disk or row store blocked statements")) {
+      history.blockingStalls.putIfAbsent(
+          startTerm, new BlockingStall(stallStartNanos, System.nanoTime()));
+    }
   }
 
   private void stallThreeSyncs() throws IOException {
@@ -363,6 +370,18 @@ final class FaultInjector {
     kill(List.of(coordinatorId));
     waitForHealthyWriters();
     restartWithOtherDisk(coordinatorId, restoreImage);
+  }
+
+  private void loseDisks(List<Integer> nodeIds) throws IOException, InterruptedException {
+    boolean restoreImage = random.nextBoolean();
+    if (restoreImage) {
+      createDiskImage(nodeIds.getLast());
+      workload.waitForProgress(Set.of());
+    }
+    kill(nodeIds);
+    waitForHealthyWriters();
+    restartWithOtherDisk(nodeIds.getFirst(), false);
+    restartWithOtherDisk(nodeIds.getLast(), restoreImage);
   }
 
   private void formStaleMajority() throws IOException, InterruptedException {

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.cluster.faults.History.Round;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A fixed subset of the faults. {@code scripts/fault-test} runs all of them, many times. */
+/**
+ * A fixed subset of the faults. {@code scripts/fault-test} runs all of them, many times. The load
+ * is sized for the whole machine, so the tag makes the build run it after the other tests.
+ */
+@Tag("exclusive")
 class FaultsIT {
   private static final long SEED = 1;
 
@@ -38,6 +43,7 @@ class FaultsIT {
         Fault.FAIL_COORDINATOR_SYNC,
         Fault.FILL_DISK,
         Fault.WIPE_COORDINATOR_DISK,
+        Fault.LOSE_TWO_DISKS,
         Fault.FORM_STALE_MAJORITY,
         Fault.REBOOT_ALL);
   }

@@ -3,13 +3,17 @@ package dev.quorate.cluster.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +29,11 @@ final class History {
   final Collection<QuorumLoss> quorumLosses = new ConcurrentLinkedQueue<>();
   final Collection<ValueCheck> valueChecks = new ConcurrentLinkedQueue<>();
 
-  /** The terms that ended because a stalled disk had blocked statements for 1.5 s. */
-  final Set<Long> blockedTerms = ConcurrentHashMap.newKeySet();
+  /** By term, each stall in which the coordinator resigned because statements were blocked. */
+  final Map<Long, BlockingStall> blockingStalls = new ConcurrentHashMap<>();
+
+  /** By client ID, the transactions a second that each client of a fixed rate is to start. */
+  final Map<Integer, Double> offeredRates = new ConcurrentHashMap<>();
 
   /** Every result of {@code nextval} that reached a client, in aborted transactions too. */
   final Collection<Long> sequenceValues = new ConcurrentLinkedQueue<>();
@@ -44,6 +51,9 @@ final class History {
 
   /** By node ID, every list as that node returned it after the last fault and the last write. */
   final Map<Integer, Map<Long, List<Long>>> finalStates = new ConcurrentSkipListMap<>();
+
+  /** The part of a disk stall before the coordinator's resignation. */
+  record BlockingStall(long startNanos, long resignationNanos) {}
 
   /** An answered query for the status of {@code subject}, a transaction ID or idempotency key. */
   record StatusQuery(
@@ -101,12 +111,31 @@ final class History {
    */
   record QuorumLoss(Set<Integer> nodeIds, long startNanos, long endNanos, boolean affectsReads) {}
 
+  /** Returns the upper quartile of the attempts in each second of {@link #offeredRates}. */
+  long findUpperQuartileRate() {
+    LongSummaryStatistics seconds = streamFixedRateSeconds().summaryStatistics();
+    if (seconds.getCount() == 0) {
+      return 0;
+    }
+    long[] counts = new long[Math.toIntExact(seconds.getMax() - seconds.getMin() + 1)];
+    streamFixedRateSeconds().forEach(second -> counts[(int) (second - seconds.getMin())]++);
+    Arrays.sort(counts);
+    return counts[counts.length * 3 / 4];
+  }
+
+  private LongStream streamFixedRateSeconds() {
+    return attempts.stream()
+        .filter(attempt -> offeredRates.containsKey(attempt.clientId()))
+        .mapToLong(attempt -> TimeUnit.NANOSECONDS.toSeconds(attempt.startNanos()));
+  }
+
   void writeTo(Path file) throws IOException {
     Files.write(
         file,
         Stream.of(
                 rounds,
                 quorumLosses,
+                blockingStalls.entrySet(),
                 attempts,
                 outcomeQueries,
                 idempotencyQueries,

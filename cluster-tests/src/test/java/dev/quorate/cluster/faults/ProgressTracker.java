@@ -1,6 +1,7 @@
 package dev.quorate.cluster.faults;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,13 +52,25 @@ final class ProgressTracker {
   void waitForProgress(Set<Integer> excludedNodeIds, Set<Integer> repairedNodeIds) {
     long startNanos = System.nanoTime();
     history.writerNodeIds.forEach((clientId, nodeId) -> {
-      Probe probe = history.probes.get(clientId);
-      boolean mayStayIdle =
-          (probe == Probe.BATCH || probe == Probe.DDL) && !repairedNodeIds.contains(nodeId);
+      boolean mayStayIdle = isLargeProbe(clientId) && !repairedNodeIds.contains(nodeId);
       Timing.waitUntil(
           "client " + clientId + " of node " + nodeId + " commits a write",
           () -> excludedNodeIds.contains(nodeId) || pollClient(clientId, startNanos, mayStayIdle));
     });
+  }
+
+  /** Ends the delays of the batch and DDL probes of one node. */
+  void wakeLargeProbes(int nodeId) {
+    delays.forEach((clientId, delay) -> {
+      if (isLargeProbe(clientId) && Objects.equals(history.writerNodeIds.get(clientId), nodeId)) {
+        delay.complete(true);
+      }
+    });
+  }
+
+  private boolean isLargeProbe(int clientId) {
+    Probe probe = history.probes.get(clientId);
+    return probe == Probe.BATCH || probe == Probe.DDL;
   }
 
   private boolean pollClient(int clientId, long startNanos, boolean mayStayIdle) {

@@ -28,7 +28,9 @@ enum Promise {
   IDEMPOTENCY,
   /** A sequence never returns a value twice. */
   UNIQUE_SEQUENCE_VALUES,
-  /** Row locks and advisory locks prevent lost updates at READ COMMITTED. */
+  /** Sequence values that are drawn under a row's lock follow the order of that lock. */
+  SEQUENCE_ORDER,
+  /** Row locks, with SKIP LOCKED too, and advisory locks prevent lost updates at READ COMMITTED. */
   MUTUAL_EXCLUSION,
   /** Unique and foreign keys hold, and an index agrees with its table. */
   INTEGRITY,
@@ -45,8 +47,12 @@ enum Promise {
   /** A session on a healthy node stays open and gets only the documented errors. */
   SESSION_SURVIVAL,
   /**
-   * A clock jump, a follower's failure, or a disk stall of 2 s that blocks no statement for 1.5 s
-   * causes no election.
+   * No election happens without a fault, nor after a clock jump, a follower's failure, or a disk
+   * stall of 2 s that blocks no write for {@link AvailabilityChecker#MIN_BLOCKED_WRITE}.
    */
-  NO_NEEDLESS_ELECTION
+  NO_NEEDLESS_ELECTION,
+  /** The other nodes go on committing while one or two followers are stalled, paused or cut off. */
+  NO_WAIT_FOR_FOLLOWERS,
+  /** The clients of a fixed rate reach half of it, so that the other checks hold under load. */
+  OFFERED_LOAD
 }

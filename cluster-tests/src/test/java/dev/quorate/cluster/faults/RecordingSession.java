@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.jdbc.PgStatement;
 
 /**
  * One client's connection, which adds each transaction to the history and reconnects when needed. A
@@ -68,6 +69,7 @@ final class RecordingSession implements AutoCloseable {
   private final String url;
   private @Nullable Connection connection;
   private long sessionStartNanos;
+  private int cancelDelayMillis;
 
   private final List<Operation> operations = new ArrayList<>();
   private @Nullable String transactionId;
@@ -297,6 +299,11 @@ final class RecordingSession implements AutoCloseable {
     execute("SELECT quorate_set_idempotency_key(?)", key);
   }
 
+  /** Makes the driver send a cancel request for each statement that takes {@code delayMillis}. */
+  void setCancelDelayMillis(int delayMillis) {
+    cancelDelayMillis = delayMillis;
+  }
+
   /** Makes the transaction end with ROLLBACK. */
   void requestRollback() {
     rollbackRequested = true;
@@ -387,8 +394,11 @@ final class RecordingSession implements AutoCloseable {
     }
   }
 
-  private static void bindParameters(PreparedStatement statement, Object... parameters)
+  private void bindParameters(PreparedStatement statement, Object... parameters)
       throws SQLException {
+    if (cancelDelayMillis > 0) {
+      statement.unwrap(PgStatement.class).setQueryTimeoutMs(cancelDelayMillis);
+    }
     for (int index = 0; index < parameters.length; index++) {
       statement.setObject(index + 1, parameters[index]);
     }

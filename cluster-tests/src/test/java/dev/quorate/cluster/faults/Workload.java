@@ -72,6 +72,7 @@ final class Workload implements AutoCloseable {
       statement.execute(ShipmentTransactions.SCHEMA);
       statement.execute(ProbeClient.SCHEMA);
       statement.execute(ImplicitBlockClient.SCHEMA);
+      statement.execute(JobClient.SCHEMA);
     }
     startClient(Attempt.WRAPPER, writerLists::runBatch);
     for (ClientGroup group : groups.stream().sorted().toList()) {
@@ -86,6 +87,12 @@ final class Workload implements AutoCloseable {
                 .forEach(this::startProbes);
         case LOAD -> startLoadClients();
         case REVEALERS -> addresses.getNodeIds().forEach(this::startRevealingClients);
+        case JOBS -> {
+          ListTransactions lists = createLists("jobs", 1);
+          addresses.getNodeIds().stream()
+              .limit(capacity.scaleCount(addresses.getNodeIds().size()))
+              .forEach(nodeId -> startJobClients(nodeId, lists));
+        }
         case IMPLICIT_BLOCKS -> addresses.getNodeIds().forEach(this::startImplicitBlockClients);
       }
     }
@@ -165,6 +172,25 @@ final class Workload implements AutoCloseable {
     }
   }
 
+  private void startJobClients(int nodeId, ListTransactions lists) {
+    String url = addresses.getUrl(nodeId);
+    startDelayedClient(
+        nodeId,
+        url,
+        MAX_FEATURE_DELAY_MILLIS,
+        (session, random) -> new JobClient(session, random)::claimJob);
+    history.expectedSqlStates.put(clients.size(), Set.of(SqlStates.QUERY_CANCELED));
+    startDelayedClient(
+        nodeId,
+        url,
+        MAX_FEATURE_DELAY_MILLIS,
+        (session, random) ->
+            () -> {
+              session.setCancelDelayMillis(random.nextInt(1, 2 * STATEMENT_TIMEOUT_MILLIS));
+              lists.runAutocommitAppend(session, random);
+            });
+  }
+
   private void startImplicitBlockClients(int nodeId) {
     for (int index = 0; index < IMPLICIT_BLOCK_CLIENTS_PER_NODE; index++) {
       startDelayedClient(
@@ -201,6 +227,7 @@ final class Workload implements AutoCloseable {
     long meanIntervalNanos = TimeUnit.SECONDS.toNanos(clientCount) / rate;
     for (int index = 0; index < clientCount; index++) {
       history.expectedSqlStates.put(clients.size(), ShipmentTransactions.EXPECTED_SQL_STATES);
+      history.offeredRates.put(clients.size(), (double) rate / clientCount);
       startClient(
           nodeIds.get(index % nodeIds.size()),
           (session, random) -> {
@@ -258,6 +285,11 @@ final class Workload implements AutoCloseable {
   /** Waits until all writers and probes commit again, after a fault of the given nodes. */
   void waitForRecovery(Set<Integer> repairedNodeIds) {
     progress.waitForProgress(Set.of(), repairedNodeIds);
+  }
+
+  /** Starts a node's batch and DDL probes, which could otherwise be idle for a whole fault. */
+  void wakeLargeProbes(int nodeId) {
+    progress.wakeLargeProbes(nodeId);
   }
 
   /** Waits until an uncommitted batch has finished at least {@code statementCount} statements. */

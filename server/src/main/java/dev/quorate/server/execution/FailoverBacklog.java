@@ -22,7 +22,9 @@ public final class FailoverBacklog {
 
   private volatile Term latestTerm = new Term(FIRST_TERM, 0, new AtomicInteger());
 
-  /** Records a transaction of {@code term} that starts, or is refused, after {@code waitedNanos}. */
+  /**
+   * Records a transaction of {@code term} that starts, or is refused, after {@code waitedNanos}.
+   */
   void recordStart(long term, long waitedNanos, long nowNanos) {
     if (latestTerm.number() < term) {
       startTerm(term, nowNanos);

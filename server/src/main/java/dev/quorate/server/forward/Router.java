@@ -177,7 +177,9 @@ public final class Router implements Routes {
     return isAvailable ? 0 : readNanos() - unavailableSinceNanos;
   }
 
-  /** Returns whether this loop has lost a coordinator, and had none at a time within {@code age}. */
+  /**
+   * Returns whether this loop has lost a coordinator, and had none at a time within {@code age}.
+   */
   public boolean hadFailoverWithin(Duration age) {
     return hasLostRoute && (!isAvailable || readNanos() - outageEndNanos < age.toNanos());
   }

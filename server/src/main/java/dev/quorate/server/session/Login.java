@@ -81,15 +81,16 @@ final class Login implements HandshakeListener {
     }
     long startNanos = System.nanoTime();
     ExecutionServices execution = services.execution();
-    CompletableFuture<Catalog> current = execution
-        .readCurrentData(
-            channel.eventLoop(),
-            reader -> {
-              services.registry().excludeInheritedIds(reader);
-              return execution.engine().getCatalog(reader);
-            })
-        .thenCompose(
-            found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()));
+    CompletableFuture<Catalog> current =
+        execution
+            .readCurrentData(
+                channel.eventLoop(),
+                reader -> {
+                  services.registry().excludeInheritedIds(reader);
+                  return execution.engine().getCatalog(reader);
+                })
+            .thenCompose(
+                found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()));
     Future<?> timeout =
         channel
             .eventLoop()
@@ -97,20 +98,18 @@ final class Login implements HandshakeListener {
                 () -> refuseIfInFailover(current),
                 FAILOVER_TIMEOUT.toMillis(),
                 TimeUnit.MILLISECONDS);
-    return current
-        .handle((found, failure) -> {
-          timeout.cancel(false);
-          services.diagnostics().getRequestWaits().recordRequest(channel, startNanos);
-          if (failure != null) {
-            throw toRefusal(Errors.toSqlException(failure));
-          }
-          catalog = found;
-          Role role = found.findRole(user);
-          ScramVerifier verifier = role == null ? null : findVerifier(role);
-          boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
-          return new Authentication(
-              needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
-        });
+    return current.handle((found, failure) -> {
+      timeout.cancel(false);
+      services.diagnostics().getRequestWaits().recordRequest(channel, startNanos);
+      if (failure != null) {
+        throw toRefusal(Errors.toSqlException(failure));
+      }
+      catalog = found;
+      Role role = found.findRole(user);
+      ScramVerifier verifier = role == null ? null : findVerifier(role);
+      boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
+      return new Authentication(needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
+    });
   }
 
   private void refuseIfInFailover(CompletableFuture<?> wait) {

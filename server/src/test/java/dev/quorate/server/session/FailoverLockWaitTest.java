@@ -102,7 +102,8 @@ class FailoverLockWaitTest {
     Connection writer = connect(COORDINATOR);
     cluster
         .getNode(COORDINATOR)
-        .pauseUntil(new CompletableFuture<>().completeOnTimeout(true, 1_500, TimeUnit.MILLISECONDS));
+        .pauseUntil(
+            new CompletableFuture<>().completeOnTimeout(true, 1_500, TimeUnit.MILLISECONDS));
 
     assertEndsWithinThreeSeconds(startInBackground(() -> execute(writer, UPDATE)));
   }
@@ -115,7 +116,8 @@ class FailoverLockWaitTest {
       startStatement(FOLLOWER, "SELECT FROM t WHERE k = 1 FOR UPDATE; SELECT pg_sleep(1.3)");
     }
     waitUntil(() ->
-        queryValue(holder, "SELECT count(*) FROM quorate_activity WHERE wait_event = 'tuple'").equals("2"));
+        queryValue(holder, "SELECT count(*) FROM quorate_activity WHERE wait_event = 'tuple'")
+            .equals("2"));
 
     assertEndsWithinThreeSeconds(startStatement(FOLLOWER, UPDATE));
   }
@@ -149,7 +151,8 @@ class FailoverLockWaitTest {
     for (WireClient writer : writers) {
       writer.add('Q', "DELETE FROM t WHERE k = 0").flush();
     }
-    String query = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^DEL'";
+    String query =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^DEL'";
     waitUntil(() -> Integer.parseInt(queryValue(holder, query)) == clientCount);
     Thread.sleep(300);
     cluster.announceCoordinator(COORDINATOR);

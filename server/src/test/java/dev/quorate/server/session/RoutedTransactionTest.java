@@ -44,7 +44,8 @@ class RoutedTransactionTest {
     SessionState state =
         new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
     AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
-    ExecutionServices services = new ExecutionServices(null, null, null, null, null, null, null, null);
+    ExecutionServices services =
+        new ExecutionServices(null, null, null, null, null, null, null, null);
 
     new LocalBackend(services, Runnable::run, null, state, null).close();
     assertThat(state.findResource(AdvisoryLocks.class)).isSameAs(locks);

@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.expression.OrderKey;
 import java.util.List;
@@ -75,8 +76,21 @@ final class WindowBound {
     return position;
   }
 
+  static boolean isNaN(@Nullable Object value) {
+    return value instanceof Double number ? number.isNaN() : NonFiniteNumeric.NAN.equals(value);
+  }
+
   private long advanceToLimit(RowOrder order) {
     Object limit = partition.row[limitColumn];
+    if (isNaN(limit) && !isNaN(partition.row[keyColumn])) {
+      // An infinite offset from the opposite infinity bounds no number, as in PostgreSQL.
+      boolean isUpper = isEnd != order.getKeys().getFirst().isDescending();
+      if (limit instanceof Double) {
+        limit = isUpper ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      } else {
+        limit = isUpper ? NonFiniteNumeric.POSITIVE_INFINITY : NonFiniteNumeric.NEGATIVE_INFINITY;
+      }
+    }
     while (partition.hasRow(position)) {
       int comparison = order.compareValues(0, reader.getRow(position)[keyColumn], limit);
       if (isEnd ? comparison > 0 : comparison >= 0) {

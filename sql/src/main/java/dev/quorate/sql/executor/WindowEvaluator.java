@@ -72,10 +72,10 @@ final class WindowEvaluator {
           SqlState.NULL_VALUE_NOT_ALLOWED, "frame " + boundName + " offset must not be null");
     }
     DataType type = bound.offset().type().withoutTypmod();
-    if (type.compare(offset, type.parseText("0", context)) < 0) {
+    if (WindowBound.isNaN(offset) || type.compare(offset, type.parseText("0", context)) < 0) {
       throw new SqlException(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
-          "frame " + boundName + " offset must not be negative");
+          "frame " + boundName + " offset must not be negative or NaN");
     }
     return offset;
   }

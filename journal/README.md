@@ -155,6 +155,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
 | [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
+| [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
@@ -239,6 +240,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
 | [implicit-cast-differences](bugs/implicit-cast-differences.md) | NULLIF, CASE, VARIADIC and interval input resolved types differently | fixed |
 | [index-if-not-exists-skips-privilege](bugs/index-if-not-exists-skips-privilege.md) | CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema | fixed |
+| [infinite-range-offset](bugs/infinite-range-offset.md) | An infinite RANGE offset gave wrong frames | fixed |
 | [insert-select-lastval](bugs/insert-select-lastval.md) | INSERT ... SELECT stored the wrong lastval() or currval() | fixed |
 | [ka2-restored-high-water-mark](bugs/ka2-restored-high-water-mark.md) | A high-water mark that was restored with its disk proved an old state current | fixed |
 | [ka5-unknown-outcome-drops-temporary-tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md) | After 08007 a session continued without its temporary tables | fixed |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a prepared statement means after the schema or the search path has changed. */
 class PreparedStatementChangeTest extends WireSessionTest {
@@ -51,6 +52,16 @@ class PreparedStatementChangeTest extends WireSessionTest {
     assertThat(client.query("SET search_path = pg_catalog, public; EXECUTE s")).contains("D(7200)");
     assertThat(client.query("SET TIME ZONE -3; CREATE INDEX ON item (note); EXECUTE s"))
         .contains("D(10800)");
+  }
+
+  @Test
+  @ExpectedToFail("A prepared statement is kept as text, which can name a label only by its name")
+  void enumLiteralKeepsItsLabelThroughRenames() throws IOException {
+    client.query("CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE person AS SELECT 'a'::mood");
+    client.query("PREPARE s AS SELECT count(*) FROM person WHERE mood = 'a'");
+    queryInOtherSession(
+        "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
+    assertThat(client.query("EXECUTE s")).contains("D(1)");
   }
 
   @Test

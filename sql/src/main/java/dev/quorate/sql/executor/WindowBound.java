@@ -1,8 +1,8 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.type.NonFiniteNumeric;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

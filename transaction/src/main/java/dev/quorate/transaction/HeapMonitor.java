@@ -47,7 +47,6 @@ public final class HeapMonitor {
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
 
   private static final boolean IS_ZGC = COLLECTORS.getFirst().getName().startsWith("ZGC");
-  private static final int OVERRUN_PERCENT = 70;
   private static final int MIN_OVERRUN_GROWTH_PERCENT = 5;
   private static final long MAX_CYCLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -69,6 +68,14 @@ public final class HeapMonitor {
   /** Returns whether work that allocates much should wait. */
   public static boolean isCollectorBehind() {
     return getPressure() != Pressure.NORMAL;
+  }
+
+  /**
+   * Returns whether ZGC is behind, and waiting may help. If its heap fills, every thread that
+   * allocates stalls until a cycle ends, which can take longer than the election timeout.
+   */
+  public static boolean isStallImminent() {
+    return IS_ZGC && getPressure() == Pressure.HIGH;
   }
 
   static Pressure getPressure() {
@@ -102,7 +109,6 @@ public final class HeapMonitor {
    */
   private static boolean isCycleOverrun(long usedBytes, Sample sample, long onePercentBytes) {
     return IS_ZGC
-        && usedBytes > OVERRUN_PERCENT * onePercentBytes
         && usedBytes - sample.usedBytes() > MIN_OVERRUN_GROWTH_PERCENT * onePercentBytes
         && System.nanoTime() - sample.nanos() < MAX_CYCLE_NANOS;
   }

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   // It has no stack trace and no mutable state.
   @SuppressWarnings("StaticAssignmentOfThrowable")
   static final StatementStoppedException STOPPED = new StatementStoppedException();
+
+  private static final long STALL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A request that follows an intermediate reply, with the future for its own reply. */
   private record FollowUp(Request request, CompletableFuture<Reply> reply) {}
@@ -346,6 +349,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private void pauseIfOverloaded(StartQueue.Slot slot) {
     if ((!isLong || transaction.hasEffects()) && StatementMemory.isSmallStatement()) {
       // It is part of a short transaction, or such may be waiting for its locks.
+      waitWhileStallIsImminent();
       sliceStartNanos = System.nanoTime();
       return;
     }
@@ -360,6 +364,15 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
       }
     } while (StatementMemory.checkHeap() && interruptReason == null);
     sliceStartNanos = System.nanoTime();
+  }
+
+  /** Eight small statements together can allocate half of the heap within one collection. */
+  private void waitWhileStallIsImminent() {
+    while (isLong
+        && interruptReason == null
+        && workers.isStallImminent.getAsBoolean()) {
+      LockSupport.parkNanos(STALL_POLL_NANOS);
+    }
   }
 
   private void sendFinal(Reply reply, boolean isOnEventLoop) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +29,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
   private final WorkerThrottle throttle =
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   final Semaphore pausePermits = new Semaphore(MAX_PAUSED_COUNT);
+  final BooleanSupplier isStallImminent;
   private final StartQueue startQueue;
   private final ExecutorService threads;
 
@@ -45,15 +47,16 @@ public final class WorkerPool implements Executor, AutoCloseable {
                   SqlState.INSUFFICIENT_RESOURCES,
                   "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
             }),
-        true);
+        true, HeapMonitor::isStallImminent);
   }
 
   /** {@code threads} starts each task on a thread that may block, or throws. None queues. */
   public WorkerPool(ExecutorService threads) {
-    this(threads, false);
+    this(threads, false, () -> false);
   }
 
-  private WorkerPool(ExecutorService threads, boolean queuesStarts) {
+  WorkerPool(ExecutorService threads, boolean queuesStarts, BooleanSupplier isStallImminent) {
+    this.isStallImminent = isStallImminent;
     startQueue =
         queuesStarts
             ? new StartQueue(

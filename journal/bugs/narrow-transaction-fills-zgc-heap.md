@@ -1,0 +1,17 @@
+# Under ZGC, the largest transaction of narrow rows can get 53200
+
+Status: open
+
+**Found by** the developers (models), in measuring [the restored limit](transaction-limit-below-documented.md).
+
+**Symptom.** At `--memory 6g` and load averages of 46 to 112, an `INSERT` of 5.4 million narrow rows got 53200 in three of eight runs: one of six
+before [the change for KE9](ke9-heavy-load-causes-election.md), and both after it. No run had an allocation stall or an election.
+
+**Cause.** Without compressed references, the rows take about 70% of the heap. Logging them takes it to 90% for longer than the heap
+monitor allows, while a major cycle takes 8 to 34 s.
+
+**Fix.** None. It needs fewer objects for each key. A laxer monitor would risk the stalls of KE9.
+
+**Cost.** None.
+
+**Test.** None fails every time. On a node of `6g`: `INSERT INTO t SELECT g, g FROM generate_series(1, 5400000) g`.

@@ -138,6 +138,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 
 | Entry | Bug | Status |
 |---|---|---|
+| [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
@@ -149,12 +150,12 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [ke4-schema-changes-on-starved-host](bugs/ke4-schema-changes-on-starved-host.md) | Schema changes wait over 3 s in failovers on a starved host | open |
 | [ke5-contended-writers-on-busy-host](bugs/ke5-contended-writers-on-busy-host.md) | Writers of contended rows wait over 3 s on a busy host | open |
 | [ke7-failover-after-large-commits](bugs/ke7-failover-after-large-commits.md) | A failover after large commits can take over 3 s | open |
-| [ke9-heavy-load-causes-election](bugs/ke9-heavy-load-causes-election.md) | A load that fills the heap can cause a false election | open |
 | [kl11-row-limit-runs-later-rows](bugs/kl11-row-limit-runs-later-rows.md) | Under a row limit, volatile functions also ran for later rows | open |
 | [kl19-read-only-locks](bugs/kl19-read-only-locks.md) | A READ ONLY transaction could take no ID or advisory lock after a query | open |
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
 | [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
+| [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
@@ -261,6 +262,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [ke15-documents-disagree](bugs/ke15-documents-disagree.md) | Pages of the manual contradicted one another | fixed |
 | [ke6-queue-timeouts-add-up](bugs/ke6-queue-timeouts-add-up.md) | The timeouts of the queues added up to 3.4 s | fixed |
 | [ke8-successor-resigns-on-slow-disks](bugs/ke8-successor-resigns-on-slow-disks.md) | On slow disks, a healthy successor resigned before its first commit | fixed |
+| [ke9-heavy-load-causes-election](bugs/ke9-heavy-load-causes-election.md) | A load that filled the heap caused false elections | fixed |
 | [key-share-refused-after-commit](bugs/key-share-refused-after-commit.md) | FOR KEY SHARE NOWAIT could fail on the lock of a committed transaction | fixed |
 | [keyless-upsert-race-gets-40001](bugs/keyless-upsert-race-gets-40001.md) | A deferred upsert on a table without a primary key got a needless 40001 | fixed |
 | [kill-loses-acknowledged-row](bugs/kill-loses-acknowledged-row.md) | One SIGKILL of the coordinator lost acknowledged rows of a table without a key | fixed |

@@ -368,9 +368,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   /** Eight small statements together can allocate half of the heap within one collection. */
   private void waitWhileStallIsImminent() {
-    while (isLong
-        && interruptReason == null
-        && workers.isStallImminent.getAsBoolean()) {
+    while (isLong && interruptReason == null && workers.isStallImminent.getAsBoolean()) {
       LockSupport.parkNanos(STALL_POLL_NANOS);
     }
   }

@@ -47,7 +47,8 @@ public final class WorkerPool implements Executor, AutoCloseable {
                   SqlState.INSUFFICIENT_RESOURCES,
                   "this node is running its limit of " + MAX_THREAD_COUNT + " long statements");
             }),
-        true, HeapMonitor::isStallImminent);
+        true,
+        HeapMonitor::isStallImminent);
   }
 
   /** {@code threads} starts each task on a thread that may block, or throws. None queues. */

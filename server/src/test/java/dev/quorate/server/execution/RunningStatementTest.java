@@ -20,7 +20,8 @@ class RunningStatementTest {
   @Test
   void smallWriterWaitsUntilNoStallIsImminent() {
     try (WorkerPool workers =
-        new WorkerPool(Executors.newCachedThreadPool(), false, () -> pollCount.incrementAndGet() < 3)) {
+        new WorkerPool(
+            Executors.newCachedThreadPool(), false, () -> pollCount.incrementAndGet() < 3)) {
       assertThat(createStatement(workers).start(true).join()).isSameAs(Reply.COMPLETE);
     }
 

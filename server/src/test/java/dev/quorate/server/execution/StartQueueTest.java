@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartQueueTest {
   private final Queue<Runnable> scheduledTicks = new ArrayDeque<>();
@@ -72,6 +73,21 @@ class StartQueueTest {
     runTicks(2 * StartQueue.SATURATED_INTERVAL_TICKS);
 
     assertThat(events).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the queue is in arrival order, and starts 20 statements a second on busy cores",
+      withExceptions = AssertionError.class)
+  void batchBehindABurstOfLongStatementsStartsWithinASecond() {
+    isSaturated = true;
+    for (int index = 0; index < 300; index++) {
+      submit("burst");
+    }
+    submit("batch");
+    runTicks(StartQueue.TIMEOUT_TICKS / 15);
+
+    assertThat(events).contains("batch");
   }
 
   @Test

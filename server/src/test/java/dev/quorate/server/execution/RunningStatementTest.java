@@ -57,6 +57,7 @@ class RunningStatementTest {
                 (_, method, arguments) ->
                     switch (method.getName()) {
                       case "hasEffects" -> true;
+                      case "holdsSchemaLock" -> false;
                       case "setThrottle" -> throttle.getAndSet((Runnable) arguments[0]);
                       case "runStatement" -> ((Supplier<?>) arguments[0]).get();
                       default -> null;

@@ -291,6 +291,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [large-catalog-prevents-restart](bugs/large-catalog-prevents-restart.md) | A node could not restart once the catalog was over half of its heap | fixed |
 | [large-statement-hangs-session](bugs/large-statement-hangs-session.md) | A statement of over 128 KB hung behind a deferred lock wait | fixed |
 | [lastval-stale-after-sequence-reset](bugs/lastval-stale-after-sequence-reset.md) | lastval returned another sequence's value after a repeated draw | fixed |
+| [late-waiter-deposes-coordinator](bugs/late-waiter-deposes-coordinator.md) | A statement that met the end of a 2 s stall deposed the coordinator at once | fixed |
 | [lateral-recheck-gives-nulls](bugs/lateral-recheck-gives-nulls.md) | A recheck took a lateral row for absent if no column of its source was read | fixed |
 | [like-copies-whole-row-reference](bugs/like-copies-whole-row-reference.md) | LIKE gave the wrong error for a check or index with a whole-row reference | fixed |
 | [locale-digits-corrupt-password-verifier](bugs/locale-digits-corrupt-password-verifier.md) | A locale with its own digits corrupted password verifiers | fixed |

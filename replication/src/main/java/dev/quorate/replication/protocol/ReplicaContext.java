@@ -53,6 +53,9 @@ final class ReplicaContext {
   long readStallMillis;
   boolean awaitsApplier;
 
+  /** When {@link #awaitsApplier} last became true. */
+  long applierWaitStartMillis;
+
   /** The operator's word holds until the cluster commits again. */
   private boolean diskTrusted;
 

@@ -308,6 +308,9 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onStorageWaits(long readStallMillis, boolean awaitsApplier) {
     node.readStallMillis = readStallMillis;
+    if (!node.awaitsApplier) {
+      node.applierWaitStartMillis = node.nowMillis;
+    }
     node.awaitsApplier = awaitsApplier;
     if (readStallMillis >= node.settings.electionTimeoutMillis()) {
       node.limitReadiness(MessageBody.Readiness.SUSPECT);

@@ -103,7 +103,8 @@ final class Watchdog {
     if (diskMillis >= probation.chooseTimeoutMillis(electionTimeoutMillis / 2, Long.MAX_VALUE)) {
       return "its disk stalled for " + diskMillis + " ms just after a failover";
     }
-    long blockedMillis = Math.max(node.readStallMillis, node.awaitsApplier ? diskMillis : 0);
+    long applierWaitMillis = node.awaitsApplier ? nowMillis - node.applierWaitStartMillis : 0;
+    long blockedMillis = Math.max(node.readStallMillis, Math.min(applierWaitMillis, diskMillis));
     long blockedTimeoutMillis =
         probation.chooseTimeoutMillis(
             electionTimeoutMillis / 2, node.settings.getBlockingStallTimeoutMillis());

@@ -52,6 +52,19 @@ class BlockedSessionsTest {
   }
 
   @Test
+  void waitForTheApplierAtTheEndOfAShortStallCausesNoElection() {
+    Workload.start(scenario.cluster, 3);
+    scenario.getNode(1).setDiskStalled(true);
+    scenario.runFor(1_700);
+    scenario.getNode(1).submit(replica -> replica.onStorageWaits(0, true));
+    scenario.runFor(300);
+    scenario.getNode(1).setDiskStalled(false);
+    scenario.runFor(3_000);
+
+    assertThat(scenario.getProcess(1).getReadyTerm()).isEqualTo(1);
+  }
+
+  @Test
   void shortReadStallCausesNoElection() {
     blockRead(1, 1_400);
     scenario.runFor(3_000);

@@ -9,12 +9,16 @@ or SCROLL, which PostgreSQL refuses.
 
 **Cause.** A cursor starts at DECLARE, to get that statement's snapshot.
 
-**Fix.** Those forms get 0A000. A cursor with side effects that reads no table starts at its first FETCH. In a serializable
-transaction so does one that reads a table, with the [savepoint of a bound portal](kb6-portal-snapshot-at-execute.md) to hide later
-writes. It starts earlier only before a command after which it might fail or find other rows: DDL, COPY, DO, LOCK, SAVEPOINT, or a
-change of the role or of the transaction's modes. That is open, and so is READ COMMITTED, where a later start would have a newer
-snapshot.
+**Fix.** Those forms get 0A000. A cursor with side effects that reads no table starts at its first FETCH. One that reads a table
+is open.
 
-**Cost.** Such a DECLARE takes one more request, for the snapshot. Not measured.
+**Failed attempt.** In a serializable transaction such a cursor was made to start at its first FETCH too, with the [savepoint of a bound
+portal](kb6-portal-snapshot-at-execute.md) to hide later writes. An independent tester (a model) showed that it then missed the state at
+DECLARE in five ways. It decoded its parameters in the time zone of FETCH. It saw later commits once a write had advanced the snapshot,
+since it had no reads yet to prevent that. Another session's DDL failed it or gave it another table's rows. It got 42501 after
+`set_config('role')`. READ ONLY accepted its FOR UPDATE. Wrong rows are worse than early side effects, so the change was reverted. A fix
+needs a statement that holds its plan, snapshot and table locks [while others run](kl11-row-limit-runs-later-rows.md).
 
-**Test.** `PostponedCursorTest`, and `CursorTest`, where `sideEffectsOfAScanWaitForFetchAtReadCommitted` is expected to fail.
+**Cost.** None.
+
+**Test.** `CursorTest`, where `sideEffectsOfAScanWaitForFetch` is expected to fail. Its last five tests fail with the reverted change.

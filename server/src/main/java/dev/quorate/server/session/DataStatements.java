@@ -52,8 +52,7 @@ final class DataStatements {
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
     // Prefetched statements would run with the portal's search path too, and before a pending
-    // portal
-    // has been prepared for them.
+    // portal has been prepared for them.
     boolean mayPrefetch = findEarlierSearchPath(portal) == null && !session.portals.hasPending();
     return runWithBoundSearchPath(portal, () -> execute(portal, options, mayPrefetch));
   }

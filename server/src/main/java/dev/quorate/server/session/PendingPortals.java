@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Handles the queries between their Bind or DECLARE and their first Execute or FETCH. As in
- * PostgreSQL, such a query has the settings of the latter, but misses what its transaction writes
- * meanwhile. So it gets a savepoint before the first such write, and later reads as of that.
+ * Handles the queries between their Bind and their first Execute. As in PostgreSQL, such a query
+ * has the settings of the latter, but misses what its transaction writes meanwhile. So it gets a
+ * savepoint before the first such write, and later reads as of that.
  */
 final class PendingPortals {
   /** What a statement means for the pending portals. */
@@ -25,18 +25,14 @@ final class PendingPortals {
     NONE,
     /** They need their savepoint. */
     WRITE,
-    /** A cursor might no longer be able to start afterwards, or to continue. */
-    MODE_CHANGE,
     /** The new schema does not describe the rows at their savepoint. */
     SCHEMA_CHANGE
   }
 
   private final Session session;
-  private final SessionCommands sessionCommands;
 
-  PendingPortals(Session session, SessionCommands sessionCommands) {
+  PendingPortals(Session session) {
     this.session = session;
-    this.sessionCommands = sessionCommands;
   }
 
   /** Adds a query that has not started, after fixing the snapshot of a serializable transaction. */
@@ -82,9 +78,6 @@ final class PendingPortals {
   }
 
   private CompletableFuture<?> prepare(Portal portal, Effect effect) {
-    if (portal.postponedStart != null && effect != Effect.WRITE) {
-      return sessionCommands.startPostponedCursor(portal);
-    }
     if (effect == Effect.SCHEMA_CHANGE) {
       portal.savepoint = null;
       session.portals.removePending(portal);
@@ -100,15 +93,9 @@ final class PendingPortals {
 
   private static Effect classify(SqlStatement statement) {
     return switch (statement.getSyntaxTree()) {
-      case TransactionStatement.Savepoint _,
-          TransactionStatement.SetTransaction _,
-          TransactionStatement.Begin _,
-          UtilityStatement.LockTables _ ->
-          Effect.MODE_CHANGE;
-      case SessionStatement.SetVariable set
-          when statement.getKind() == StatementKind.READ
-              || set.name().equalsIgnoreCase("transaction_read_only") ->
-          Effect.MODE_CHANGE;
+      // A rollback to it would remove a savepoint that a portal got later.
+      case TransactionStatement.Savepoint _ -> Effect.WRITE;
+      case UtilityStatement.LockTables _ -> Effect.NONE;
       case SessionStatement.Discard _ -> Effect.SCHEMA_CHANGE;
       default -> {
         if (statement.getKind() != StatementKind.WRITE || statement.isQueryWithoutWrites()) {

@@ -275,27 +275,15 @@ final class SessionCommands {
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
-          boolean needsSnapshot = !statement.isQueryWithoutTables();
-          if (declare.hold()
-              || query.isPureQuery()
-              || (needsSnapshot && !canKeepSnapshot(statement))) {
+          if (declare.hold() || query.isPureQuery() || !statement.isQueryWithoutTables()) {
             return startCursor(cursor, declare, isAlone);
           }
-          // Its side effects wait for a FETCH.
+          // It needs no snapshot, so its side effects can wait for a FETCH.
           cursor.boundSettings = session.state.getSettings();
           cursor.postponedStart = () -> startCursor(cursor, declare, false);
-          return needsSnapshot
-              ? dispatcher.pendingPortals.addUnstarted(cursor)
-              : completedFuture(null);
+          return completedFuture(null);
         })
         .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));
-  }
-
-  /** Returns whether {@code query} would read the same rows if it started later. */
-  private boolean canKeepSnapshot(SqlStatement query) {
-    return session.state.isSerializable()
-        && session.transaction.supportsPause()
-        && !query.mayCallRowWritingFunction();
   }
 
   private static void checkCursorQuery(SessionStatement.DeclareCursor declare, SqlStatement query) {
@@ -318,7 +306,6 @@ final class SessionCommands {
   CompletableFuture<?> startPostponedCursor(Portal cursor) {
     Supplier<CompletableFuture<?>> start = Objects.requireNonNull(cursor.postponedStart);
     cursor.postponedStart = null;
-    session.portals.removePending(cursor);
     return Steps.runAfter(
         session.prepareForStatement(), () -> dataStatements.runWithBoundSearchPath(cursor, start));
   }

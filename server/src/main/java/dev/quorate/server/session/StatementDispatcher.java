@@ -50,7 +50,7 @@ final class StatementDispatcher {
     dataStatements = new DataStatements(session);
     sessionCommands = new SessionCommands(session, this, dataStatements);
     boundQueries = new BoundQueries(session, this, dataStatements);
-    pendingPortals = new PendingPortals(session, sessionCommands);
+    pendingPortals = new PendingPortals(session);
   }
 
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -56,17 +57,10 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  @ExpectedToFail("A cursor that reads a table runs at DECLARE, to have that statement's snapshot")
   void sideEffectsOfAScanWaitForFetch() throws IOException {
-    assertDeclarationSetsNoSequence();
-    assertThat(client.query("FETCH c; SELECT nextval('s')")).contains("D(50)", "D(51)");
-  }
-
-  @Test
-  @ExpectedToFail(
-      "At READ COMMITTED, a cursor that reads a table runs at DECLARE, for its snapshot")
-  void sideEffectsOfAScanWaitForFetchAtReadCommitted() throws IOException {
-    client.query("SET default_transaction_isolation = 'read committed'");
-    assertDeclarationSetsNoSequence();
+    client.query("CREATE SEQUENCE s; BEGIN; DECLARE c CURSOR FOR SELECT setval('s', 50) FROM item");
+    assertThat(client.query("SELECT nextval('s')")).contains("D(1)");
   }
 
   @Test
@@ -77,17 +71,17 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
-  void postponedScanKeepsTheSnapshotOfItsDeclaration() throws IOException {
+  void scanKeepsTheSnapshotOfItsDeclaration() throws IOException {
     client.query("CREATE SEQUENCE s; SET quorate.local_execution = always");
     client.query("BEGIN; INSERT INTO item VALUES (2)");
     client.query("DECLARE c CURSOR FOR SELECT id, nextval('s') FROM item");
     queryInOtherSession("INSERT INTO item VALUES (3)");
-    client.query("INSERT INTO item VALUES (4); DELETE FROM item WHERE id = 2; SELECT nextval('s')");
-    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1,2) D(2,3) C(FETCH 2) Z(T)");
+    client.query("INSERT INTO item VALUES (4); DELETE FROM item WHERE id = 2");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1,1) D(2,2) C(FETCH 2) Z(T)");
   }
 
   @Test
-  void postponedScanKeepsItsRowsThroughOtherCommands() throws IOException {
+  void scanKeepsItsRowsThroughOtherCommands() throws IOException {
     client.query("CREATE ROLE outsider");
     for (String sql :
         List.of(
@@ -105,9 +99,47 @@ class CursorTest extends WireSessionTest {
     }
   }
 
-  private void assertDeclarationSetsNoSequence() throws IOException {
-    client.query("CREATE SEQUENCE s; BEGIN; DECLARE c CURSOR FOR SELECT setval('s', 50) FROM item");
-    assertThat(client.query("SELECT nextval('s')")).contains("D(1)");
+  @Test
+  void parameterKeepsTheTimeZoneOfItsDeclaration() throws IOException {
+    byte[] value = "1970-01-01 00:00:01".getBytes(UTF_8);
+    client.query("BEGIN");
+    client.parse(
+        "", "DECLARE c CURSOR FOR SELECT id FROM item WHERE to_timestamp(id) = $1 FOR UPDATE");
+    client.add('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0);
+    client.execute("", 0).sync();
+    assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("D(1)");
+  }
+
+  @Test
+  void laterWriteCannotAdvanceTheSnapshotOfAScan() throws IOException {
+    client.query("CREATE TABLE counter AS SELECT 0 AS amount");
+    client.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    queryInOtherSession("INSERT INTO item VALUES (2); UPDATE counter SET amount = 1");
+    assertThat(client.query("UPDATE counter SET amount = amount + 1; FETCH ALL c"))
+        .isEqualTo("E(40001) Z(E)");
+  }
+
+  @Test
+  void scanKeepsItsRowsThroughASchemaChangeOfAnotherSession() throws IOException {
+    client.query("CREATE SCHEMA tenant; SET search_path = tenant, public");
+    client.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    queryInOtherSession("CREATE TABLE tenant.item AS SELECT 7 AS id");
+    queryInOtherSession("SET lock_timeout = 50; ALTER TABLE item RENAME TO renamed");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1) C(FETCH 1) Z(T)");
+  }
+
+  @Test
+  void scanKeepsThePrivilegesOfItsDeclaration() throws IOException {
+    client.query("CREATE ROLE outsider");
+    client.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    client.query("SELECT set_config('role', 'outsider', true)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1) C(FETCH 1) Z(T)");
+  }
+
+  @Test
+  void readOnlyTransactionRefusesALockingCursor() throws IOException {
+    assertThat(client.query("BEGIN READ ONLY; DECLARE c CURSOR FOR TABLE item FOR UPDATE"))
+        .isEqualTo("C(BEGIN) E(25006) Z(E)");
   }
 
   private String readRow(String sql, int format) throws IOException {

@@ -6,18 +6,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A cursor that starts at its first FETCH misses its transaction's later writes in a replay too.
+ * A query that starts at its first Execute misses its transaction's later writes in a replay too.
  */
-class PostponedCursorTest extends ScriptedClusterTest {
+class BoundPortalReplayTest extends ScriptedClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"always", "off"})
   void failoverKeepsItsRows(String mode) {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item (id int PRIMARY KEY); SET quorate.local_execution = " + mode);
     session.query("BEGIN; INSERT INTO item VALUES (1)");
-    session.query("DECLARE c CURSOR FOR TABLE item FOR UPDATE; INSERT INTO item VALUES (2)");
+    session.addMessage('P', "", "TABLE item FOR UPDATE", (short) 0);
+    session.addMessage('B', "p", "", (short) 0, (short) 0, (short) 0);
+    session.query("INSERT INTO item VALUES (2)");
     electSuccessor(true);
-    assertThat(session.query("FETCH ALL c")).isEqualTo("D(1) C(FETCH 1)");
+    session.addMessage('E', "p", 0);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) C(SELECT 1)");
     electSuccessor(true);
 
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");

@@ -197,7 +197,10 @@ final class Replayer {
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)
                       .run(engine, session, values);
-              compareExecutions(step, reply, isAnswered);
+              // A first execution may have been stopped, which would fail a read of the catalog.
+              if (step.expectedReply() != null) {
+                compareExecutions(step, reply, isAnswered);
+              }
               return reply;
             })
         .thenApply(reply -> {

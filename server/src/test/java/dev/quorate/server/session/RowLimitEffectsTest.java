@@ -112,6 +112,18 @@ class RowLimitEffectsTest {
   }
 
   @Test
+  void pausedPortalClosesAfterAnUnrelatedSchemaChange() throws IOException {
+    client.query("BEGIN; TABLE job");
+    fetchFirstRow("SELECT nextval('s') FROM job");
+    try (WireClient other = new WireClient(cluster.getPort(COORDINATOR))) {
+      other.query("CREATE TABLE unrelated (id int)");
+      other.query("INSERT INTO unrelated VALUES (1)");
+    }
+
+    assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+  }
+
+  @Test
   void portalInABlockCanBeReadToItsEnd() throws IOException {
     client.query("BEGIN");
     client.parse("", "SELECT nextval('s') FROM job").bind("", "").execute("", 2).execute("", 2);

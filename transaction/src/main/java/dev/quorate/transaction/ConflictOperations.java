@@ -83,6 +83,14 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
+   * Is {@link #refreshSerializableSnapshot}, except that a transaction without writes keeps its
+   * snapshot, instead of failing, if the reads of its earlier statements no longer hold.
+   */
+  default void refreshSnapshotUnlessStaleReader() {
+    refreshSerializableSnapshot();
+  }
+
+  /**
    * Scans [{@code from}, {@code to}) at the newest commit, for a constraint that holds a lock. Call
    * {@link #refreshSerializableSnapshot} between the lock and the scans.
    */

@@ -93,6 +93,9 @@ final class CoordinatorLink {
   /** The ID of the open transaction, or 0 while it has no effects and the coordinator chose it. */
   private long transactionId;
 
+  /** Whether a reply has shown that the transaction has written, or has revealed its ID. */
+  private boolean hasReportedEffects;
+
   /** How long the transaction waited to start on this node. */
   private long queuedNanos;
 
@@ -194,6 +197,7 @@ final class CoordinatorLink {
     record.releaseMemory();
     record = new ReplayRecord();
     transactionId = 0;
+    hasReportedEffects = false;
   }
 
   @Nullable SqlException getInterruptReason() {
@@ -334,6 +338,7 @@ final class CoordinatorLink {
       record.markAllSent();
       if (call.step != null && call.step.request() != Step.CREATE_SAVEPOINT) {
         transactionId = Math.max(transactionId, reply.value());
+        hasReportedEffects |= reply.value() != 0;
       }
     }
   }
@@ -376,6 +381,10 @@ final class CoordinatorLink {
 
   /** Follows {@code failure}, which shows that the transaction's present ID can never commit. */
   private CompletableFuture<Reply> recover(Call call, Reply failure) {
+    if (call.step != null && call.step.request() == Step.COMMIT && hasOnlyRead()) {
+      // A quorum has confirmed each reply, and nothing is left to commit.
+      return abort().thenApply(_ -> Reply.COMPLETE);
+    }
     boolean isRetried =
         record.isReplayable()
             && !commitsInSteps
@@ -400,6 +409,10 @@ final class CoordinatorLink {
           session.restore(call.checkpoint);
           return attempt(call);
         });
+  }
+
+  private boolean hasOnlyRead() {
+    return !hasReportedEffects && !holdsSessionLocks() && record.hasOnlyPureQueries();
   }
 
   /**

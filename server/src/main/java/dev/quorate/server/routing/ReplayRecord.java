@@ -1,6 +1,9 @@
 package dev.quorate.server.routing;
 
 import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Request;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
@@ -74,6 +77,22 @@ final class ReplayRecord {
 
   boolean hasOnlySavepoints() {
     return isReplayable && steps.size() == savepointCount;
+  }
+
+  /** Returns whether every step is known to be a query that has taken no lock. */
+  boolean hasOnlyPureQueries() {
+    return isReplayable && !hasWrites && steps.stream().allMatch(ReplayRecord::isPureQuery);
+  }
+
+  private static boolean isPureQuery(ReplayStep step) {
+    SqlStatement statement = step.request().findStatement();
+    return statement != null
+        && statement.getKind() == StatementKind.READ
+        && statement.isQueryWithoutWrites()
+        // A view that locks rows or draws from a sequence leaves a value.
+        && step.volatileValues().length == 0
+        // With this flag, only the commit confirms the reply.
+        && !step.request().hasFlag(Request.Execute.COMMIT_FOLLOWS);
   }
 
   boolean hasUnsentSteps() {

@@ -98,6 +98,44 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, C(COMMIT)", "INSERT INTO account (balance) VALUES (0), E(40001)"})
+  void secondAdvisoryLockKeepsAStaleSnapshot(String lastSql, String expectedReply) {
+    session.query("BEGIN; " + SUM + "; SELECT pg_advisory_xact_lock(1)");
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query("SELECT pg_advisory_xact_lock(2); " + SUM)).startsWith("D(1000)");
+    assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(2)")).startsWith("D(f)");
+    assertThat(session.query(lastSql + "; COMMIT")).isEqualTo(expectedReply);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, C(COMMIT)",
+    "SELECT pg_advisory_xact_lock(1), E(40001)",
+    "TABLE advisory_lock, E(40001)",
+    "TABLE row_lock, E(40001)",
+    "TABLE transaction_id, E(40001)",
+    "TABLE idempotency_key, E(40001)",
+    "DELETE FROM account WHERE id = 2, E(40001)"
+  })
+  void lostCommitSucceedsOnlyWithoutWritesAndLocks(String sql, String expectedReply) {
+    session.query(
+        """
+        CREATE VIEW advisory_lock AS SELECT pg_try_advisory_xact_lock(1);
+        CREATE VIEW row_lock AS SELECT id FROM account WHERE id = 2 FOR UPDATE;
+        CREATE VIEW transaction_id AS SELECT txid_current();
+        CREATE VIEW idempotency_key AS SELECT quorate_set_idempotency_key('key') IS NULL;
+        SET quorate.local_execution = off
+        """);
+    assertThat(session.query("BEGIN; " + sql + "; " + SUM)).startsWith("D(");
+    queryInOtherSession(UPDATE);
+    failOver(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo(expectedReply);
+    cluster.assertIdle();
+  }
+
   @Test
   void queryOfATableCanLockAfterAStaleRead() {
     session.query("BEGIN; " + SUM);

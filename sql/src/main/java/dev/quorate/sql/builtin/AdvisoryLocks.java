@@ -102,7 +102,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
     }
     if (isWaiting) {
       // The caller is about to read what the previous holder wrote.
-      transaction.refreshSerializableSnapshot();
+      transaction.refreshSnapshotUnlessStaleReader();
     }
     if (transactionKeys.add(request.key())) {
       context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));

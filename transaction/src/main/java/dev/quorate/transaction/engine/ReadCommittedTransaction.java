@@ -148,6 +148,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public void refreshSnapshotUnlessStaleReader() {
+    refreshSerializableSnapshot();
+  }
+
+  @Override
   public void refreshSerializableSnapshot() {
     // A constraint scans a snapshot of its own.
   }

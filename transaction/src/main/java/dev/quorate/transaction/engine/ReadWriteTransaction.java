@@ -147,6 +147,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void refreshSnapshotUnlessStaleReader() {
+    if (writes.size() > 0) {
+      refreshSerializableSnapshot();
+    } else if (statements.getSnapshot().tryAdvancePastSchemaChanges()) {
+      statements.getSnapshot().catchUpIfLagging();
+    }
+  }
+
+  @Override
   public void requestRerun() {
     statements.getSnapshot().markStale();
   }

@@ -318,13 +318,21 @@ public final class Snapshot {
 
   /** Is {@link #advance}, but a schema change matters only if it altered a table that was used. */
   public void advancePastSchemaChanges() {
+    if (!tryAdvancePastSchemaChanges()) {
+      throw createSerializationFailure();
+    }
+  }
+
+  /** Returns false, and keeps the position, if the reads of earlier statements no longer hold. */
+  public boolean tryAdvancePastSchemaChanges() {
     Commit target = history.getLast();
     if (!earlierReads.holdsBetween(position, target, rows, history)) {
-      throw createSerializationFailure();
+      return false;
     }
     stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
 
     position = target;
+    return true;
   }
 
   /** Is {@link #advancePastSchemaChanges}, after which the attempt counts as planned there. */

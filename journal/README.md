@@ -179,6 +179,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [catch-up-loses-snapshot](bugs/catch-up-loses-snapshot.md) | A snapshot that caught up during a commit could later get a needless 40001 | fixed |
 | [clock-jumps-starve-fault-runs](bugs/clock-jumps-starve-fault-runs.md) | After a backward clock jump, the fault suite's nodes spun | fixed |
 | [clock-step-truncates-restore](bugs/clock-step-truncates-restore.md) | A brief clock step made restore --to-time omit later commits | fixed |
+| [closing-paused-portal-gets-57014](bugs/closing-paused-portal-gets-57014.md) | Closing a paused portal got 57014 without a cancel | fixed |
 | [column-collation-differs-by-node](bugs/column-collation-differs-by-node.md) | A column from COLLATE "default" gave different results on different nodes | fixed |
 | [comment-defeats-failover](bugs/comment-defeats-failover.md) | A comment with an asterisk turned off the wrapper's failover | fixed |
 | [committed-query-gets-40001](bugs/committed-query-gets-40001.md) | The wrapper reported 40001 for a query that had committed | fixed |
@@ -334,6 +335,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
+| [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
@@ -347,6 +349,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [read-only-unlock-keeps-lock](bugs/read-only-unlock-keeps-lock.md) | An unlock on a replica returned false and kept the lock | fixed |
 | [readded-member-unreachable-for-laggard](bugs/readded-member-unreachable-for-laggard.md) | A laggard never reached a member that had moved while it was down | fixed |
 | [reader-fails-after-hand-over](bugs/reader-fails-after-hand-over.md) | A transaction that only read got 40001 in a failover after a long query | fixed |
+| [reader-fails-at-lost-commit](bugs/reader-fails-at-lost-commit.md) | A transaction that only read got 40001 at COMMIT | fixed |
+| [reader-fails-at-second-advisory-lock](bugs/reader-fails-at-second-advisory-lock.md) | A reader got 40001 at its second advisory lock | fixed |
 | [reader-of-sequence-fails-when-stale](bugs/reader-of-sequence-fails-when-stale.md) | A transaction that only read got 40001 for a sequence's last_value | fixed |
 | [rebuild-discards-files-after-source-restart](bugs/rebuild-discards-files-after-source-restart.md) | A slow rebuild discarded its files when its source restarted | fixed |
 | [rebuild-restarts-after-log-trim](bugs/rebuild-restarts-after-log-trim.md) | The coordinator trimmed the log that a rebuilt node was about to read | fixed |
@@ -366,6 +370,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [replay-reuses-undurable-row-id](bugs/replay-reuses-undurable-row-id.md) | A replay used a row ID that no durable commit had reserved | fixed |
 | [rerun-keeps-sequence-value-without-lock](bugs/rerun-keeps-sequence-value-without-lock.md) | A statement that moved to a worker kept sequence values whose lock it had released | fixed |
 | [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
+| [restarted-portal-role-and-search-path](bugs/restarted-portal-role-and-search-path.md) | A bound query got 42501 after SET ROLE, and showed another search path | fixed |
 | [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |

@@ -13,10 +13,9 @@ Bind had no effect.
 search path of its Bind, and an unchanged path was taken to mean that it had set none.
 
 **Fix.** If the settings have changed, the first Execute discards the rows and runs the query again, without the writes since its
-Bind. It keeps them after a schema change, or if the time zone would give a text parameter another value. A transaction that has only
-started such queries ends before a command that needs its own. The temporary search path has a trailing space.
+Bind. It keeps them after a schema change. A transaction that has only
+started such queries ends before a command that needs its own. The temporary search path [is marked as such](restarted-portal-role-and-search-path.md).
 
-**Cost.** Such a query runs twice. The second run needs the privileges of the new role, which PostgreSQL does not check, and at READ
-COMMITTED it has a newer snapshot.
+**Cost.** Such a query runs twice. At READ COMMITTED the second run has a newer snapshot.
 
 **Test.** `BoundPortalTest.queryUsesTheSettingsOfItsExecute`, `bindOpensNoTransactionBlock` and `queryCanSetTheSearchPathOfItsBind`.

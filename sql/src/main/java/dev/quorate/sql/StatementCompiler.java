@@ -9,6 +9,7 @@ import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.copy.CopyFromPlan;
 import dev.quorate.sql.copy.CopyToPlan;
@@ -22,6 +23,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
@@ -55,7 +57,7 @@ final class StatementCompiler {
     context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
     long startNanos = System.nanoTime();
     long startBytes = HeapMonitor.getAllocatedBytes();
-    NameResolver resolver = context.createResolver();
+    NameResolver resolver = createResolver();
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
     Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
@@ -100,10 +102,21 @@ final class StatementCompiler {
    * Returns a plan for the running execution alone, given the types that {@link #compile} found.
    */
   StatementPlan compileCustom(List<DataType> parameterTypes) {
-    NameResolver resolver = context.createResolver();
+    NameResolver resolver = createResolver();
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableCustomPlans();
     return plan(statement.getSyntaxTree(), resolver, binder, store);
+  }
+
+  private NameResolver createResolver() {
+    Settings.Environment environment = context.getSession().getSettings().getEnvironment();
+    Role boundRole =
+        environment.boundRoleOid() == 0
+            ? null
+            : context.getCatalog().find(Role.class, environment.boundRoleOid());
+    return boundRole == null
+        ? context.createResolver()
+        : new NameResolver(context.getCatalog(), boundRole, environment.searchPath());
   }
 
   private boolean usesIndexExpressions(NameResolver resolver) {

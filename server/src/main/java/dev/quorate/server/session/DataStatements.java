@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that need a transaction, and relays their output and COPY input. */
 final class DataStatements {
@@ -51,45 +50,48 @@ final class DataStatements {
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
-    // Prefetched statements would run with the portal's search path too, and before a pending
-    // portal has been prepared for them.
-    boolean mayPrefetch = findEarlierSearchPath(portal) == null && !session.portals.hasPending();
-    return runWithBoundSearchPath(portal, () -> execute(portal, options, mayPrefetch));
+    // Prefetched statements would run with the portal's search path and role too, and before a
+    // pending portal has been prepared for them.
+    boolean mayPrefetch = !needsBoundSettings(portal) && !session.portals.hasPending();
+    return runWithBoundSettings(portal, () -> execute(portal, options, mayPrefetch));
   }
 
   /**
    * Runs {@code action}, which starts {@code portal}, with the search path of its Bind or DECLARE.
+   * A query that has passed its privilege checks at Bind is also planned for the role of that time.
    */
-  CompletableFuture<?> runWithBoundSearchPath(
-      Portal portal, Supplier<CompletableFuture<?>> action) {
-    String boundPath = findEarlierSearchPath(portal);
-    if (boundPath == null) {
+  CompletableFuture<?> runWithBoundSettings(Portal portal, Supplier<CompletableFuture<?>> action) {
+    if (!needsBoundSettings(portal)) {
       return action.get();
     }
-    String currentPath = session.state.getSettings().get(SEARCH_PATH);
-    // The space tells this value from the same path if the statement sets that.
-    String temporaryPath = boundPath + " ";
-    setLocalSearchPath(temporaryPath);
-    // After an error or a commit, the end of the transaction or savepoint restores the path.
+    SessionState state = session.state;
+    String boundPath = Objects.requireNonNull(portal.boundSettings).get(SEARCH_PATH);
+    state.setSessionSettings(
+        state.getSessionSettings().enterPortal(boundPath, findBoundRoleOid(portal)));
+    // After an error or a commit, the end of the transaction or savepoint restores the settings.
     return Steps.runAfter(action.get(), session.portals::drainRunning)
         .thenRun(() -> {
-          if (session.block.isOpen()
-              && temporaryPath.equals(session.state.getSettings().get(SEARCH_PATH))) {
-            setLocalSearchPath(currentPath);
+          if (session.block.isOpen()) {
+            state.setSessionSettings(state.getSessionSettings().leavePortal(boundPath));
           }
         });
   }
 
-  private @Nullable String findEarlierSearchPath(Portal portal) {
+  private boolean needsBoundSettings(Portal portal) {
     Settings bound = portal.boundSettings;
-    String path =
-        bound == null || !getStatement(portal).isDataStatement() ? null : bound.get(SEARCH_PATH);
-    return path == null || path.equals(session.state.getSettings().get(SEARCH_PATH)) ? null : path;
+    return bound != null
+        && getStatement(portal).isDataStatement()
+        && (findBoundRoleOid(portal) != 0
+            || !bound.get(SEARCH_PATH).equals(session.state.getSettings().get(SEARCH_PATH)));
   }
 
-  private void setLocalSearchPath(String path) {
-    session.state.setSessionSettings(
-        session.state.getSessionSettings().set(SEARCH_PATH, path, true));
+  /** Returns the role that has run {@code portal} at Bind, or 0 for none or the current one. */
+  private int findBoundRoleOid(Portal portal) {
+    if (!portal.isRestarted) {
+      return 0;
+    }
+    int oid = Objects.requireNonNull(portal.boundSettings).getEnvironment().currentUser().oid();
+    return oid == session.state.getSettings().getEnvironment().currentUser().oid() ? 0 : oid;
   }
 
   private CompletableFuture<?> execute(Portal portal, ExecuteOptions options, boolean mayPrefetch) {

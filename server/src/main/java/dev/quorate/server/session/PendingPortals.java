@@ -9,8 +9,6 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.settings.Settings;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -113,22 +111,6 @@ final class PendingPortals {
     Settings current = session.state.getSettings();
     return bound != null
         && (portal.result == null ? portal.startError != null : !portal.result.isRunning())
-        && !bound.getChangedValues().equals(current.getChangedValues())
-        // Reading a parameter in another time zone would select other rows.
-        && (bound.getTimeZone().equals(current.getTimeZone()) || !hasZonedTextParameter(portal));
-  }
-
-  private static boolean hasZonedTextParameter(Portal portal) {
-    int[] typeOids = requireNonNull(portal.prepared.getDescription()).parameterTypeOids();
-    for (int index = 0; index < typeOids.length; index++) {
-      DataType type = Types.findByOid(typeOids[index]);
-      DataType scalarType = type != null && type.isArray() ? type.getElementType() : type;
-      if (scalarType != null
-          && (scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.TIMETZ))
-          && !portal.parameters.formats().isBinary(index)) {
-        return true;
-      }
-    }
-    return false;
+        && !bound.getChangedValues().equals(current.getChangedValues());
   }
 }

@@ -42,6 +42,9 @@ final class Portal {
   /** The error of a query that started before its Execute. */
   @Nullable SqlException startError;
 
+  /** Whether it has run at Bind, and must run again for the settings of its Execute. */
+  boolean isRestarted;
+
   /** Starts a cursor that waits for its first FETCH. */
   @Nullable Supplier<CompletableFuture<?>> postponedStart;
 
@@ -74,6 +77,7 @@ final class Portal {
     }
     result = null;
     startError = null;
+    isRestarted = true;
   }
 
   Request.Execute createRequest(int flags, int rowLimit) {

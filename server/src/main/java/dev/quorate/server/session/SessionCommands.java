@@ -306,8 +306,10 @@ final class SessionCommands {
   CompletableFuture<?> startPostponedCursor(Portal cursor) {
     Supplier<CompletableFuture<?>> start = Objects.requireNonNull(cursor.postponedStart);
     cursor.postponedStart = null;
-    return Steps.runAfter(
-        session.prepareForStatement(), () -> dataStatements.runWithBoundSearchPath(cursor, start));
+    CompletableFuture<?> prepared =
+        Steps.runAfter(
+            session.prepareForStatement(), () -> dispatcher.boundTimeZone.resolveValues(cursor));
+    return Steps.runAfter(prepared, () -> dataStatements.runWithBoundSettings(cursor, start));
   }
 
   private CompletableFuture<?> fetch(

@@ -33,6 +33,7 @@ final class StatementDispatcher {
   private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
   final BoundQueries boundQueries;
+  final BoundTimeZone boundTimeZone;
   final PendingPortals pendingPortals;
   private final Session session;
   private final SqlEngine engine;
@@ -50,6 +51,7 @@ final class StatementDispatcher {
     dataStatements = new DataStatements(session);
     sessionCommands = new SessionCommands(session, this, dataStatements);
     boundQueries = new BoundQueries(session, this, dataStatements);
+    boundTimeZone = new BoundTimeZone(session, this);
     pendingPortals = new PendingPortals(session);
   }
 
@@ -265,7 +267,8 @@ final class StatementDispatcher {
     return switch (statement.getKind()) {
       case READ, WRITE ->
           Steps.runAfter(
-              session.prepareForStatement(),
+              Steps.runAfter(
+                  session.prepareForStatement(), () -> boundTimeZone.resolveValues(portal)),
               () -> {
                 // EXECUTE and its target are one statement, so they form no transaction block.
                 if (portal.argumentBinder == null) {

@@ -94,10 +94,51 @@ class BoundPortalTest extends WireSessionTest {
   void parameterKeepsTheTimeZoneOfItsBind() throws IOException {
     byte[] value = "1970-01-01 00:00:01".getBytes(UTF_8);
     client.query("BEGIN");
-    client.parse("", "SELECT id FROM item WHERE to_timestamp(id) = $1");
+    client.parse("", "SELECT to_timestamp(id) FROM item WHERE to_timestamp(id) = $1");
     client.add('B', "p", "", (short) 0, (short) 1, value.length, value, (short) 0).sync();
     client.query("SET TIME ZONE 'Asia/Tokyo'");
-    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
+    assertThat(client.execute("p", 0).sync())
+        .isEqualTo("D(1970-01-01 09:00:01+09) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  void writeKeepsTheTimeZoneOfItsBind() throws IOException {
+    byte[] value = "1970-01-01 00:00:02".getBytes(UTF_8);
+    client.query("BEGIN");
+    client.parse(
+        "",
+        "INSERT INTO item SELECT extract(epoch FROM instant)"
+            + " FROM unnest(ARRAY[$1::timestamptz, timestamptz '1970-01-01 00:00:03']) instant");
+    client.add('B', "p", "", (short) 0, (short) 1, value.length, value, (short) 0).sync();
+    client.query("SET TIME ZONE 'Asia/Tokyo'; SET search_path = tenant");
+    client.execute("p", 0).sync();
+    assertThat(client.query("TABLE public.item; SHOW TimeZone"))
+        .contains("T D(1) D(2) D(3) C", "D(Asia/Tokyo)");
+  }
+
+  @Test
+  void queryKeepsThePrivilegesOfItsBind() throws IOException {
+    client.query("CREATE ROLE outsider");
+    bindInBlock("SERIALIZABLE", "SELECT id, current_user FROM item");
+    client.query("SET ROLE outsider");
+    assertThat(client.execute("p", 0).run("SELECT id, current_user FROM item").sync())
+        .startsWith("D(1,outsider) C(SELECT 1) 1 2 E(42501)");
+  }
+
+  @Test
+  void failedQueryLeavesNoPrivilegesOfItsBind() throws IOException {
+    client.query("CREATE ROLE outsider");
+    bindInBlock("SERIALIZABLE", "SELECT 1 / (id - 1) FROM item");
+    client.query("SET ROLE outsider; SAVEPOINT s");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("E(22012) Z(E)");
+    assertThat(client.query("ROLLBACK TO s; TABLE item")).contains("E(42501)");
+  }
+
+  @Test
+  void queryShowsTheSearchPathOfItsExecute() throws IOException {
+    bindInBlock("SERIALIZABLE", "SELECT id, current_setting('search_path') FROM item");
+    client.query("SET search_path = tenant");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1,tenant) C(SELECT 1) Z(T)");
   }
 
   @Test

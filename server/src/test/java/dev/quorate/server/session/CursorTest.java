@@ -39,6 +39,16 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void parameterOfAPostponedCursorKeepsItsTimeZone() throws IOException {
+    byte[] value = "1970-01-01 00:00:01".getBytes(UTF_8);
+    client.query("BEGIN");
+    client.parse("", "DECLARE c CURSOR FOR SELECT $1::timestamptz, pg_sleep(0)");
+    client.add('B', "", "", (short) 0, (short) 1, value.length, value, (short) 0);
+    client.execute("", 0).sync();
+    assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("09:00:01+09");
+  }
+
+  @Test
   void refusesWhatPostgresRefuses() throws IOException {
     for (String definition :
         List.of(

@@ -242,6 +242,9 @@ public final class SessionState implements TypeContext {
     if (name.equalsIgnoreCase("transaction_read_only")) {
       return readOnly ? "on" : "off";
     }
+    if (name.equalsIgnoreCase("search_path")) {
+      return settings.current().getSessionSearchPath();
+    }
     return settings.current().find(name);
   }
 

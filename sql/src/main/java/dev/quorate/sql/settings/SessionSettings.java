@@ -106,6 +106,21 @@ public record SessionSettings(
         : withSettings(initial, session, current.withDeferrable(isDeferrable));
   }
 
+  /**
+   * Returns the settings for a portal whose Bind had another search path or role.
+   *
+   * @param boundRoleOid the role that resolves its names and needs its privileges, or 0 for the
+   *     current one
+   */
+  public SessionSettings enterPortal(String boundPath, int boundRoleOid) {
+    return withSettings(initial, session, current.enterPortal(boundPath, boundRoleOid));
+  }
+
+  /** Undoes {@link #enterPortal}, but keeps a search path that the portal has set. */
+  public SessionSettings leavePortal(String boundPath) {
+    return withSettings(initial, session, current.leavePortal(boundPath));
+  }
+
   /** Does RESET ALL, which keeps the role, the session authorization and what is no setting. */
   public SessionSettings resetAll() {
     return withSettings(initial, resetExceptRoles(session), resetExceptRoles(current))

@@ -23,13 +23,23 @@ public final class Settings {
 
   private static final String DEFERRABLE = "transaction_deferrable";
 
+  // These exist only while a portal runs. No statement can set a name with a capital, and an older
+  // release returns one with a dot unchanged.
+  private static final String SESSION_SEARCH_PATH = "quorate.Session search path";
+  private static final String BOUND_ROLE_OID = "quorate.Bound role OID";
+
   private static final Interner<Environment> ENVIRONMENTS = Interner.newWeakInterner();
 
-  /** The settings that a plan depends on. Equal environments are one instance. */
+  /**
+   * The settings that a plan depends on. Equal environments are one instance.
+   *
+   * @param boundRoleOid the role that plans in place of {@code currentUser}, or 0
+   */
   public record Environment(
       RoleReference authenticatedUser,
       RoleReference sessionUser,
       RoleReference currentUser,
+      int boundRoleOid,
       List<String> searchPath,
       ZoneId timeZone,
       boolean hasExactFloatOutput) {}
@@ -66,6 +76,7 @@ public final class Settings {
                 authenticated,
                 sessionUser,
                 role.equals("none") ? sessionUser : new RoleReference(role, roleOids.currentUser()),
+                Integer.parseInt(values.getOrDefault(BOUND_ROLE_OID, "0")),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.parseSetting(get("TimeZone")),
                 extraFloatDigits > 0));
@@ -220,6 +231,8 @@ public final class Settings {
         changedOids = roleOids.withSessionUser(RoleReference.UNRESOLVED);
       } else if (definition.name().equals("role")) {
         changedOids = roleOids.withCurrentUser(RoleReference.UNRESOLVED);
+      } else if (definition.name().equals("search_path")) {
+        changed.remove(SESSION_SEARCH_PATH);
       }
     }
     return withValues(changed, changedOids);
@@ -237,6 +250,32 @@ public final class Settings {
   Settings withDeferrable(boolean isDeferrable) {
     Map<String, String> changed = new HashMap<>(values);
     changed.compute(DEFERRABLE, (_, _) -> isDeferrable ? "on" : null);
+    return withValues(changed, roleOids);
+  }
+
+  /** Returns the search path that the session has set, which a running portal may not use. */
+  public String getSessionSearchPath() {
+    return values.getOrDefault(SESSION_SEARCH_PATH, get("search_path"));
+  }
+
+  /** See {@link SessionSettings#enterPortal}. */
+  Settings enterPortal(String boundPath, int boundRoleOid) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.put(SESSION_SEARCH_PATH, get("search_path"));
+    changed.put("search_path", boundPath);
+    changed.put(BOUND_ROLE_OID, Integer.toString(boundRoleOid));
+    return withValues(changed, roleOids);
+  }
+
+  /** See {@link SessionSettings#leavePortal}. */
+  Settings leavePortal(String boundPath) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.remove(BOUND_ROLE_OID);
+    String sessionPath = changed.remove(SESSION_SEARCH_PATH);
+    // A coordinator of an older release leaves SESSION_SEARCH_PATH when it sets another path.
+    if (sessionPath != null && boundPath.equals(get("search_path"))) {
+      changed.put("search_path", sessionPath);
+    }
     return withValues(changed, roleOids);
   }
 

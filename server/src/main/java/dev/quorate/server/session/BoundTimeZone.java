@@ -1,0 +1,71 @@
+package dev.quorate.server.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.Types;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives the literals and text parameters of a portal the time zone of its Bind or DECLARE. They are
+ * read when the portal starts, so they get explicit offsets if the zone has changed by then.
+ */
+final class BoundTimeZone {
+  private static final String TIME_ZONE = "TimeZone";
+
+  private final Session session;
+  private final StatementDispatcher dispatcher;
+
+  BoundTimeZone(Session session, StatementDispatcher dispatcher) {
+    this.session = session;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Precedes the start of {@code portal}. No statement may be running. */
+  CompletableFuture<?> resolveValues(Portal portal) {
+    Settings bound = portal.boundSettings;
+    SessionSettings current = session.state.getSessionSettings();
+    if (bound == null
+        || bound.getTimeZone().equals(current.current().getTimeZone())
+        || !requireNonNull(portal.prepared.getStatement()).isDataStatement()) {
+      return Steps.DONE;
+    }
+    session.state.setSessionSettings(
+        current
+            .set(TIME_ZONE, bound.get(TIME_ZONE), true)
+            .set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
+    return Steps.DONE
+        .thenCompose(_ -> dispatcher.analyze(portal.prepared))
+        .thenAccept(analyzed -> {
+          portal.prepared = analyzed;
+          portal.parameters =
+              addOffsets(
+                  portal.parameters, requireNonNull(analyzed.getDescription()).parameterTypeOids());
+        })
+        .whenComplete((_, _) -> session.state.setSessionSettings(current));
+  }
+
+  private Parameters addOffsets(Parameters parameters, int[] typeOids) {
+    var values = parameters.values().clone();
+    for (int index = 0; index < Math.min(values.length, typeOids.length); index++) {
+      DataType type = Types.findByOid(typeOids[index]);
+      byte[] text = parameters.formats().isBinary(index) ? null : values[index];
+      if (text != null && type != null && hasTimeZone(type)) {
+        Object value = type.parseText(Texts.decodeUtf8(ByteBuffer.wrap(text)), session.state);
+        values[index] = type.formatText(value, session.state).getBytes(UTF_8);
+      }
+    }
+    return new Parameters(parameters.formats(), values);
+  }
+
+  private static boolean hasTimeZone(DataType type) {
+    DataType scalarType = type.isArray() ? requireNonNull(type.getElementType()) : type;
+    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.TIMETZ);
+  }
+}

@@ -446,7 +446,11 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wrapper-autocommit-fails-after-add-column](bugs/wrapper-autocommit-fails-after-add-column.md) | An autocommit write through the wrapper got 0A000 after ADD COLUMN | fixed |
 | [wrapper-autocommit-ignores-query-timeout](bugs/wrapper-autocommit-ignores-query-timeout.md) | An autocommit write through the wrapper ignored its query timeout | fixed |
 | [wrapper-autocommit-not-retried](bugs/wrapper-autocommit-not-retried.md) | An autocommit write through the wrapper got 40001 on a healthy cluster | fixed |
+| [wrapper-batch-commit-error-type](bugs/wrapper-batch-commit-error-type.md) | A batch that failed at its commit threw no `BatchUpdateException` | fixed |
 | [wrapper-commit-drains-cursor](bugs/wrapper-commit-drains-cursor.md) | The wrapper's commit computed every unread row | fixed |
+| [wrapper-ignores-read-only-mode](bugs/wrapper-ignores-read-only-mode.md) | The wrapper did not follow `readOnlyMode` in autocommit | fixed |
+| [wrapper-metadata-stays-on-failed-node](bugs/wrapper-metadata-stays-on-failed-node.md) | `DatabaseMetaData` did not follow its connection to another node | fixed |
+| [wrapper-notification-wait-resets-socket](bugs/wrapper-notification-wait-resets-socket.md) | `getNotifications` with a timeout ended a healthy session | fixed |
 | [wrapper-retries-consumed-reader](bugs/wrapper-retries-consumed-reader.md) | The wrapper retried a write with a consumed Reader | fixed |
 | [wrapper-whole-table-update-never-succeeds](bugs/wrapper-whole-table-update-never-succeeds.md) | Through the wrapper, an autocommit UPDATE of a whole table never succeeded beside inserts | fixed |
 | [write-after-long-reads-times-out](bugs/write-after-long-reads-times-out.md) | A short write timed out because it repeated earlier long queries | fixed |

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The wrapper also retries, after its rollback, each error that pgjdbc would retry.
 
-**Cost.** None. The added block still causes two other differences: a write after `setReadOnly(true)` gets 25006, and a batch that fails at its commit throws no `BatchUpdateException`.
+**Cost.** None. The added block caused two other differences, in [read-only mode](wrapper-ignores-read-only-mode.md) and in [a batch's error](wrapper-batch-commit-error-type.md).
 
 **Test.** `JdbcWrapperIT.autocommitWriteIsPreparedAgainAfterItsResultTypeChanges`.

@@ -10,7 +10,9 @@ import dev.quorate.cluster.CommitCuttingProxy.Cut;
 import java.io.StringReader;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -457,6 +459,83 @@ class JdbcWrapperIT {
       holder.commit();
       write.get();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void autocommitBatchThatFailsAtItsCommitReportsItsCounts(boolean isLarge) throws Exception {
+    executeDirectly(
+        "CREATE TABLE IF NOT EXISTS part (id int PRIMARY KEY, parent_id int REFERENCES part DEFERRABLE INITIALLY DEFERRED)");
+    try (Connection connection = connect()) {
+      Statement batch = connection.createStatement();
+      batch.addBatch("INSERT INTO part VALUES (1, 1)");
+      batch.addBatch("INSERT INTO part VALUES (2, 3)");
+
+      assertThatThrownBy(isLarge ? batch::executeLargeBatch : batch::executeBatch)
+          .isInstanceOfSatisfying(
+              BatchUpdateException.class,
+              e -> {
+                assertThat(e.getSQLState()).isEqualTo("23503");
+                assertThat(e.getNextException().getSQLState()).isEqualTo("23503");
+                assertThat(e.getUpdateCounts())
+                    .containsExactly(Statement.EXECUTE_FAILED, Statement.EXECUTE_FAILED);
+              });
+    }
+  }
+
+  @Test
+  void readOnlyAppliesOnlyToTransactionsByDefault() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setReadOnly(true);
+      insert(connection, true);
+
+      assertThat(countItems(connection)).isEqualTo(1);
+      assertSqlState("25006", () -> insert(connection, false));
+    }
+  }
+
+  @Test
+  void readOnlyModeAlwaysRefusesAutocommitWritesOnEachNode() throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(
+            getUrl(cluster.getSqlAddresses().getFirst()) + "&readOnlyMode=always")) {
+      connection.setReadOnly(true);
+      assertSqlState("25006", () -> insert(connection, true));
+      terminateSession(connection);
+
+      assertSqlState("40001", () -> insert(connection, true));
+      assertSqlState("25006", () -> insert(connection, true));
+    }
+  }
+
+  @Test
+  void waitForNotificationsKeepsTheSession() throws Exception {
+    try (Connection connection = connect()) {
+      connection.createStatement().execute("CREATE TEMPORARY TABLE item AS SELECT 1");
+
+      assertThat(connection.unwrap(BaseConnection.class).getNotifications(20)).isEmpty();
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void metadataFollowsItsConnection() throws Exception {
+    DatabaseMetaData metadata;
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().getFirst()))) {
+      metadata = connection.getMetaData();
+      terminateSession(connection);
+      assertThat(metadata.getTables(null, null, "item", null).next()).isTrue();
+      assertThat(metadata.getConnection()).isSameAs(connection);
+
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(INSERT);
+      terminateSession(connection);
+      assertSqlState("40001", () -> metadata.getTables(null, null, "item", null));
+      assertSqlState("40001", connection::commit);
+      assertThat(countItems(connection)).isZero();
+    }
+    assertThat(metadata.getDatabaseProductName()).isEqualTo("PostgreSQL");
   }
 
   private static Connection connectWithDeferredLocks() throws Exception {

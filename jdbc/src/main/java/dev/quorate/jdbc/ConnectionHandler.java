@@ -44,7 +44,7 @@ final class ConnectionHandler implements Invocation.Handler {
     @Nullable Object invoke() throws SQLException;
   }
 
-  private interface ConnectionCall {
+  interface ConnectionCall {
     @Nullable Object invokeOn(BaseConnection physical) throws SQLException;
   }
 
@@ -127,6 +127,9 @@ final class ConnectionHandler implements Invocation.Handler {
       case "setAutoCommit" -> setAutoCommit(call);
       case "setNetworkTimeout" -> setNetworkTimeout(call);
       case "setClientInfo" -> setClientInfo(call);
+      case "getMetaData" -> {
+        return MetaDataHandler.open(this);
+      }
       case "getSchema" -> {
         return forward(physical -> invokeWithoutBegin(physical, call));
       }
@@ -333,7 +336,7 @@ final class ConnectionHandler implements Invocation.Handler {
    * Makes a call that cannot commit. Between transactions it moves to the next node, since 40001
    * would seem to describe the last transaction, and no pool would roll back for the next.
    */
-  private @Nullable Object forward(ConnectionCall call) throws SQLException {
+  @Nullable Object forward(ConnectionCall call) throws SQLException {
     for (int attempt = 1; ; attempt++) {
       BaseConnection physical = getPhysical();
       if (isInTransaction(physical)) {
@@ -384,11 +387,13 @@ final class ConnectionHandler implements Invocation.Handler {
   private @Nullable Object executeInOwnTransaction(
       BaseConnection physical, Execution execution, int attempt) throws SQLException {
     Statement statement = execution.statement();
+    // pgjdbc's default readOnlyMode would apply to the added block, though not to the statement.
+    boolean suspendsReadOnly = physical.isReadOnly() && !connector.isReadOnlyModeAlways();
     // In a transaction block a fetch size opens a cursor, which the commit would close.
     int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
-    physical.setAutoCommit(false);
     try {
+      run(physical, () -> suspendAutoCommit(physical, suspendsReadOnly), SqlKind.WRITE);
       if (attempt > 1) {
         run(physical, () -> disableDeferredLocks(physical, attempt), SqlKind.WRITE);
       }
@@ -399,10 +404,14 @@ final class ConnectionHandler implements Invocation.Handler {
             return returned;
           };
       Object result = run(physical, write, SqlKind.WRITE);
-      commit(execution.pendingCommit());
+      try {
+        commit(execution.pendingCommit());
+      } catch (SQLException e) {
+        throw SqlErrors.translateCommitFailure(e, result);
+      }
       return result;
     } finally {
-      restoreAutoCommit(physical);
+      restoreAutoCommit(physical, suspendsReadOnly);
       if (!statement.isClosed()) {
         statement.setFetchSize(fetchSize);
       }
@@ -424,11 +433,25 @@ final class ConnectionHandler implements Invocation.Handler {
     }
   }
 
+  /** With {@code readOnlyMode=always}, pgjdbc sends a statement for this. */
+  private static @Nullable Void suspendAutoCommit(BaseConnection physical, boolean suspendsReadOnly)
+      throws SQLException {
+    physical.setAutoCommit(false);
+    if (suspendsReadOnly) {
+      physical.setReadOnly(false);
+    }
+    return null;
+  }
+
   /** A physical connection that stayed in manual commit mode would never commit later writes. */
-  private void restoreAutoCommit(BaseConnection physical) throws SQLException {
+  private void restoreAutoCommit(BaseConnection physical, boolean restoresReadOnly)
+      throws SQLException {
     try {
       if (!physical.isClosed()) {
         physical.rollback();
+        if (restoresReadOnly) {
+          physical.setReadOnly(true);
+        }
         physical.setAutoCommit(true);
       }
     } catch (SQLException e) {

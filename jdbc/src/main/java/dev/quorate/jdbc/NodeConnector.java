@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.postgresql.PGProperty;
 import org.postgresql.core.BaseConnection;
 
 /** Opens physical connections, in turn on each node that has not failed recently. */
@@ -69,6 +70,10 @@ final class NodeConnector {
   /** Returns how long a node may send nothing during a call; 0 is no limit. */
   int getSilenceTimeoutMillis() {
     return silenceTimeoutSeconds * 1_000;
+  }
+
+  boolean isReadOnlyModeAlways() {
+    return "always".equalsIgnoreCase(PGProperty.READ_ONLY_MODE.getOrDefault(properties));
   }
 
   static void recordFailure(String address) {

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.postgresql.jdbc.PgConnection;
 
 /**
  * A socket on which the read timeout also bounds a write to a silent node, and closes the socket.
@@ -76,13 +77,25 @@ final class NodeSocket extends ForwardingSocket {
         try {
           return in.read(bytes, offset, length);
         } catch (SocketTimeoutException e) {
-          if (getSoTimeout() > POLL_TIMEOUT_MILLIS) {
+          if (getSoTimeout() > POLL_TIMEOUT_MILLIS && !isWaitingForNotifications()) {
             resetConnection();
           }
           throw e;
         }
       }
     };
+  }
+
+  /**
+   * Whether this thread is in {@code getNotifications}, which awaits no reply. Only the stack shows
+   * it, since the application calls pgjdbc's own connection, with any timeout.
+   */
+  private static boolean isWaitingForNotifications() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(frame ->
+                frame.getClassName().equals(PgConnection.class.getName())
+                    && frame.getMethodName().equals("getNotifications")));
   }
 
   /** A reset discards the unsent bytes, which the node must not execute when it resumes. */

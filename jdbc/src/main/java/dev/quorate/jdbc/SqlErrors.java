@@ -1,8 +1,12 @@
 package dev.quorate.jdbc;
 
 import java.io.IOException;
+import java.lang.reflect.Array;
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.sql.Statement;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies pgjdbc's errors, and creates the driver's own. */
@@ -28,6 +32,27 @@ final class SqlErrors {
   /** pgjdbc reports {@code maxResultBuffer} as a communication error that no I/O error caused. */
   static boolean isResultTooLarge(SQLException error) {
     return "08S01".equals(error.getSQLState()) && !(error.getCause() instanceof IOException);
+  }
+
+  /**
+   * Returns the error that pgjdbc reports if the node refuses the commit of an autocommit write.
+   * The errors for a node's failure keep their types, since no statement of a batch caused them.
+   *
+   * @param result what the write returned, which for a batch is its update counts
+   */
+  static SQLException translateCommitFailure(SQLException failure, @Nullable Object result) {
+    if (!(result instanceof int[] || result instanceof long[])
+        || failure instanceof SQLTransactionRollbackException
+        || isNodeFailure(failure)) {
+      return failure;
+    }
+    int[] updateCounts = new int[Array.getLength(result)];
+    Arrays.fill(updateCounts, Statement.EXECUTE_FAILED);
+    SQLException error =
+        new BatchUpdateException(
+            failure.getMessage(), failure.getSQLState(), updateCounts, failure);
+    error.setNextException(failure);
+    return error;
   }
 
   static SQLException createClosed() {

@@ -20,4 +20,19 @@ The figures are write transactions a second, with the CPU steal.
 
 The first trial measured the steal, and shows nothing about the fixes. In the second, the median is 2.7% lower, which is
 inside the range of d28f5e9. Without the run that had 5% steal, the mean is 4.7% lower, so a cost of a few percent is likely.
-Later commits, and the time of a failover, were not measured.
+
+A third trial had `QUORATE_CLIENTS=384`. Its median is 5.8% lower, and the mean of its two quiet runs 5.7% lower.
+
+| Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| d28f5e9 | 13,289 (17.5%) | 21,038 (0.1%) | 20,719 (0.1%) | 20,719 |
+| 09e65ab1 | 19,866 (0.1%) | 19,511 (0.3%) | 17,789 (2.9%) | 19,511 |
+
+## Failover
+
+`DRIVER=jdbc benchmarks/connections.sh 6800 10000 7 kill` ran alternately on the same kind of machine. The ranges overlap, so no cost is shown.
+
+| Commit | Write outage, ms | Longest delay of a client, ms | Longest wait on a node, ms |
+|---|---|---|---|
+| d28f5e9 | 53; 52; 68 | 7,877; 6,234; 6,394 | Not reported |
+| acb10997 | 114; 55; 82 | 6,971; 8,012; 5,988 | 2,520; 4,008; 3,084 |

@@ -169,6 +169,38 @@ loopback a send includes the delivery and the client's wake-up, which io_uring w
 The fixes for wrong results [take 1.2% of the server's CPU](cost-of-fixes.md). An earlier run had suggested more: with `quorate.local_execution = off`, spread clients committed 18,615
 writes a second, about 12% under c58b583 in the adjacent run. That single run also includes the replay record and the memory budget.
 
+## Figures before d28f5e9
+
+These had a million shipments and `-Dquorate.sqlThreads=14`, on a host where PostgreSQL was slower than in the
+[current comparison](../docs/performance.md#ledger-throughput).
+
+Clients send one statement to a round trip, and Quorate's are spread over all five nodes. These are three alternating rounds, in writes a
+second, with the write p99 in milliseconds. A dagger marks a run with 8 to 20% steal; the others had under 1.5%.
+
+| Load | System | Clients | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|---|
+| pgbench, closed loop, 10-15 s | Quorate | 512 | 28,067 (45) | 29,769 (42) | 31,403 (39) |
+| | Commit c58b583 | 384 | 16,865 (54) | 18,572 (48) | 9,094 (142)† |
+| | PostgreSQL | 96 | 13,023 (16) | 14,687 (14) | 8,417 (25)† |
+| pgbench, fixed rate, 60 s | Quorate | 264 | 21,982 (84) | 18,744 of 20,000 (3,418)† | 17,975 (533) |
+| | PostgreSQL | 96 | 9,506 (23) | 10,502 (12) | 9,760 of 11,500 (11,550)† |
+| JDBC, a thread for each client, 8 s | Quorate | 384 | 21,978 (35) | 16,476 (44)† | 22,808 (32) |
+| | PostgreSQL | 96 | 13,229 (15) | 14,856 (13) | 14,907 (13) |
+| JDBC, a single hot row, 5 s | Quorate | 256 | 18,691 (26) | 10,384 (45)† | 20,518 (27) |
+
+With the default of six event loops, three closed-loop runs on another host of the same type gave 25,638, 27,824 and 24,224, at a p99 of 42 to 51 ms.
+Six cost throughput, and [shorten a failover](#34000-connections).
+
+**The goals are missed.** In the table, the closed loop is 2.0 to 2.2 times PostgreSQL, not 3, and JDBC is 1.5 to 1.7 times, not 2.5. The goal itself is the highest fixed rate
+with a p99 of at most 25 ms, queueing included, and none of the three rates that were tried met it. Over 34,000 connections, 12,000 a second had a p99 of
+12 to 48 ms in each second.
+
+```sh
+THREADS=8 SYSTEMS=quorate QUORATE_CLIENTS=512 benchmarks/compare.sh 1 15
+THREADS=12 SYSTEMS=quorate QUORATE_CLIENTS=264 QUORATE_RATE=27500 benchmarks/compare.sh 1 60
+THREADS=32 SYSTEMS=postgresql POSTGRESQL_CLIENTS=96 benchmarks/compare.sh 1 12
+```
+
 ## What is left
 
 - **The kernel** is 45% of the event loops: one receive and one send for each statement.

@@ -38,7 +38,8 @@ final class CteBinding {
   /** Set while the recursive term is bound. */
   private @Nullable Slot workTable;
 
-  private int workTableReferenceCount;
+  /** The level of the SELECT whose FROM has the recursive reference, once that is bound. */
+  private @Nullable QueryLevel referenceLevel;
 
   private CteBinding(With.Cte definition, Scope definitionScope, boolean isRecursive) {
     this.definition = definition;
@@ -81,7 +82,14 @@ final class CteBinding {
         body.lockable());
   }
 
-  BoundQuery bindReference(String referenceName, Scope scope) {
+  BoundQuery bindReference(FromItem.Relation reference, Scope scope) {
+    // A view of an earlier release may break these rules, and must stay readable.
+    if (isBinding && !scope.resolver.isForStoredText()) {
+      if (definitionScope.level.activeCte != this) {
+        throw SqlException.unsupported("mutual recursion between WITH items");
+      }
+      checkEnclosingConstructs(reference);
+    }
     if (isBinding && workTable == null) {
       throw createRecursionError("must be in the recursive term of a UNION");
     }
@@ -95,19 +103,58 @@ final class CteBinding {
     for (BoundColumn column : columns) {
       slots.add(
           scope.statement.slots.allocate(
-              Collations.deriveType(column.value()), referenceName + "." + column.name()));
+              Collations.deriveType(column.value()), reference.getReferenceName() + "." + column.name()));
     }
     LogicalNode node;
     if (bound != null) {
       node = bound.createScan(slots);
-    } else if (++workTableReferenceCount > 1) {
+    } else if (referenceLevel != null) {
       throw createRecursionError("must not appear more than once");
     } else if (isInExpression(scope)) {
       throw createRecursionError("must not appear within a subquery");
     } else {
+      referenceLevel = scope.level;
       node = new LogicalNode.WorkTableScan(Objects.requireNonNull(workTable), slots);
     }
     return new BoundQuery(node, BoundColumn.withValues(columns, slots), Lockable.NONE);
+  }
+
+  /** Applies PostgreSQL's rules for the joins, set operations and locks around a self-reference. */
+  private void checkEnclosingConstructs(FromItem.Relation reference) {
+    for (FromItem.Join join : Trees.findAll(definition, FromItem.Join.class)) {
+      List<FromItem> nullableSides =
+          switch (join.type()) {
+            case INNER -> List.of();
+            case LEFT -> List.of(join.right());
+            case RIGHT -> List.of(join.left());
+            case FULL -> List.of(join.left(), join.right());
+          };
+      if (containsReference(nullableSides, reference)) {
+        throw createRecursionError("must not appear within an outer join");
+      }
+    }
+    for (Query.SetOperation operation : Trees.findAll(definition, Query.SetOperation.class)) {
+      boolean isForbidden =
+          switch (operation.operator()) {
+            case UNION -> false;
+            case INTERSECT -> operation.all() && containsReference(operation, reference);
+            case EXCEPT ->
+                containsReference(operation.all() ? operation : operation.right(), reference);
+          };
+      if (isForbidden) {
+        throw createRecursionError("must not appear within " + operation.operator());
+      }
+    }
+    if (definition.statement() instanceof Query query
+        && query.body() instanceof Query.SetOperation union
+        && !(query.locking().isEmpty() && union.right().locking().isEmpty())) {
+      throw SqlException.unsupported("FOR UPDATE or FOR SHARE in a recursive query");
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal item can name another table in a nested WITH.
+  private static boolean containsReference(Object tree, FromItem.Relation reference) {
+    return Trees.findAll(tree, FromItem.Relation.class).stream().anyMatch(item -> item == reference);
   }
 
   private boolean isInExpression(Scope scope) {
@@ -124,9 +171,12 @@ final class CteBinding {
       return table;
     }
     isBinding = true;
+    CteBinding referrer = definitionScope.level.activeCte;
+    definitionScope.level.activeCte = this;
     BoundQuery query =
         definition.statement() instanceof Query select ? bindQuery(select) : bindModification();
     query = QueryBinder.materializeColumns(query, definitionScope);
+    definitionScope.level.activeCte = referrer;
     isBinding = false;
     columns = renameColumns(query);
     table =
@@ -203,24 +253,17 @@ final class CteBinding {
     BoundQuery step = QueryBinder.bindQuery(union.right(), scope);
     workTable = null;
     SetOperationBinder operations = new SetOperationBinder(scope);
-    if (workTableReferenceCount == 0) {
+    if (referenceLevel == null) {
       return SelectBinder.applyClauses(query, operations.combine(union, anchor, step), scope);
     }
     if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
       throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
     }
-    if (aggregatesWorkTable(step.node(), workTableSlot)) {
+    if (referenceLevel.hasAggregates()) {
       throw createRecursionError("must not be aggregated");
     }
     return operations.combineRecursively(
         definition.name(), union, anchor.withColumns(columns), step, workTableSlot);
-  }
-
-  private static boolean aggregatesWorkTable(LogicalNode node, Slot workTable) {
-    if (node instanceof LogicalNode.Aggregate aggregate && !aggregate.calls().isEmpty()) {
-      return node.getFreeSlots().get(workTable.index());
-    }
-    return node.getInputs().stream().anyMatch(input -> aggregatesWorkTable(input, workTable));
   }
 
   private SqlException createRecursionError(String requirement) {

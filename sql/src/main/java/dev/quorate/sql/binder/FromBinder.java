@@ -88,7 +88,7 @@ final class FromBinder {
     QualifiedName name = item.name();
     CteBinding cte = name.schema() == null ? scope.findCte(name.name()) : null;
     if (cte != null) {
-      BoundQuery scan = cte.bindReference(item.getReferenceName(), scope);
+      BoundQuery scan = cte.bindReference(item, scope);
       return new Result(
           scan.node(),
           Source.of(name.name(), scan.columns(), Lockable.NONE).withAlias(item.alias()));

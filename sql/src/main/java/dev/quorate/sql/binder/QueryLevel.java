@@ -79,6 +79,9 @@ final class QueryLevel {
   /** The counter of the query's runs, if a volatile subquery or WITH definition needs one. */
   private @Nullable Slot runCounter;
 
+  /** The innermost of {@link #ctes} whose definition is being bound. */
+  @Nullable CteBinding activeCte;
+
   /** At the root level of a statement or a view, its syntax tree. */
   @Nullable DataStatement tree;
 

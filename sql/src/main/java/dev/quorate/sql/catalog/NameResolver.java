@@ -89,6 +89,11 @@ public final class NameResolver {
         readIds);
   }
 
+  /** Returns whether this resolves the text of a view or a stored expression. */
+  public boolean isForStoredText() {
+    return !searchesTemporarySchema;
+  }
+
   public Catalog getCatalog() {
     return catalog;
   }

@@ -76,6 +76,8 @@ final class BlockExecutor {
     try {
       executeBody(block.body());
     } catch (SqlException e) {
+      // Throws a pending interrupt, which no handler may catch, whatever its SQLSTATE.
+      context.chargeWork(0);
       if (e.getState() == SqlState.READ_ONLY_SQL_TRANSACTION
           && transaction.isReadOnly()
           && !session.isReadOnly()) {

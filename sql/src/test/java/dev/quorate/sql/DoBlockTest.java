@@ -2,9 +2,13 @@ package dev.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.Notice;
+import dev.quorate.transaction.Transaction;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +39,24 @@ class DoBlockTest extends DatabaseTest {
             session.getSqlState(
                 "DO $$ BEGIN " + statement + "; EXCEPTION WHEN others THEN NULL; END $$"))
         .isEqualTo("0A000");
+  }
+
+  @Test
+  void handlerDoesNotCatchAnInterrupt() {
+    session.execute("CREATE TABLE counter AS SELECT 0 AS value");
+    session.execute("BEGIN; UPDATE counter SET value = 10");
+    AtomicReference<Transaction> waiter = new AtomicReference<>();
+    other.setTransactionDecorator(transaction -> {
+      waiter.set(transaction);
+      return transaction;
+    });
+    CompletableFuture<String> sqlState =
+        startBlocked("DO 'BEGIN DELETE FROM counter; EXCEPTION WHEN others THEN NULL; END'");
+
+    Objects.requireNonNull(waiter.get())
+        .interrupt(new SqlException(SqlState.INSUFFICIENT_RESOURCES, "lock wait timed out"));
+
+    assertThat(sqlState.join()).isEqualTo("53000");
   }
 
   @Test

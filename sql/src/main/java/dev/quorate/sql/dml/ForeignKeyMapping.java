@@ -20,6 +20,7 @@ import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,13 @@ public final class ForeignKeyMapping {
    * @param values in the order of the index's columns, and of their types
    */
   public record Reference(byte[] key, Object[] values) {}
+
+  /** PostgreSQL allows a foreign key within each of these, even with no implicit cast. */
+  private static final List<Set<String>> OPERATOR_FAMILIES =
+      List.of(
+          Set.of("float4", "float8"),
+          Set.of("date", "timestamp", "timestamptz"),
+          Set.of("cidr", "inet"));
 
   final Table child;
   final Table parent;
@@ -57,7 +65,7 @@ public final class ForeignKeyMapping {
   /** An index of the child that starts with the foreign key's columns. */
   private final @Nullable Index childIndex;
 
-  /** Throws 42804 if the two tables' columns cannot be compared. */
+  /** Throws 42804 or 0A000 if the two tables' columns cannot be compared. */
   public ForeignKeyMapping(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
     this.child = child;
     this.constraint = constraint;
@@ -253,6 +261,12 @@ public final class ForeignKeyMapping {
     }
     Cast cast = Casts.find(source, target, CastContext.IMPLICIT);
     if (cast == null) {
+      if (OPERATOR_FAMILIES.stream()
+          .anyMatch(family -> family.contains(source.getName()) && family.contains(target.getName()))) {
+        throw SqlException.unsupported(
+            "a foreign key from type %s to type %s"
+                .formatted(source.getDisplayName(), target.getDisplayName()));
+      }
       throw new SqlException(
               SqlState.DATATYPE_MISMATCH,
               "foreign key constraint \"" + constraint.name() + "\" cannot be implemented")

@@ -31,6 +31,7 @@ final class DefinitionCheck {
   /** A definition that was invalid before the statement may stay so, or it could not be dropped. */
   static void checkChanges(DdlContext context) {
     DefinitionCompatibility.checkChanges(context);
+    TemporaryDdl.checkPermanentDefinitions(context);
     ExecutionContext after = context.createExecutionContext();
     ExecutionContext before =
         after.withTransaction(context.transaction, context.editor.getOriginal());

@@ -14,7 +14,6 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Resources;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +40,8 @@ final class DefinitionCompatibility {
       if (relation == null || relation.isTemporary()) {
         continue;
       }
-      Set<String> addedTexts = new HashSet<>(StoredExpressions.listTexts(relation));
       Relation old = context.editor.getOriginal().find(Relation.class, oid);
-      if (old != null) {
-        StoredExpressions.listTexts(old).forEach(addedTexts::remove);
-      }
+      Set<String> addedTexts = StoredExpressions.findAddedTexts(relation, old);
       for (String text : addedTexts) {
         if (relation instanceof ViewDefinition view) {
           checkReferences(view, catalog);

@@ -57,9 +57,9 @@ final class ObjectAlteration {
           }
         }
         case AlterAction.RenameTo rename ->
-            changeName(context, () -> rename(context, object, rename.newName()));
+            changeName(context, object, () -> rename(context, object, rename.newName()));
         case AlterAction.SetSchema move ->
-            changeName(context, () -> move(context, object, move.schema()));
+            changeName(context, object, () -> move(context, object, move.schema()));
         case AlterAction.SetOwner owner ->
             setOwner(context, object, context.resolveOwnerOrGrantee(owner.role()));
         case AlterAction.EnableRowSecurity(boolean enabled) when object instanceof Table ->
@@ -112,10 +112,10 @@ final class ObjectAlteration {
     }
   }
 
-  /** Locks a table in {@code mode}, or keeps out the transactions that draw from a sequence. */
+  /** Locks a table or view in {@code mode}, or keeps out the transactions that draw from a sequence. */
   static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
-    if (object instanceof Table table) {
-      context.lockTable(table.oid(), mode);
+    if (object instanceof Table || object instanceof ViewDefinition) {
+      context.lockTable(object.oid(), mode);
     } else if (object instanceof Sequence sequence) {
       SequenceDdl.lock(context, sequence);
     }
@@ -141,7 +141,7 @@ final class ObjectAlteration {
   }
 
   /** Runs {@code change}, and then updates the stored text that uses the old names. */
-  private static void changeName(DdlContext context, Runnable change) {
+  private static void changeName(DdlContext context, CatalogObject object, Runnable change) {
     ExecutionContext before = context.createExecutionContext().forStoredExpressions();
     change.run();
     NameTranslator names =
@@ -149,8 +149,9 @@ final class ObjectAlteration {
     Catalog catalog = context.getCatalog();
     // A new name can also hide one that stored text uses.
     List<String> changedNames = context.editor.listChangedNames();
+    boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     for (Table table : catalog.list(Table.class)) {
-      if (!StoredExpressions.mayNameAny(table, changedNames)) {
+      if ((isTemporary && !table.isTemporary()) || !StoredExpressions.mayNameAny(table, changedNames)) {
         continue;
       }
       Table old = before.getCatalog().get(Table.class, table.oid());
@@ -164,7 +165,7 @@ final class ObjectAlteration {
       }
     }
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
-      if (!StoredExpressions.mayNameAny(view, changedNames)) {
+      if (isTemporary || !StoredExpressions.mayNameAny(view, changedNames)) {
         continue;
       }
       String query = SqlPrinter.print(names.translate(Parser.parseQuery(view.query())));

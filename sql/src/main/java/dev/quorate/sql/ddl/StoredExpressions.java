@@ -20,8 +20,10 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -100,6 +102,15 @@ final class StoredExpressions {
               .toList();
       default -> List.of();
     };
+  }
+
+  /** Returns the texts of {@code relation} that its previous version, {@code old}, lacks. */
+  static Set<String> findAddedTexts(Relation relation, @Nullable Relation old) {
+    Set<String> texts = new HashSet<>(listTexts(relation));
+    if (old != null) {
+      listTexts(old).forEach(texts::remove);
+    }
+    return texts;
   }
 
   static boolean mayNameAny(Relation relation, List<String> names) {

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.ast.DdlStatement.Persistence;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -14,8 +15,10 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.table.KeySpace;
@@ -118,6 +121,39 @@ public final class TemporaryDdl {
           "cannot create temporary relation in non-temporary schema");
     }
     return context.editor.openTemporarySchema();
+  }
+
+  /**
+   * Throws 0A000 if the statement made a permanent definition name a temporary relation. Each
+   * session would resolve that name in its own temporary schema.
+   */
+  static void checkPermanentDefinitions(DdlContext context) {
+    Catalog catalog = context.getCatalog();
+    for (int oid : context.editor.getEditedOids()) {
+      Relation relation = catalog.find(Relation.class, oid);
+      if (relation == null || relation.isTemporary()) {
+        continue;
+      }
+      Relation old = context.editor.getOriginal().find(Relation.class, oid);
+      for (String text : StoredExpressions.findAddedTexts(relation, old)) {
+        if (!StoredExpressions.mayName(text, "pg_temp")) {
+          continue;
+        }
+        Object tree =
+            relation instanceof ViewDefinition
+                ? Parser.parseQuery(text)
+                : Parser.parseExpression(text);
+        ExecutionContext stored = context.createExecutionContext().forStoredExpressions();
+        for (int namedOid : NameTranslator.findNamedOids(tree, stored)) {
+          Relation named = catalog.find(Relation.class, namedOid);
+          if (named != null && named.isTemporary()) {
+            throw SqlException.unsupported(
+                "a reference to temporary relation \"%s\" in permanent relation \"%s\""
+                    .formatted(named.name(), relation.name()));
+          }
+        }
+      }
+    }
   }
 
   static void checkForeignKey(DdlContext context, Table table, Table parent) {

@@ -57,8 +57,11 @@ public final class SystemObjectNames implements ObjectNames {
 
   @Override
   public @Nullable String findName(ExecutionContext context, DataType aliasType, long oid) {
-    CatalogReads.recordWholeCatalog(context.getTransaction());
     CatalogObject object = context.getCatalog().find(CatalogObject.class, (int) oid);
+    // Stored text always qualifies a temporary relation, so no other session affects that name.
+    if (!(context.isForStoredExpressions() && object instanceof Relation named && named.isTemporary())) {
+      CatalogReads.recordWholeCatalog(context.getTransaction());
+    }
     return switch (aliasType.getName()) {
       case "regclass" ->
           object instanceof Relation relation ? formatRelation(context, relation) : null;

@@ -120,6 +120,36 @@ class TemporaryTableTest extends DatabaseTest {
   }
 
   @Test
+  void renameSurvivesAnUnrelatedSchemaChange() {
+    other.execute("CREATE TABLE scratch_history (id serial)");
+    session.execute(
+        """
+        BEGIN;
+        CREATE TEMP TABLE scratch (id serial PRIMARY KEY);
+        INSERT INTO scratch DEFAULT VALUES;
+        ALTER TABLE scratch RENAME TO renamed
+        """);
+    other.execute("CREATE TABLE unrelated (id int)");
+
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
+    assertThat(session.query("INSERT INTO renamed DEFAULT VALUES RETURNING id")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE copied (LIKE scratch INCLUDING DEFAULTS)",
+        "ALTER TABLE permanent ALTER id SET DEFAULT nextval('scratch_id_seq')",
+        "ALTER TABLE permanent ADD CHECK (id <> 'scratch'::regclass::int)",
+        "CREATE VIEW next_id AS SELECT nextval('scratch_id_seq')"
+      })
+  void permanentDefinitionCannotNameATemporaryRelation(String statement) {
+    session.execute("CREATE TABLE permanent (id int); CREATE TEMP TABLE scratch (id serial)");
+
+    assertThat(session.getSqlState(statement)).isEqualTo("0A000");
+  }
+
+  @Test
   void largeBuildSurvivesAnUnrelatedSchemaChange() {
     database.setSideTransactionListener(
         () -> other.execute("CREATE TABLE IF NOT EXISTS unrelated (id int)"));

@@ -182,8 +182,8 @@ final class Dropper {
           dropParts(table);
         }
       } else {
+        ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
         if (object instanceof Sequence sequence) {
-          SequenceDdl.lock(context, sequence);
           context.transaction.dropSequence(sequence.storageId());
         }
         context.editor.remove(oid);

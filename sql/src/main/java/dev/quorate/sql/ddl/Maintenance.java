@@ -8,7 +8,10 @@ import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
@@ -17,7 +20,9 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** ANALYZE, VACUUM and LOCK TABLE. */
 public final class Maintenance {
@@ -64,17 +69,45 @@ public final class Maintenance {
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
     NameResolver resolver = context.createResolver();
-    Transaction transaction = context.getTransaction();
     for (QualifiedName name : statement.tables()) {
-      Table table = resolver.resolveTable(name);
-      List<Privilege> privileges = listSufficientPrivileges(statement.level());
-      if (privileges.stream()
-          .noneMatch(privilege ->
-              context
-                  .getCatalog()
-                  .hasPrivilege(context.getCurrentRole(), table.acl(), privilege))) {
-        resolver.requireTablePrivilege(table, privileges.getFirst());
+      Relation relation =
+          resolver.resolveRelation(name) instanceof ViewDefinition view
+              ? view
+              : resolver.resolveTable(name);
+      lockRecursively(context, statement, relation, context.getCurrentRole(), new HashSet<>());
+    }
+    return CommandResult.of("LOCK TABLE");
+  }
+
+  /** Locks {@code relation} and, with the privileges of a view's owner, what that view reads. */
+  private static void lockRecursively(
+      ExecutionContext context,
+      UtilityStatement.LockTables statement,
+      Relation relation,
+      Role role,
+      Set<Integer> visitedOids) {
+    Catalog catalog = context.getCatalog();
+    NameResolver resolver = new NameResolver(catalog, role, List.of());
+    List<Privilege> privileges = listSufficientPrivileges(statement.level());
+    if (privileges.stream()
+        .noneMatch(privilege -> catalog.hasPrivilege(role, relation.acl(), privilege))) {
+      resolver.requireTablePrivilege(relation, privileges.getFirst());
+    }
+    lockRelation(context, statement, relation.oid());
+    if (relation instanceof ViewDefinition view && visitedOids.add(view.oid())) {
+      Role owner = catalog.get(Role.class, view.acl().ownerOid());
+      for (ViewDefinition.Reference reference : view.references()) {
+        Relation used = catalog.get(Relation.class, reference.oid());
+        if (used instanceof Table || used instanceof ViewDefinition) {
+          lockRecursively(context, statement, used, owner, visitedOids);
+        }
       }
+    }
+  }
+
+  private static void lockRelation(
+      ExecutionContext context, UtilityStatement.LockTables statement, int oid) {
+    Transaction transaction = context.getTransaction();
       TableLockMode mode =
           switch (statement.level()) {
             // A read-only transaction takes no locks. Its snapshot keeps the table as it was.
@@ -92,12 +125,10 @@ public final class Maintenance {
         transaction.setLockTimeout(1);
       }
       try {
-        transaction.lockTable(table.oid(), mode);
+        transaction.lockTable(oid, mode);
       } finally {
         transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
       }
-    }
-    return CommandResult.of("LOCK TABLE");
   }
 
   private static List<Privilege> listSufficientPrivileges(LockLevel level) {

@@ -24,6 +24,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -78,6 +79,7 @@ final class ViewDdl {
     Relation existing = context.getCatalog().findRelation(schema.oid(), name);
     if (existing != null && statement.orReplace()) {
       checkReplacement(context, existing, columns, references);
+      context.lockTable(existing.oid(), TableLockMode.EXCLUSIVE);
       context.editor.put(
           new ViewDefinition(
               existing.oid(), schema.oid(), name, existing.acl(), columns, text, references));

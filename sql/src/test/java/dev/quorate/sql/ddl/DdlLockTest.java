@@ -50,6 +50,26 @@ class DdlLockTest extends DatabaseTest {
   }
 
   @Test
+  void lockOfAViewCoversItsTablesAndViews() {
+    session.execute(
+        """
+        CREATE VIEW loaded AS SELECT id FROM shipment WHERE id IN (TABLE parcel);
+        CREATE VIEW report AS SELECT id, nextval('counter') FROM loaded
+        """);
+    for (String statement :
+        List.of(
+            "INSERT INTO shipment VALUES (1)",
+            "DELETE FROM parcel",
+            "LOCK report NOWAIT",
+            "ALTER VIEW loaded RENAME TO previous",
+            "CREATE OR REPLACE VIEW loaded AS SELECT 1 AS id",
+            "DROP VIEW report")) {
+      assertSqlStateDuring("LOCK report IN SHARE MODE", statement, "55P03");
+    }
+    assertSqlStateDuring("LOCK report", "SELECT nextval('counter')", "00000");
+  }
+
+  @Test
   void sequenceChangesBlockDraws() {
     for (String action :
         List.of("RENAME TO previous", "SET SCHEMA archive", "OWNER TO dispatcher")) {

@@ -72,6 +72,15 @@ final class DatabasePair implements AutoCloseable {
     return isEqual;
   }
 
+  /** Rolls a failed transaction back to {@code savepoint} if it has that, and otherwise ends it. */
+  void recoverFailedTransaction(String savepoint) {
+    for (String sql : List.of("ROLLBACK TO " + savepoint, "ROLLBACK")) {
+      if (getTransactionState() == TransactionState.FAILED) {
+        compareControl(sql);
+      }
+    }
+  }
+
   private boolean compareControl(String sql) {
     return compareWithQuorate(StatementResult.execute(postgres, sql), sql);
   }

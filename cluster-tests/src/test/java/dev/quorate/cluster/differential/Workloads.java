@@ -12,7 +12,11 @@ import java.util.stream.Stream;
 final class Workloads {
   private static final int EXPRESSIONS_PER_SEED = 500;
   private static final int STATEMENTS_PER_SEED = 200;
-  private static final int RERUNS_PER_SEED = 40;
+  private static final int RERUNS_PER_SEED = 60;
+
+  /** Limits the steps that a failed transaction answers with 25P02, which test little. */
+  private static final int RECOVERY_INTERVAL = 5;
+
   private static final List<String> TABLES = List.of("t1", "t2", "t3");
 
   private static final int STORED_VALUE_COUNT = 12;
@@ -82,6 +86,9 @@ final class Workloads {
       }
     }
     for (int index = 0; index < STATEMENTS_PER_SEED; index++) {
+      if (index % RECOVERY_INTERVAL == 0) {
+        databases.recoverFailedTransaction("s");
+      }
       if (random.nextInt(4) > 0) {
         databases.compare(grammar.generate("<query>", random.nextInt(4), random));
       } else if (!databases.compare(grammar.generate("<write>", random.nextInt(3), random))
@@ -136,6 +143,9 @@ final class Workloads {
         "SELECT nextval('first_ids'), nextval('target_id_seq'), set_config('app.count', '0', false)");
     boolean isEqual = true;
     for (int index = 0; isEqual && index < RERUNS_PER_SEED; index++) {
+      if (index % RECOVERY_INTERVAL == 0) {
+        databases.recoverFailedTransaction("s");
+      }
       isEqual =
           databases.compare(grammar.generate("<step>", 0, random))
               && databases.compare(

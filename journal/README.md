@@ -201,9 +201,11 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
 | [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |
 | [deferred-lock-wait-ignores-cancel](bugs/deferred-lock-wait-ignores-cancel.md) | A statement behind a deferred lock wait had no timeout, cancel or keep-alive | fixed |
+| [differential-seeds-stop-without-a-difference](bugs/differential-seeds-stop-without-a-difference.md) | `DifferentialIT` stopped at seeds from 910001 and 920001 | fixed |
 | [discard-all-returns-before-unlock](bugs/discard-all-returns-before-unlock.md) | DISCARD ALL returned before its advisory locks were released | fixed |
 | [discarded-table-blocks-drop-type](bugs/discarded-table-blocks-drop-type.md) | A discarded temporary table blocked DROP TYPE | fixed |
 | [do-block-reads-incomplete-index](bugs/do-block-reads-incomplete-index.md) | A serializable DO block read a new index without most of its entries | fixed |
+| [do-handler-catches-interrupt](bugs/do-handler-catches-interrupt.md) | A `DO` handler caught a failover's lock timeout | fixed |
 | [dropped-enum-makes-catalog-unreadable](bugs/dropped-enum-makes-catalog-unreadable.md) | Dropping an enum that a view named by its array type made the database unreadable | fixed |
 | [dropped-enum-removes-temporary-tables](bugs/dropped-enum-removes-temporary-tables.md) | Dropping an enum removed all temporary tables of another session | fixed |
 | [dropped-public-schema-survives-on-follower](bugs/dropped-public-schema-survives-on-follower.md) | A restarted node kept the dropped schema public | fixed |
@@ -232,6 +234,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-actions-out-of-row-order](bugs/foreign-key-actions-out-of-row-order.md) | Foreign key actions ran out of row order | fixed |
 | [foreign-key-check-precedes-removal](bugs/foreign-key-check-precedes-removal.md) | A child was accepted although its own statement then removed the parent | fixed |
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
+| [foreign-key-to-a-narrower-type](bugs/foreign-key-to-a-narrower-type.md) | A foreign key to a narrower, comparable type got 42804 | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
 | [generated-scale-fails-verify](bugs/generated-scale-fails-verify.md) | verify reports a generated column after its scale is raised | refuted |
@@ -244,6 +247,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [index-if-not-exists-skips-privilege](bugs/index-if-not-exists-skips-privilege.md) | CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema | fixed |
 | [infinite-range-offset](bugs/infinite-range-offset.md) | An infinite RANGE offset gave wrong frames | fixed |
 | [insert-select-lastval](bugs/insert-select-lastval.md) | INSERT ... SELECT stored the wrong lastval() or currval() | fixed |
+| [join-under-rollup-is-quadratic](bugs/join-under-rollup-is-quadratic.md) | A join under `ROLLUP` was said to take quadratic time | refuted |
 | [ka2-restored-high-water-mark](bugs/ka2-restored-high-water-mark.md) | A high-water mark that was restored with its disk proved an old state current | fixed |
 | [ka5-unknown-outcome-drops-temporary-tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md) | After 08007 a session continued without its temporary tables | fixed |
 | [kb1-sequence-order-behind-inserted-key](bugs/kb1-sequence-order-behind-inserted-key.md) | Sequence values ignored the order of the lock of an inserted key | fixed |
@@ -297,6 +301,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [like-copies-whole-row-reference](bugs/like-copies-whole-row-reference.md) | LIKE gave the wrong error for a check or index with a whole-row reference | fixed |
 | [locale-digits-corrupt-password-verifier](bugs/locale-digits-corrupt-password-verifier.md) | A locale with its own digits corrupted password verifiers | fixed |
 | [lock-holder-gets-coordinator-status](bugs/lock-holder-gets-coordinator-status.md) | A session with an advisory lock got the coordinator's quorate_status() | fixed |
+| [lock-of-a-view](bugs/lock-of-a-view.md) | `LOCK` of a view got 42809 | fixed |
 | [lock-view-exhausts-heap](bugs/lock-view-exhausts-heap.md) | Queries of quorate_locks beside a transaction with wide keys ended the coordinator | fixed |
 | [locked-join-wrong-rows](bugs/locked-join-wrong-rows.md) | A locked join with ORDER BY and LIMIT returned wrong rows | fixed |
 | [locking-view-takes-no-lock](bugs/locking-view-takes-no-lock.md) | A view with FOR KEY SHARE took no lock | fixed |
@@ -330,6 +335,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [paused-portal-locks-extra-row](bugs/paused-portal-locks-extra-row.md) | A paused portal locked one row more than it returned | fixed |
 | [paused-portal-prevents-replay](bugs/paused-portal-prevents-replay.md) | A one-row query of nextval with a row limit prevented a replay | fixed |
 | [paused-portals-exhaust-workers](bugs/paused-portals-exhaust-workers.md) | Idle paused portals took all of the coordinator's workers | fixed |
+| [permanent-default-names-temporary-sequence](bugs/permanent-default-names-temporary-sequence.md) | A permanent definition could name a temporary relation | fixed |
 | [pg-dump-fails-on-large-bytea](bugs/pg-dump-fails-on-large-bytea.md) | One large bytea value made pg_dump fail | fixed |
 | [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
@@ -358,6 +364,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [rebuilding-node-halts-cluster](bugs/rebuilding-node-halts-cluster.md) | A rebuilding node took over alone, and halted every intact node | fixed |
 | [recheck-skipped-on-second-match](bugs/recheck-skipped-on-second-match.md) | The second match of a changed row was not rechecked | fixed |
 | [recover-as-root-breaks-node](bugs/recover-as-root-breaks-node.md) | recover, run by root, left a directory that the node could not open | fixed |
+| [recursive-reference-rules](bugs/recursive-reference-rules.md) | Recursive queries did not follow PostgreSQL's rules for a self-reference | fixed |
 | [removed-member-keeps-temporary-tables](bugs/removed-member-keeps-temporary-tables.md) | A removed member's temporary tables were never freed | fixed |
 | [rename-breaks-temporary-expressions](bugs/rename-breaks-temporary-expressions.md) | Another session's rename changed the meaning of a temporary table's expression | fixed |
 | [rename-breaks-whole-row-expression](bugs/rename-breaks-whole-row-expression.md) | A rename broke a table whose CHECK or index used its whole row | fixed |
@@ -404,6 +411,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-default-outlives-sequence](bugs/temporary-default-outlives-sequence.md) | A temporary table's default failed after another session dropped its sequence | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |
+| [temporary-rename-conflicts-with-any-ddl](bugs/temporary-rename-conflicts-with-any-ddl.md) | Renaming a temporary table got 40001 beside unrelated DDL | fixed |
 | [temporary-storage-survives-restart](bugs/temporary-storage-survives-restart.md) | A killed node's temporary tables stayed once its clients had reconnected | fixed |
 | [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
 | [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |

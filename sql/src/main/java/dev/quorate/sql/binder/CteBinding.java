@@ -103,7 +103,8 @@ final class CteBinding {
     for (BoundColumn column : columns) {
       slots.add(
           scope.statement.slots.allocate(
-              Collations.deriveType(column.value()), reference.getReferenceName() + "." + column.name()));
+              Collations.deriveType(column.value()),
+              reference.getReferenceName() + "." + column.name()));
     }
     LogicalNode node;
     if (bound != null) {
@@ -154,7 +155,8 @@ final class CteBinding {
 
   @SuppressWarnings("ReferenceEquality") // An equal item can name another table in a nested WITH.
   private static boolean containsReference(Object tree, FromItem.Relation reference) {
-    return Trees.findAll(tree, FromItem.Relation.class).stream().anyMatch(item -> item == reference);
+    return Trees.findAll(tree, FromItem.Relation.class).stream()
+        .anyMatch(item -> item == reference);
   }
 
   private boolean isInExpression(Scope scope) {

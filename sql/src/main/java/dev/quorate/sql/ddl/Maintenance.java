@@ -108,27 +108,27 @@ public final class Maintenance {
   private static void lockRelation(
       ExecutionContext context, UtilityStatement.LockTables statement, int oid) {
     Transaction transaction = context.getTransaction();
-      TableLockMode mode =
-          switch (statement.level()) {
-            // A read-only transaction takes no locks. Its snapshot keeps the table as it was.
-            case ACCESS_SHARE ->
-                transaction.isReadOnly() ? TableLockMode.READ : TableLockMode.ACCESS_SHARE;
-            case ROW_SHARE -> TableLockMode.ROW_SHARE;
-            case ROW_EXCLUSIVE -> TableLockMode.WRITE;
-            case SHARE_UPDATE_EXCLUSIVE -> TableLockMode.SHARE_UPDATE_EXCLUSIVE;
-            case SHARE -> TableLockMode.SHARE;
-            case SHARE_ROW_EXCLUSIVE -> TableLockMode.SHARE_ROW_EXCLUSIVE;
-            case EXCLUSIVE -> TableLockMode.ROW_ACCESS_EXCLUSIVE;
-            case ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
-          };
-      if (statement.nowait()) {
-        transaction.setLockTimeout(1);
-      }
-      try {
-        transaction.lockTable(oid, mode);
-      } finally {
-        transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
-      }
+    TableLockMode mode =
+        switch (statement.level()) {
+          // A read-only transaction takes no locks. Its snapshot keeps the table as it was.
+          case ACCESS_SHARE ->
+              transaction.isReadOnly() ? TableLockMode.READ : TableLockMode.ACCESS_SHARE;
+          case ROW_SHARE -> TableLockMode.ROW_SHARE;
+          case ROW_EXCLUSIVE -> TableLockMode.WRITE;
+          case SHARE_UPDATE_EXCLUSIVE -> TableLockMode.SHARE_UPDATE_EXCLUSIVE;
+          case SHARE -> TableLockMode.SHARE;
+          case SHARE_ROW_EXCLUSIVE -> TableLockMode.SHARE_ROW_EXCLUSIVE;
+          case EXCLUSIVE -> TableLockMode.ROW_ACCESS_EXCLUSIVE;
+          case ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
+        };
+    if (statement.nowait()) {
+      transaction.setLockTimeout(1);
+    }
+    try {
+      transaction.lockTable(oid, mode);
+    } finally {
+      transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
+    }
   }
 
   private static List<Privilege> listSufficientPrivileges(LockLevel level) {

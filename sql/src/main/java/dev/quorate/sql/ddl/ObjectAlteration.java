@@ -112,7 +112,9 @@ final class ObjectAlteration {
     }
   }
 
-  /** Locks a table or view in {@code mode}, or keeps out the transactions that draw from a sequence. */
+  /**
+   * Locks a table or view in {@code mode}, or keeps out the transactions that draw from a sequence.
+   */
   static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
     if (object instanceof Table || object instanceof ViewDefinition) {
       context.lockTable(object.oid(), mode);
@@ -151,7 +153,8 @@ final class ObjectAlteration {
     List<String> changedNames = context.editor.listChangedNames();
     boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     for (Table table : catalog.list(Table.class)) {
-      if ((isTemporary && !table.isTemporary()) || !StoredExpressions.mayNameAny(table, changedNames)) {
+      if ((isTemporary && !table.isTemporary())
+          || !StoredExpressions.mayNameAny(table, changedNames)) {
         continue;
       }
       Table old = before.getCatalog().get(Table.class, table.oid());

@@ -262,7 +262,8 @@ public final class ForeignKeyMapping {
     Cast cast = Casts.find(source, target, CastContext.IMPLICIT);
     if (cast == null) {
       if (OPERATOR_FAMILIES.stream()
-          .anyMatch(family -> family.contains(source.getName()) && family.contains(target.getName()))) {
+          .anyMatch(
+              family -> family.contains(source.getName()) && family.contains(target.getName()))) {
         throw SqlException.unsupported(
             "a foreign key from type %s to type %s"
                 .formatted(source.getDisplayName(), target.getDisplayName()));

@@ -59,7 +59,9 @@ public final class SystemObjectNames implements ObjectNames {
   public @Nullable String findName(ExecutionContext context, DataType aliasType, long oid) {
     CatalogObject object = context.getCatalog().find(CatalogObject.class, (int) oid);
     // Stored text always qualifies a temporary relation, so no other session affects that name.
-    if (!(context.isForStoredExpressions() && object instanceof Relation named && named.isTemporary())) {
+    if (!(context.isForStoredExpressions()
+        && object instanceof Relation named
+        && named.isTemporary())) {
       CatalogReads.recordWholeCatalog(context.getTransaction());
     }
     return switch (aliasType.getName()) {

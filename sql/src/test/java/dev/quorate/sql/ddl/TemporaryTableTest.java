@@ -132,7 +132,8 @@ class TemporaryTableTest extends DatabaseTest {
     other.execute("CREATE TABLE unrelated (id int)");
 
     assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
-    assertThat(session.query("INSERT INTO renamed DEFAULT VALUES RETURNING id")).containsExactly("2");
+    assertThat(session.query("INSERT INTO renamed DEFAULT VALUES RETURNING id"))
+        .containsExactly("2");
   }
 
   @ParameterizedTest

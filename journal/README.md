@@ -197,6 +197,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [currval-stale-after-redraw](bugs/currval-stale-after-redraw.md) | currval returned a discarded value after a redraw | fixed |
 | [currval-stale-after-replayed-merge](bugs/currval-stale-after-replayed-merge.md) | currval was stale after a MERGE inserted only in its replay | fixed |
 | [cursor-hides-advisory-lock-loss](bugs/cursor-hides-advisory-lock-loss.md) | A cursor was thought to hide the loss of an advisory lock | refuted |
+| [cursor-uses-settings-of-declare](bugs/cursor-uses-settings-of-declare.md) | An unread cursor used the settings of its DECLARE | fixed |
 | [damaged-current-file-never-rebuilt](bugs/damaged-current-file-never-rebuilt.md) | A row store without its manifest was never quarantined | fixed |
 | [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
 | [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |

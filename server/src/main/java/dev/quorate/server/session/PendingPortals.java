@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Handles the queries between their Bind and their first Execute. As in PostgreSQL, such a query
  * has the settings of the latter, but misses what its transaction writes meanwhile. So it gets a
- * savepoint before the first such write, and later reads as of that.
+ * savepoint before the first such write, and later reads as of that. A cursor keeps the rows of its
+ * DECLARE instead.
  */
 final class PendingPortals {
   /** What a statement means for the pending portals. */
@@ -55,13 +56,18 @@ final class PendingPortals {
     if (!session.portals.hasPending()) {
       return Steps.DONE;
     }
-    if (session.portals.removePending(next) && hasOutdatedSettings(next)) {
-      next.discardResult();
-    }
+    prepareForReading(next);
     Effect effect = classify(requireNonNull(next.prepared.getStatement()));
     return effect == Effect.NONE
         ? Steps.DONE
         : prepareEach(session.portals.listPending(), 0, effect);
+  }
+
+  /** Discards the unread rows of {@code portal} if they were computed with other settings. */
+  void prepareForReading(Portal portal) {
+    if (session.portals.removePending(portal) && hasOutdatedSettings(portal)) {
+      portal.discardResult();
+    }
   }
 
   private CompletableFuture<?> prepareEach(List<Portal> portals, int startIndex, Effect effect) {
@@ -76,7 +82,7 @@ final class PendingPortals {
   }
 
   private CompletableFuture<?> prepare(Portal portal, Effect effect) {
-    if (effect == Effect.SCHEMA_CHANGE) {
+    if (effect == Effect.SCHEMA_CHANGE || portal.isCursor) {
       portal.savepoint = null;
       session.portals.removePending(portal);
       return Steps.DONE;

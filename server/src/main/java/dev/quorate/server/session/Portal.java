@@ -42,11 +42,14 @@ final class Portal {
   /** The error of a query that started before its Execute. */
   @Nullable SqlException startError;
 
-  /** Whether it has run at Bind, and must run again for the settings of its Execute. */
+  /** Whether it has run at Bind or DECLARE, and must run again for later settings. */
   boolean isRestarted;
 
   /** Starts a cursor that waits for its first FETCH. */
   @Nullable Supplier<CompletableFuture<?>> postponedStart;
+
+  /** Starts a cursor again after {@link #discardResult}. */
+  @Nullable Supplier<CompletableFuture<?>> cursorRestart;
 
   /** The settings at Bind or DECLARE, whose search path resolves the statement's names. */
   @Nullable Settings boundSettings;
@@ -78,6 +81,7 @@ final class Portal {
     result = null;
     startError = null;
     isRestarted = true;
+    postponedStart = cursorRestart;
   }
 
   Request.Execute createRequest(int flags, int rowLimit) {

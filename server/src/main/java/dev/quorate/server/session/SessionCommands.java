@@ -275,6 +275,12 @@ final class SessionCommands {
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
+          // Only at SERIALIZABLE do the reads of a first run keep the snapshot for a second.
+          if (query.isPureQuery() && !declare.hold() && session.state.isSerializable()) {
+            cursor.boundSettings = session.state.getSettings();
+            cursor.cursorRestart = () -> startCursor(cursor, declare, false);
+            session.portals.addPending(cursor);
+          }
           if (declare.hold() || query.isPureQuery() || !statement.isQueryWithoutTables()) {
             return startCursor(cursor, declare, isAlone);
           }
@@ -315,10 +321,10 @@ final class SessionCommands {
   private CompletableFuture<?> fetch(
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
     Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
+    dispatcher.pendingPortals.prepareForReading(cursor);
     if (cursor.postponedStart != null) {
       return Steps.runAfter(startPostponedCursor(cursor), () -> fetch(fetch, portal, options));
     }
-    session.portals.removePending(cursor);
     BufferedResult result = cursor.result;
     List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());
     if (result == null || (columns == null && !fetch.isMove())) {

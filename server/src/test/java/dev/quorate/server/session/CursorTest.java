@@ -74,9 +74,51 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void rowsUseTheSettingsOfTheirFirstFetch() throws IOException {
+    client.query("CREATE ROLE outsider");
+    for (String modes : List.of("READ WRITE", "READ ONLY")) {
+      client.query("BEGIN " + modes);
+      client.query("DECLARE c SCROLL CURSOR FOR SELECT to_timestamp(id), current_user FROM item");
+      client.query("DECLARE d CURSOR FOR SELECT current_user FROM item");
+      queryInOtherSession("INSERT INTO item VALUES (2)");
+      client.query("SET TIME ZONE 'Asia/Tokyo'; SET ROLE outsider; SET search_path = tenant");
+      assertThat(client.query("MOVE ALL c; FETCH BACKWARD ALL c"))
+          .isEqualTo("C(MOVE 1) T D(1970-01-01 09:00:01+09,outsider) C(FETCH 1) Z(T)");
+      assertThat(client.execute("d", 0).sync()).isEqualTo("D(outsider) C(SELECT 1) Z(T)");
+      client.query("ROLLBACK; DELETE FROM item WHERE id = 2");
+    }
+  }
+
+  @Test
+  void changedSettingShowsNoLaterWrite() throws IOException {
+    client.query("BEGIN; DECLARE c CURSOR FOR TABLE item");
+    client.run("SELECT 1").run("INSERT INTO item VALUES (2)").sync();
+    assertThat(client.query("SET app.tenant = b; FETCH ALL c; ROLLBACK")).contains("T D(1) C");
+    client.query("BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE item");
+    queryInOtherSession("INSERT INTO item VALUES (2)");
+    assertThat(client.query("SET app.tenant = b; FETCH ALL c")).contains("T D(1) C");
+  }
+
+  @Test
+  void changedSettingShowsNoLaterSchemaChange() throws IOException {
+    client.query("CREATE SCHEMA tenant; SET search_path = tenant, public");
+    for (String sql :
+        List.of(
+            "CREATE TABLE tenant.item AS SELECT 7 AS id", "ALTER TABLE item RENAME TO renamed")) {
+      client.query("BEGIN; DECLARE c CURSOR FOR TABLE item");
+      queryInOtherSession(sql);
+      // The lock advances the snapshot if the reads allow that.
+      client.query("SELECT pg_advisory_xact_lock(1); SET app.tenant = b");
+      assertThat(client.query("FETCH ALL c")).as(sql).isEqualTo("T D(1) C(FETCH 1) Z(T)");
+      client.query("ROLLBACK; DROP TABLE IF EXISTS tenant.item");
+    }
+  }
+
+  @Test
   @ExpectedToFail("A cursor computes its rows ahead, with the settings of that time")
   void rowsUseTheSettingsOfTheirFetch() throws IOException {
-    client.query("BEGIN; DECLARE c CURSOR FOR SELECT to_timestamp(id) FROM item");
+    client.query("INSERT INTO item VALUES (2)");
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT to_timestamp(id) FROM item; FETCH c");
     assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("+09)");
   }
 

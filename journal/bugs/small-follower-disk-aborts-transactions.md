@@ -1,15 +1,13 @@
-# One follower that was short of disk aborted transactions on healthy nodes
+# One follower that is short of disk aborts transactions on healthy nodes
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), with one follower that had 100 MiB free. It came from [the fix for open transactions](open-transaction-fills-every-disk.md), and was never released.
 
 **Symptom.** Transactions that spanned about 50 MiB of log got 53100, although four nodes had plenty of space.
 
-**Cause.** The coordinator obeyed each follower's request for an abort, so one faulty node set the limit of the cluster.
+**Cause.** The coordinator obeys each follower's request for an abort, so one faulty node sets the limit of the cluster.
 
-**Fix.** It obeys a request about a follower's disk only if the responsive, proven voters that have not asked are no majority. Its own disk, and any node's `--max-log-size`, count as before.
+**Failed attempt.** Commit 9c4499b2 obeyed such a request only if the responsive, proven voters that had not asked were no majority. That [let a third disk fill](full-followers-count-as-healthy.md), which is worse than the error, so it was reverted. A fix needs followers that report a full disk, which changes the peer protocol, and a way for a full follower to drop the log of an open transaction.
 
-**Cost.** A long transaction can fill the disks of a minority. Such a node says so in `/health`, and continues once the operator has freed enough space for it to reach the transaction's end.
-
-**Test.** `LogLimitTest.followersDisksSetTheLimitOnlyIfNoMajorityHasSpace`. It replaces the follower's case of `smallestDiskSetsTheLimit`, which required the old behavior.
+**Test.** `LogLimitTest.transactionOutlivesOneFollowersDiskLimit` is expected to fail. A fix must also replace the follower's case of `smallestDiskSetsTheLimit`.

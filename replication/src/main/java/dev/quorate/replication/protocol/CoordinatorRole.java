@@ -35,7 +35,6 @@ final class CoordinatorRole implements ReplicaRole {
   private final Takeover takeover;
   private final ReadConfirmer readConfirmer;
   private final Watchdog watchdog;
-  private final DiskLimitRequests diskLimitRequests;
 
   /** The events that a majority has not applied, except those since the last flush. */
   private final ByteWindow applyWindow;
@@ -71,7 +70,6 @@ final class CoordinatorRole implements ReplicaRole {
     }
     readConfirmer = new ReadConfirmer(node, followers, openingLsn);
     watchdog = new Watchdog(node, followers, openingLsn);
-    diskLimitRequests = new DiskLimitRequests(node, followers);
     margin = new ReplicaMargin(node, followers, openingLsn);
   }
 
@@ -160,10 +158,7 @@ final class CoordinatorRole implements ReplicaRole {
   }
 
   void requestAbort(AbortRequest request, int requesterId) {
-    if (ready
-        && (requesterId == node.nodeId
-            || !request.exceedsDiskLimit()
-            || diskLimitRequests.add(request.transactionId(), requesterId))) {
+    if (ready) {
       node.effects.requestAbort(request, requesterId);
     }
   }

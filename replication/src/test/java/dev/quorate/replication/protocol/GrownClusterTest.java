@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old or partly copied log of a cluster that began with one voter has a small configuration. */
 class GrownClusterTest {
@@ -242,6 +243,16 @@ class GrownClusterTest {
     scenario.cluster.getNodes().subList(0, voterCount).forEach(SimulatedNode::start);
     int coordinatorId = scenario.waitForCoordinator(ALL_NODES);
     assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Its disk could be an old copy from before the learner's promotion")
+  void onlyVoterResumesAfterPowerLossWithoutItsLearner() {
+    growth.addLearner();
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    firstNode.start();
+    scenario.runFor(5_000);
+    assertThat(scenario.getRole(1)).isEqualTo(Role.COORDINATOR);
   }
 
   private void copyLogUpTo(int nodeId, long maxLsn) {

@@ -157,6 +157,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
+| [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
+| [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
@@ -237,6 +239,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
 | [foreign-key-to-a-narrower-type](bugs/foreign-key-to-a-narrower-type.md) | A foreign key to a narrower, comparable type got 42804 | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
+| [full-followers-count-as-healthy](bugs/full-followers-count-as-healthy.md) | Followers with full disks counted as having space | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
 | [generated-scale-fails-verify](bugs/generated-scale-fails-verify.md) | verify reports a generated column after its scale is raised | refuted |
 | [getter-between-transactions-gets-40001](bugs/getter-between-transactions-gets-40001.md) | A getter between transactions got 40001, and failed the next transaction | fixed |
@@ -396,7 +399,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
 | [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
-| [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that was short of disk aborted transactions on healthy nodes | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |

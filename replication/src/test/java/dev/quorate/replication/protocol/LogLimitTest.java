@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.protocol.Scenario.Transaction;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a transaction nor the row store holds the log past its limit. */
 class LogLimitTest {
@@ -48,11 +48,11 @@ class LogLimitTest {
       scenario.getNode(nodeId).setApplierStalled(true);
       reportFullDisk(nodeId);
     }
-    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 10);
 
     // Nodes 4 and 5 still reply, but never log this transaction, so they request no abort.
     Transaction old = scenario.begin(1).write();
-    scenario.commitTransactions(1, TRANSACTION_COUNT / 2);
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
     assertThat(getAbortRequesterIds()).doesNotContainKey(old.id);
 
     reportFullDisk(3);

@@ -138,6 +138,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 
 | Entry | Bug | Status |
 |---|---|---|
+| [bulk-load-blocks-switchover](bugs/bulk-load-blocks-switchover.md) | A bulk load and a switchover wait for each other | open |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |

@@ -10,7 +10,9 @@ exited, and the highest resident size was 1,884 of 2,048 MiB. Neither run had a 
 
 **Cause.** Not separated from the other load on that machine.
 
-**Fix.** None. `MixIT` keeps its limit of 5 s, since 1 s would not pass reliably.
+**Fix.** None. `MixIT` has its limit of 1 s and its sizes again, and stores large values. It passed twice on 8 cores, with writes of up to 0.7 s.
+Its loads failed five of five runs on 2 cores of a shared host, with writes of up to 2.9 s and some 53000. There the coordinator's event loop got a quarter of a
+core while 135 inserts started together; each probably runs its first 400 rows on it.
 
 **Cost.** None.
 

@@ -43,7 +43,8 @@ class MixIT {
   void largeValuesAreStoredAndHarmNoOne() throws Exception {
     Findings findings = runLoads(Collections.nCopies(4, Load.LARGE_PARAMETERS));
 
-    assertThat(findings.getOutcomeCounts().get(Load.LARGE_PARAMETERS)).containsKey(Findings.SUCCESS);
+    assertThat(findings.getOutcomeCounts().get(Load.LARGE_PARAMETERS))
+        .containsKey(Findings.SUCCESS);
   }
 
   private Findings runLoads(List<Load> loads) throws Exception {

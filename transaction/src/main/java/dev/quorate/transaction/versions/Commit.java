@@ -19,6 +19,7 @@ public final class Commit {
   private static final long UNASSIGNED = Long.MAX_VALUE;
   private static final int MAX_INLINE_SORT_COUNT = 32_768;
   private static final int LINEAR_SEARCH_LIMIT = 64;
+  private static final long MAX_RETAINED_BYTES = 16 << 20;
   private static final Comparator<Version> KEY_ORDER =
       (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
@@ -75,8 +76,10 @@ public final class Commit {
    * Frees the changes of a large, pruned commit, which stays reachable as a snapshot's position. A
    * caller of {@link #collectVersions} must check afterwards that the commit was not pruned.
    */
-  void releaseChanges() {
-    if (changes.size() > MAX_INLINE_SORT_COUNT && !isFrozen) {
+  void releaseChanges(long sizeBytes) {
+    // The key words of a shorter list are positions in it, which a reader may be using.
+    boolean hasWideRows = changes.size() > LINEAR_SEARCH_LIMIT && sizeBytes > MAX_RETAINED_BYTES;
+    if ((changes.size() > MAX_INLINE_SORT_COUNT || hasWideRows) && !isFrozen) {
       changes = List.of();
       sortedVersions = null;
     }

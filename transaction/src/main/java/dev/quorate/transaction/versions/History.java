@@ -272,7 +272,7 @@ public final class History {
           rows.prune(version, appliedLsn);
         }
       }
-      commit.releaseChanges();
+      commit.releaseChanges(commit.cumulativeBytes - previous.cumulativeBytes);
       lastPruned = commit;
       // Last, for findRetainedSuccessor.
       previous.unlink();

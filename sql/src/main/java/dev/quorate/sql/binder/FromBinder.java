@@ -29,6 +29,7 @@ import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -140,17 +141,18 @@ final class FromBinder {
     ComputedScan scan =
         new ComputedScan(
             relation.name(),
-            (context, key) -> {
+            (context, key, usedColumns) -> {
               context.forbidReplay();
               return key != null && rowSource instanceof VirtualTable.NamedRowSource named
-                  ? named.getRowsNamed(ExecutionContext.from(context), (String) key)
+                  ? named.getRowsNamed(ExecutionContext.from(context), (String) key, usedColumns)
                   : rowSource.getRows(ExecutionContext.from(context));
             },
             new RowLayout(slots),
             rowSource instanceof VirtualTable.NamedRowSource named
                 ? slots.get(named.getNameColumnIndex())
                 : null,
-            null);
+            null,
+            new BitSet());
     return new Result(
         new LogicalNode.Planned(scan, slots, false),
         Source.ofRelation(name, relation, slots, Lockable.NONE));

@@ -27,6 +27,9 @@ public final class CatalogReads {
   /** No schema has this name, so it can stand for all of them. */
   private static final String ANY_SCHEMA = "";
 
+  /** Is {@link #ANY_SCHEMA} for a row's other columns, such as its privileges and its row count. */
+  private static final String ROW_PROPERTIES = "pg_properties";
+
   private CatalogReads() {}
 
   /** Records a read of {@code ids}. The partitions of a parallel plan may call it. */
@@ -43,9 +46,17 @@ public final class CatalogReads {
     record(transaction, WHOLE_CATALOG_ID);
   }
 
-  /** Records a read of the rows of {@code pg_class} or {@code pg_namespace} with {@code name}. */
-  public static void recordRowsNamed(Transaction transaction, String name) {
-    record(transaction, getNameId(ANY_SCHEMA, name), ROLE_NAMES_ID);
+  /**
+   * Records a read of the rows of {@code pg_class} or {@code pg_namespace} with {@code name}.
+   *
+   * @param readsProperties false if only their OIDs, names, schemas and kinds are read
+   */
+  public static void recordRowsNamed(
+      Transaction transaction, String name, boolean readsProperties) {
+    record(transaction, getNameId(ANY_SCHEMA, name));
+    if (readsProperties) {
+      record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
+    }
   }
 
   static long getNameId(String schemaName, String name) {
@@ -64,8 +75,8 @@ public final class CatalogReads {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
       markIfRenamed(transaction, before, after, oid);
-      markRows(transaction, before, oldObject);
-      markRows(transaction, after, newObject);
+      markRows(transaction, before, after, oldObject);
+      markRows(transaction, after, before, newObject);
       if (oldObject instanceof Role
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {
@@ -94,7 +105,10 @@ public final class CatalogReads {
 
   /** Marks the rows of {@link #recordRowsNamed} that show a property of {@code object}. */
   private static void markRows(
-      Transaction transaction, Catalog catalog, @Nullable CatalogObject object) {
+      Transaction transaction,
+      Catalog catalog,
+      Catalog otherCatalog,
+      @Nullable CatalogObject object) {
     List<CatalogObject> shownObjects = new ArrayList<>();
     if (object instanceof Relation || object instanceof Schema) {
       shownObjects.add(object);
@@ -109,7 +123,16 @@ public final class CatalogReads {
         }
       }
     }
-    shownObjects.forEach(shown -> transaction.markAltered(getNameId(ANY_SCHEMA, shown.name())));
+    for (CatalogObject shown : shownObjects) {
+      transaction.markAltered(getNameId(ROW_PROPERTIES, shown.name()));
+      CatalogObject other = otherCatalog.find(CatalogObject.class, shown.oid());
+      if (other == null
+          || !other.name().equals(shown.name())
+          || (shown instanceof Relation relation
+              && relation.schemaOid() != ((Relation) other).schemaOid())) {
+        transaction.markAltered(getNameId(ANY_SCHEMA, shown.name()));
+      }
+    }
   }
 
   /** Creation and removal count as renaming. */

@@ -175,7 +175,8 @@ public final class Planner {
                       table.getBody(), columns, List.copyOf(table.getColumns())),
                   request);
           case LogicalNode.Planned planned when planned.operator() instanceof ComputedScan scan ->
-              planBelowFilter(request, _ -> false, _ -> planComputedScan(scan, request));
+              planBelowFilter(
+                  request, _ -> false, _ -> planComputedScan(scan, planned.getOwnSlots(), request));
           default ->
               planBelowFilter(
                   request, conjunct -> commutesWith(node, conjunct), rest -> planOther(node, rest));
@@ -261,10 +262,16 @@ public final class Planner {
   }
 
   /** Gives {@code scan} a key, if {@code request} has one that is the same for all rows. */
-  private Plan planComputedScan(ComputedScan scan, PlanRequirements request) {
+  private Plan planComputedScan(ComputedScan scan, List<Slot> columns, PlanRequirements request) {
     Slot keySlot = scan.keySlot();
     ComputedScan result = scan;
     if (keySlot != null) {
+      BitSet usedSlots =
+          SlotSets.unite(request.requiredSlots(), Scalars.getSlots(request.conjuncts()));
+      BitSet usedColumns = new BitSet();
+      for (int position = 0; position < columns.size(); position++) {
+        usedColumns.set(position, usedSlots.get(columns.get(position).index()));
+      }
       for (Scalar conjunct : request.conjuncts()) {
         Compare compare = IndexMatch.orientComparison(conjunct, keySlot, Scalars.getSlots(keySlot));
         if (compare != null
@@ -272,7 +279,7 @@ public final class Planner {
             && Scalars.getSlots(compare.right()).isEmpty()
             && Scalars.isImmutable(compare.right())
             && !Subquery.isPartOf(compare.right())) {
-          result = scan.withKey(compiler.compileSimplified(compare.right()));
+          result = scan.withKey(compiler.compileSimplified(compare.right()), usedColumns);
         }
       }
     }

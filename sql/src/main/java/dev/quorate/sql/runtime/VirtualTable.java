@@ -3,6 +3,7 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
+import java.util.BitSet;
 import java.util.List;
 
 /** A read-only relation whose rows are computed when it is scanned. */
@@ -20,7 +21,11 @@ public record VirtualTable(
   public interface NamedRowSource extends RowSource {
     int getNameColumnIndex();
 
-    /** Returns the rows that have {@code name}, and possibly others, which the caller ignores. */
-    Iterable<Object[]> getRowsNamed(ExecutionContext context, String name);
+    /**
+     * Returns the rows that have {@code name}, and possibly others, which the caller ignores.
+     *
+     * @param usedColumns the positions of the only columns that the caller reads
+     */
+    Iterable<Object[]> getRowsNamed(ExecutionContext context, String name, BitSet usedColumns);
   }
 }

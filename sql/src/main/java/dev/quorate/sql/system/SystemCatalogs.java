@@ -7,6 +7,7 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,7 +87,10 @@ public final class SystemCatalogs implements Extension {
       String nameColumn = NAME_COLUMNS.get(tableName);
       return nameColumn == null
           ? recordWholeCatalog(cached)
-          : new NamedRows(cached, Objects.requireNonNull(layout.positions().get(nameColumn)));
+          : new NamedRows(
+              cached,
+              Objects.requireNonNull(layout.positions().get(nameColumn)),
+              findPropertyColumns(layout));
     }
     // It binds views, which needs a context but gives the same result in every session.
     if (tableName.equals("pg_depend")) {
@@ -114,7 +118,18 @@ public final class SystemCatalogs implements Extension {
     };
   }
 
-  private record NamedRows(VirtualTable.RowSource source, int nameColumnIndex)
+  /** Returns the columns that can change while an object keeps its name and its schema. */
+  private static BitSet findPropertyColumns(CatalogRowBuilder.Layout layout) {
+    Set<String> identityColumns = Set.of("oid", "relname", "relnamespace", "relkind", "nspname");
+    BitSet columns = new BitSet();
+    layout
+        .positions()
+        .forEach((name, position) -> columns.set(position, !identityColumns.contains(name)));
+    return columns;
+  }
+
+  private record NamedRows(
+      VirtualTable.RowSource source, int nameColumnIndex, BitSet propertyColumns)
       implements VirtualTable.NamedRowSource {
     @Override
     public int getNameColumnIndex() {
@@ -127,8 +142,10 @@ public final class SystemCatalogs implements Extension {
     }
 
     @Override
-    public Iterable<Object[]> getRowsNamed(ExecutionContext context, String name) {
-      CatalogReads.recordRowsNamed(context.getTransaction(), name);
+    public Iterable<Object[]> getRowsNamed(
+        ExecutionContext context, String name, BitSet usedColumns) {
+      CatalogReads.recordRowsNamed(
+          context.getTransaction(), name, usedColumns.intersects(propertyColumns));
       return source.getRows(context);
     }
   }

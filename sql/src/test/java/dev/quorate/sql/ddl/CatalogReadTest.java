@@ -62,6 +62,13 @@ class CatalogReadTest extends DatabaseTest {
           SELECT relhastriggers FROM pg_class WHERE relname = 'room' | CREATE TABLE seat (id int REFERENCES room)
           SELECT oid FROM pg_namespace WHERE nspname = 'red' | CREATE SCHEMA red
           SELECT oid FROM pg_namespace WHERE nspname = 'green' | ALTER SCHEMA green RENAME TO red
+          SELECT n FROM pg_namespace n WHERE nspname = 'green' | GRANT USAGE ON SCHEMA green TO clerk
+          SELECT oid FROM pg_class WHERE relname = 'price' AND reltuples < 0 | ANALYZE
+          SELECT oid FROM pg_class WHERE relname = 'price' ORDER BY reltuples | ANALYZE
+          SELECT max(reltuples) FROM pg_class WHERE relname = 'price' | ANALYZE
+          SELECT FROM pg_class WHERE relname = 'price' AND (SELECT reltuples < 0) | ANALYZE
+          SELECT FROM generate_series(-1, 1) n JOIN pg_class ON n = reltuples AND relname = 'price' | ANALYZE
+          SELECT relnamespace FROM pg_class WHERE relname = 'room_pkey' | CREATE SCHEMA red; ALTER TABLE room SET SCHEMA red
           SELECT count(*) FROM pg_roles | CREATE ROLE auditor
           DROP TABLE IF EXISTS absent | CREATE TABLE absent (amount int)
           CREATE TEMP TABLE copy AS TABLE constant | DROP VIEW constant
@@ -88,6 +95,8 @@ class CatalogReadTest extends DatabaseTest {
           SELECT * FROM person | ALTER TYPE mood ADD VALUE 'calm' BEFORE 'happy'
           SELECT oid FROM pg_class WHERE relname = 'price' | CREATE TABLE absent (amount int)
           SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'blue'::varchar AND relname = 'stock'::varchar | CREATE SCHEMA red; CREATE TABLE blue.absent (amount int)
+          SELECT FROM pg_class WHERE relname = 'price' AND relkind = 'r' | GRANT SELECT ON price TO clerk; ANALYZE
+          SELECT count(*) FROM pg_namespace WHERE nspname = 'green' | GRANT USAGE ON SCHEMA green TO clerk
           SELECT nextval('counter') | CREATE TABLE absent (amount int)
           """)
   void unrelatedChangeDoesNotFailTheCommit(String read, String change) {

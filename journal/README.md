@@ -421,6 +421,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-storage-survives-restart](bugs/temporary-storage-survives-restart.md) | A killed node's temporary tables stayed once its clients had reconnected | fixed |
 | [temporary-table-retains-catalogs](bugs/temporary-table-retains-catalogs.md) | One temporary table made a node retain every obsolete catalog | fixed |
 | [time-input-with-offset](bugs/time-input-with-offset.md) | A time without colons was refused before a negative offset | fixed |
+| [time-zone-record-breaks-version-3-nodes](bugs/time-zone-record-breaks-version-3-nodes.md) | The time zone record made the catalog unreadable for 9f169e00 | fixed |
 | [tombstone-scan-deposes-coordinators](bugs/tombstone-scan-deposes-coordinators.md) | A slow scan of tombstones looked like a hung disk, and deposed three coordinators | fixed |
 | [transaction-deferrable-shows-off](bugs/transaction-deferrable-shows-off.md) | `transaction_deferrable` always showed `off` | fixed |
 | [transaction-limit-below-documented](bugs/transaction-limit-below-documented.md) | A transaction of the size that the docs promised got 54000 | fixed |

@@ -43,6 +43,12 @@ final class CatalogCodec {
 
   private static final int HEADER_LENGTH = 2;
 
+  /**
+   * Precedes the JSON of {@link TimeZoneData}. The first builds of cluster version 3 lack that
+   * kind, so this is an empty list of comments to them, after which they stop reading.
+   */
+  private static final byte[] TIME_ZONE_HEADER = {VERSIONED_FORMAT_VERSION, 6, '[', ']'};
+
   /** A kind is stored as its index here, so new kinds go last. */
   private static final List<Class<?>> KINDS =
       List.of(
@@ -83,13 +89,15 @@ final class CatalogCodec {
 
   static byte[] encode(Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(
-        record instanceof UpgradeState
-                || record instanceof TimeZoneData
-                || findVersionedFeature(record) != null
-            ? VERSIONED_FORMAT_VERSION
-            : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
-    output.write(KINDS.indexOf(record.getClass()));
+    if (record instanceof TimeZoneData) {
+      output.writeBytes(TIME_ZONE_HEADER);
+    } else {
+      output.write(
+          record instanceof UpgradeState || findVersionedFeature(record) != null
+              ? VERSIONED_FORMAT_VERSION
+              : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
+      output.write(KINDS.indexOf(record.getClass()));
+    }
     try {
       MAPPER.writeValue(output, record);
     } catch (IOException e) {
@@ -141,7 +149,12 @@ final class CatalogCodec {
               + "; expected at most "
               + VERSIONED_FORMAT_VERSION);
     }
-    return KINDS.get(encoded[1]);
+    return hasTimeZoneHeader(encoded) ? TimeZoneData.class : KINDS.get(encoded[1]);
+  }
+
+  /** Real comments always have {@link #FORMAT_VERSION}. */
+  private static boolean hasTimeZoneHeader(byte[] encoded) {
+    return Arrays.equals(encoded, 0, HEADER_LENGTH, TIME_ZONE_HEADER, 0, HEADER_LENGTH);
   }
 
   /**
@@ -149,11 +162,12 @@ final class CatalogCodec {
    * there becomes a placeholder with its OID; see {@link Catalog#hasTypesOf}.
    */
   static Object decode(byte[] encoded, Catalog types) {
+    int offset = hasTimeZoneHeader(encoded) ? TIME_ZONE_HEADER.length : HEADER_LENGTH;
     try {
       return MAPPER
           .readerFor(getKind(encoded))
           .withAttribute(Catalog.class, types)
-          .readValue(encoded, HEADER_LENGTH, encoded.length - HEADER_LENGTH);
+          .readValue(encoded, offset, encoded.length - offset);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -86,6 +86,12 @@ final class ExecuteAttempt extends ResultEncoder {
 
   /** Runs the statement, which takes {@code suppliedValues} before it generates volatile ones. */
   Reply run(SqlEngine engine, SessionState session, long[] suppliedValues) {
+    // A transaction that only reads must not fail, and 40001 must not follow a committed step.
+    if (statement.getKind() == StatementKind.READ
+        ? !transaction.hasEffects()
+        : StatementSource.commitsInSteps(statement)) {
+      running.forbidRefusal();
+    }
     VolatileValues volatileValues = session.getVolatileValues();
     volatileValues.startAttempt(
         suppliedValues, transaction instanceof LocalTransaction && !transaction.isReadOnly());

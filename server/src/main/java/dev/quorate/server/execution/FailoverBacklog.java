@@ -1,5 +1,7 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,7 +22,28 @@ public final class FailoverBacklog {
   /** The first term follows no failover. */
   private static final long FIRST_TERM = 1;
 
+  private static final String REFUSAL_MESSAGE = "the cluster is overloaded after a failover";
+
   private volatile Term latestTerm = new Term(FIRST_TERM, 0, new AtomicInteger());
+
+  /** Its SQLSTATE is 40001, the only one that every client retries after a failover. */
+  static SqlException createRefusal(long waitedNanos) {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, REFUSAL_MESSAGE)
+        .with(
+            SqlException.Field.DETAIL,
+            "The statement waited %d ms for other transactions."
+                .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos)))
+        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
+  }
+
+  /**
+   * Returns whether {@code error} is from {@link #createRefusal}, on any node. Unlike after a
+   * conflict, the session's node must not retry, since the request's deadline has passed.
+   */
+  public static boolean isRefusal(SqlException error) {
+    return error.getState() == SqlState.SERIALIZATION_FAILURE
+        && REFUSAL_MESSAGE.equals(error.getMessage());
+  }
 
   /**
    * Records a transaction of {@code term} that starts, or is refused, after {@code waitedNanos}.

@@ -457,14 +457,8 @@ public final class LocalBackend implements Backend {
         wait == null
             ? statement.isQueued()
             : LockTargets.Type.of(wait.key()) == LockTargets.Type.TUPLE;
-    if (isWaiting && !pendingReply.isDone()) {
-      statement.interrupt(
-          new SqlException(
-                  SqlState.INSUFFICIENT_RESOURCES,
-                  "the cluster is overloaded after a failover: the statement waited %d ms for other transactions"
-                      .formatted(
-                          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestStartNanos)))
-              .with(SqlException.Field.HINT, "It has no effect. Retry after a delay."));
+    if (isWaiting && statement.isRefusable() && !pendingReply.isDone()) {
+      statement.interrupt(FailoverBacklog.createRefusal(System.nanoTime() - requestStartNanos));
     }
   }
 

@@ -63,6 +63,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile boolean hasBlocked;
 
   private volatile boolean isAwaitingReadiness;
+  private volatile boolean isRefusable = true;
 
   /** What the worker waits on until the session's next request, and since when. */
   private record ClientWait(CompletableFuture<?> wakeUp, long startNanos) {}
@@ -104,6 +105,15 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Returns whether the statement waits for another attempt, or for a worker. */
   boolean isQueued() {
     return !hasEnded && (isAwaitingReadiness || (startSlot != null && worker == null));
+  }
+
+  /** Returns whether the deadline of a {@link FailoverBacklog} applies. */
+  boolean isRefusable() {
+    return isRefusable;
+  }
+
+  void forbidRefusal() {
+    isRefusable = false;
   }
 
   /** Answers the last intermediate reply. */

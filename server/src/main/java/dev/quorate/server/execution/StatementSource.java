@@ -25,8 +25,11 @@ public record StatementSource(
 
   /** Returns whether parts of the statement stay committed if its own transaction aborts. */
   public boolean commitsInSteps() {
-    return parsed != null
-        && parsed.getSyntaxTree() instanceof DdlStatement.CreateIndex index
+    return parsed != null && commitsInSteps(parsed);
+  }
+
+  static boolean commitsInSteps(SqlStatement statement) {
+    return statement.getSyntaxTree() instanceof DdlStatement.CreateIndex index
         && index.concurrently();
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Backend;
 import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.FailoverBacklog;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
@@ -14,6 +15,7 @@ import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.forward.Route;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -258,7 +260,8 @@ final class CoordinatorLink {
     }
     Route current = routes.getRoute();
     if (current == null) {
-      return attemptAfter(routes.awaitRouteWithDeadline(), call);
+      return attemptAfter(
+          isWrite(call) ? routes.awaitRouteWithDeadline() : routes.awaitRoute(), call);
     }
     if (hasLostSessionLocks()) {
       state = State.ABORTED;
@@ -284,6 +287,18 @@ final class CoordinatorLink {
         .beginTransaction(
             routes.supportsReplay() ? queuedNanos + routes.readNanos() - call.startNanos : 0);
     return submit(call, true);
+  }
+
+  /** A slow takeover refuses only writes, since a transaction that only reads must not fail. */
+  private boolean isWrite(Call call) {
+    if (hasReportedEffects || record.hasWrites() || call.step == null) {
+      return true;
+    }
+    Request request = call.step.request();
+    SqlStatement statement = request.findStatement();
+    return request == Step.REVEAL_ID
+        || (request instanceof Request.DrawSequenceValues draw && draw.demand().count() > 0)
+        || (statement != null && statement.getKind() == StatementKind.WRITE);
   }
 
   private CompletableFuture<Reply> attemptAfter(CompletableFuture<?> wait, Call call) {
@@ -353,6 +368,7 @@ final class CoordinatorLink {
       }
     } else if (isFirst
         && requireNonNull(reply.error()).getState().getCode().startsWith("40")
+        && !FailoverBacklog.isRefusal(reply.error())
         && call.conflictCount++ < MAX_CONFLICT_RETRY_COUNT) {
       // A deadlock or a conflict within this one request, whose locks no client has relied on.
       return recover(call, reply);

@@ -6,6 +6,7 @@ import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.execution.FailoverBacklog;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
@@ -294,7 +295,8 @@ final class DataStatements {
                     && !session.state.hasIrreversibleEffect()
                     && session.transaction.mayRepeatStatement()
                     && error != null
-                    && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+                    && error.getState() == SqlState.SERIALIZATION_FAILURE
+                    && !FailoverBacklog.isRefusal(error)) {
                   return session
                       .block
                       .fail()

@@ -74,13 +74,33 @@ class FailoverLockWaitTest {
     }
 
     for (Future<?> write : writes) {
-      assertSqlState("53000", () -> write.get(10, TimeUnit.SECONDS));
+      assertSqlState("40001", () -> write.get(10, TimeUnit.SECONDS));
     }
     assertThat(advisoryWait).isNotDone();
     execute(holder, "COMMIT");
     advisoryWait.get();
     execute(holder, UPDATE);
     assertThat(queryValue(holder, "SELECT sum(v) FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void concurrentIndexBuildWaitsForTheHolder() throws Exception {
+    failOverUnderClients(BACKLOG_CLIENT_COUNT);
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Future<?> build = startStatement(FOLLOWER, "CREATE INDEX CONCURRENTLY t_v ON t (v)");
+    // The build twice waits for the table's earlier writers, and only then for a row.
+    Connection other = connect(FOLLOWER);
+    String lockWaits = "SELECT count(*) FROM quorate_activity WHERE wait_event_type = 'Lock'";
+    waitUntil(() -> queryValue(other, lockWaits).equals("1"));
+    execute(other, "BEGIN; SELECT FROM t WHERE k = 2 FOR UPDATE");
+    execute(holder, "COMMIT");
+    waitUntil(() -> queryValue(holder, "SELECT count(to_regclass('t_v'))").equals("1"));
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    execute(other, "COMMIT");
+
+    assertThatThrownBy(() -> build.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    execute(holder, "COMMIT");
+    build.get();
   }
 
   @Test
@@ -134,7 +154,7 @@ class FailoverLockWaitTest {
     try {
       write.get(3, TimeUnit.SECONDS);
     } catch (ExecutionException refusal) {
-      assertThat(refusal).cause().hasFieldOrPropertyWithValue("SQLState", "53000");
+      assertThat(refusal).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
     }
   }
 

@@ -58,6 +58,18 @@ class SlowTakeoverTest {
   }
 
   @Test
+  void transactionThatOnlyReadsWaits() throws Exception {
+    execute(client, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM t");
+    electWithoutTakeover();
+    Future<?> read = startInBackground(() -> execute(client, "SELECT FROM t; COMMIT"));
+
+    assertThatThrownBy(() -> read.get(3_500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    cluster.announceCoordinator(COORDINATOR);
+    read.get();
+  }
+
+  @Test
   void commitInDoubtWaitsForItsOutcome() throws Exception {
     execute(client, "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO t VALUES (1)");
     String id = queryValue(client, "SELECT pg_current_xact_id()");

@@ -64,7 +64,7 @@ final class AvailabilityChecker {
         checkCommitGaps(round);
       }
     }
-    checkTermsBetweenRounds();
+    checkTermsOutsideRounds();
     checkOfferedLoad();
     checkProbeAborts();
     for (Attempt attempt : history.attempts) {
@@ -97,15 +97,18 @@ final class AvailabilityChecker {
     }
   }
 
-  private void checkTermsBetweenRounds() {
+  private void checkTermsOutsideRounds() {
     List<Round> rounds =
         history.rounds.stream().sorted(Comparator.comparingLong(Round::startNanos)).toList();
-    long highestTerm = rounds.isEmpty() ? 0 : rounds.getFirst().startTerm();
+    long highestTerm = history.initialTerm;
     for (Round round : rounds) {
-      if (round.startTerm() > highestTerm) {
+      if (highestTerm != 0 && round.startTerm() > highestTerm) {
         violations.add(Promise.NO_NEEDLESS_ELECTION, "term %d ended before %s", highestTerm, round);
       }
       highestTerm = Math.max(highestTerm, round.endTerm());
+    }
+    if (history.finalTerm > highestTerm) {
+      violations.add(Promise.NO_NEEDLESS_ELECTION, "term %d ended after all rounds", highestTerm);
     }
   }
 
@@ -236,11 +239,12 @@ final class AvailabilityChecker {
     BlockingStall stall = history.blockingStalls.get(round.startTerm());
     return stall != null
         && round.endTerm() == round.startTerm() + 1
-        && history.attempts.stream()
-            .filter(attempt -> attempt.kind() != Kind.READ_ONLY && !isBatch(attempt))
-            .anyMatch(attempt ->
-                Math.min(attempt.endNanos(), stall.resignationNanos())
-                        - Math.max(attempt.startNanos(), stall.startNanos())
+        && history.slowRequests.stream()
+            .filter(request -> request.attempt().kind() != Kind.READ_ONLY)
+            .filter(request -> !isBatch(request.attempt()))
+            .anyMatch(request ->
+                Math.min(request.endNanos(), stall.resignationNanos())
+                        - Math.max(request.startNanos(), stall.startNanos())
                     >= MIN_BLOCKED_WRITE.toNanos());
   }
 

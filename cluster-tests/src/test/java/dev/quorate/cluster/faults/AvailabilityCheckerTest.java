@@ -9,6 +9,7 @@ import dev.quorate.cluster.faults.Attempt.Kind;
 import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
 import dev.quorate.cluster.faults.History.Round;
+import dev.quorate.cluster.faults.History.SlowRequest;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,7 @@ class AvailabilityCheckerTest extends HistoryFixture {
     addBlockingStall(0, 2);
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
     addWrite(0, 1, 0, 2);
+    addSlowRequests();
     assertBroken();
     history.rounds.add(new Round(Fault.STALL_COORDINATOR_DISK, Set.of(2), 0, toNanos(2), 1, 3, 0));
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
@@ -64,6 +66,7 @@ class AvailabilityCheckerTest extends HistoryFixture {
     addBlockingStall(3, 5);
     addWrite(0, 1, 1, 4);
     addWrite(0, 1, 4, 7);
+    addSlowRequests();
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
   }
 
@@ -71,9 +74,36 @@ class AvailabilityCheckerTest extends HistoryFixture {
   void findsAnElectionWhoseOnlySlowWritesAreBatches() {
     addBlockingStall(0, 2);
     add(0, 2, ABORTED, append(BATCH, 1));
+    addSlowRequests();
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
     addProbe(Probe.BATCH);
     addWrite(0, 1, 0, 2);
+    addSlowRequests();
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionWhoseOnlyLongWriteWasIdle() {
+    addBlockingStall(0, 2);
+    addWrite(0, 1, 0, 2);
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionBeforeTheFirstRound() {
+    history.rounds.add(new Round(Fault.JUMP_CLOCKS, Set.of(), 0, toNanos(1), 2, 2, -1));
+    history.initialTerm = 2;
+    assertBroken();
+    history.initialTerm = 1;
+    assertBroken(Promise.NO_NEEDLESS_ELECTION);
+  }
+
+  @Test
+  void findsAnElectionAfterTheLastRound() {
+    addRound(Fault.KILL_COORDINATOR, Set.of(2), 2);
+    history.finalTerm = 2;
+    assertBroken();
+    history.finalTerm = 3;
     assertBroken(Promise.NO_NEEDLESS_ELECTION);
   }
 
@@ -306,6 +336,13 @@ class AvailabilityCheckerTest extends HistoryFixture {
   private void addBlockingStall(int start, int resignation) {
     addRound(Fault.STALL_COORDINATOR_DISK, Set.of(2), 10);
     history.blockingStalls.put(1L, new BlockingStall(toNanos(start), toNanos(resignation)));
+  }
+
+  /** Makes each attempt so far consist of one request. */
+  private void addSlowRequests() {
+    for (Attempt attempt : history.attempts) {
+      history.slowRequests.add(new SlowRequest(attempt, attempt.startNanos(), attempt.endNanos()));
+    }
   }
 
   private void addProbe(Probe probe) {

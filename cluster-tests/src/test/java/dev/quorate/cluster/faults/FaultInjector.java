@@ -478,7 +478,7 @@ final class FaultInjector {
     return cluster.getNodeIds().stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList();
   }
 
-  private long getHighestTerm() {
+  long getHighestTerm() {
     return cluster.getRunningNodeIds().stream()
         .flatMap(nodeId -> cluster.getStatus(nodeId).stream())
         .mapToLong(NodeStatus::term)

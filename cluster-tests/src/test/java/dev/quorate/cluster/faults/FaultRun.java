@@ -73,6 +73,8 @@ record FaultRun(Path directory, History history, String failure) {
       Workload workload = new Workload(addresses, history, seeds.split(), options.getCapacity());
       FaultInjector injector = new FaultInjector(cluster, network, shim, workload, history, seeds);
       try (workload) {
+        cluster.waitUntilCaughtUp();
+        history.initialTerm = injector.getHighestTerm();
         workload.start(options.groups);
         for (Fault fault : faults) {
           logRound(directory, history, injector.runRound(fault));
@@ -83,6 +85,8 @@ record FaultRun(Path directory, History history, String failure) {
         }
       }
       FinalState.recordFinalState(addresses, history);
+      CancelCheck.checkEachNode(addresses);
+      history.finalTerm = injector.getHighestTerm();
       cluster.checkNoNodeExited();
     }
   }

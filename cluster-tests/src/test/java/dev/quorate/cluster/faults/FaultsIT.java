@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("exclusive")
 class FaultsIT {
+  /** Each round draws from it in turn, so a new fault goes at the end of its list. */
   private static final long SEED = 1;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -43,9 +44,9 @@ class FaultsIT {
         Fault.FAIL_COORDINATOR_SYNC,
         Fault.FILL_DISK,
         Fault.WIPE_COORDINATOR_DISK,
-        Fault.LOSE_TWO_DISKS,
         Fault.FORM_STALE_MAJORITY,
-        Fault.REBOOT_ALL);
+        Fault.REBOOT_ALL,
+        Fault.LOSE_TWO_DISKS);
   }
 
   @Test

@@ -32,6 +32,15 @@ final class History {
   /** By term, each stall in which the coordinator resigned because statements were blocked. */
   final Map<Long, BlockingStall> blockingStalls = new ConcurrentHashMap<>();
 
+  /** The requests that took at least {@link AvailabilityChecker#MIN_BLOCKED_WRITE}. */
+  final Collection<SlowRequest> slowRequests = new ConcurrentLinkedQueue<>();
+
+  /** The highest term before the clients started, or 0 if it is unknown. */
+  volatile long initialTerm;
+
+  /** The highest term after the final states were read, or 0 if it is unknown. */
+  volatile long finalTerm;
+
   /** By client ID, the transactions a second that each client of a fixed rate is to start. */
   final Map<Integer, Double> offeredRates = new ConcurrentHashMap<>();
 
@@ -54,6 +63,9 @@ final class History {
 
   /** The part of a disk stall before the coordinator's resignation. */
   record BlockingStall(long startNanos, long resignationNanos) {}
+
+  /** One statement, pipeline or COMMIT of {@code attempt}, from its sending to its reply. */
+  record SlowRequest(Attempt attempt, long startNanos, long endNanos) {}
 
   /** An answered query for the status of {@code subject}, a transaction ID or idempotency key. */
   record StatusQuery(
@@ -136,6 +148,7 @@ final class History {
                 rounds,
                 quorumLosses,
                 blockingStalls.entrySet(),
+                slowRequests,
                 attempts,
                 outcomeQueries,
                 idempotencyQueries,

@@ -6,6 +6,7 @@ import dev.quorate.cluster.faults.Attempt.Kind;
 import dev.quorate.cluster.faults.Attempt.Operation;
 import dev.quorate.cluster.faults.Attempt.Read;
 import dev.quorate.cluster.faults.Attempt.Result;
+import dev.quorate.cluster.faults.History.SlowRequest;
 import dev.quorate.cluster.faults.History.StatusQuery;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -72,6 +73,7 @@ final class RecordingSession implements AutoCloseable {
   private int cancelDelayMillis;
 
   private final List<Operation> operations = new ArrayList<>();
+  private final List<Interval> slowRequests = new ArrayList<>();
   private @Nullable String transactionId;
   private @Nullable String idempotencyKey;
   private boolean rollbackRequested;
@@ -82,6 +84,8 @@ final class RecordingSession implements AutoCloseable {
   interface Statements {
     void run() throws SQLException;
   }
+
+  private record Interval(long startNanos, long endNanos) {}
 
   RecordingSession(History history, int clientId, int nodeId, String url) {
     this.history = history;
@@ -108,7 +112,7 @@ final class RecordingSession implements AutoCloseable {
       } else {
         result = Result.UNKNOWN;
         if (kind != Kind.AUTOCOMMIT) {
-          getConnection().commit();
+          timeRequest(getConnection()::commit);
         }
         result = Result.ACKNOWLEDGED;
       }
@@ -138,7 +142,23 @@ final class RecordingSession implements AutoCloseable {
             transactionId,
             idempotencyKey);
     history.attempts.add(attempt);
+    for (Interval request : slowRequests) {
+      history.slowRequests.add(new SlowRequest(attempt, request.startNanos(), request.endNanos()));
+    }
+    slowRequests.clear();
     return attempt;
+  }
+
+  private void timeRequest(Statements request) throws SQLException {
+    long startNanos = System.nanoTime();
+    try {
+      request.run();
+    } finally {
+      long endNanos = System.nanoTime();
+      if (endNanos - startNanos >= AvailabilityChecker.MIN_BLOCKED_WRITE.toNanos()) {
+        slowRequests.add(new Interval(startNanos, endNanos));
+      }
+    }
   }
 
   private void begin(Kind kind) throws SQLException {
@@ -220,7 +240,7 @@ final class RecordingSession implements AutoCloseable {
         statement.setString(2, append.element() + ",");
         statement.addBatch();
       }
-      statement.executeBatch();
+      timeRequest(statement::executeBatch);
     }
   }
 
@@ -342,7 +362,8 @@ final class RecordingSession implements AutoCloseable {
   String queryWithRowLimit(String script) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(script)) {
       statement.setMaxRows(1);
-      boolean hasRows = statement.execute();
+      timeRequest(statement::execute);
+      boolean hasRows = statement.getResultSet() != null;
       while (!hasRows && statement.getUpdateCount() >= 0) {
         hasRows = statement.getMoreResults();
       }
@@ -366,7 +387,7 @@ final class RecordingSession implements AutoCloseable {
     CopyIn copy = getConnection().unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
     byte[] bytes = rows.getBytes(StandardCharsets.UTF_8);
     copy.writeToCopy(bytes, 0, bytes.length);
-    copy.endCopy();
+    timeRequest(copy::endCopy);
   }
 
   long queryLong(String sql, Object... parameters) throws SQLException {
@@ -377,11 +398,9 @@ final class RecordingSession implements AutoCloseable {
   @Nullable String execute(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
       bindParameters(statement, parameters);
-      if (!statement.execute()) {
-        return null;
-      }
+      timeRequest(statement::execute);
       try (ResultSet rows = statement.getResultSet()) {
-        return rows.next() ? rows.getString(1) : null;
+        return rows != null && rows.next() ? rows.getString(1) : null;
       }
     }
   }
@@ -390,7 +409,8 @@ final class RecordingSession implements AutoCloseable {
   int executeUpdate(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
       bindParameters(statement, parameters);
-      return statement.executeUpdate();
+      timeRequest(statement::executeUpdate);
+      return statement.getUpdateCount();
     }
   }
 

@@ -155,6 +155,10 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kl19-read-only-locks](bugs/kl19-read-only-locks.md) | A READ ONLY transaction could take no ID or advisory lock after a query | open |
 | [kl19-transaction-modes](bugs/kl19-transaction-modes.md) | Commands before the first query fixed the snapshot and the modes | open |
 | [kl5-object-ids-end](bugs/kl5-object-ids-end.md) | Object IDs end at 2^31 and are never reused | open |
+| [kt2-fault-load-scales-with-cores](bugs/kt2-fault-load-scales-with-cores.md) | `FaultsIT` runs a smaller load on few cores | open |
+| [kt4-simulator-omits-parallel-plans](bugs/kt4-simulator-omits-parallel-plans.md) | The routing simulator runs no parallel plans | open |
+| [kt5-benchmark-omits-transaction-ids](bugs/kt5-benchmark-omits-transaction-ids.md) | The benchmark of 34,000 connections asks for no transaction IDs | open |
+| [kt9-fault-suite-gaps](bugs/kt9-fault-suite-gaps.md) | The fault suite leaves some promises unchecked | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
@@ -387,6 +391,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [restarted-portal-role-and-search-path](bugs/restarted-portal-role-and-search-path.md) | A bound query got 42501 after SET ROLE, and showed another search path | fixed |
 | [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
+| [retry-loops-give-up-in-failover](bugs/retry-loops-give-up-in-failover.md) | The documented retry loops gave up on a failover's refusal | fixed |
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
 | [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |
 | [rewind-reverses-ids](bugs/rewind-reverses-ids.md) | A concurrent setval reversed a transaction's serial IDs | fixed |

@@ -9,8 +9,8 @@ Status: fixed
 **Cause.** Only the queues before a transaction's start had a deadline. In the backlog, a holder keeps its rows for seconds, since its client's
 round trips are slow too.
 
-**Fix.** For 15 s after a failover that has delayed 1,000 transactions by 250 ms, a statement gets 53000 if it is waiting for a row lock,
-for backpressure or for a worker 2.5 s after its arrival. 40001 would not do, since the node retries it for an autocommit statement.
+**Fix.** For 15 s after a failover that has delayed 1,000 transactions by 250 ms, a statement gets 40001 if it is waiting for a row lock,
+for backpressure or for a worker 2.5 s after its arrival. At first it got 53000, on which [clients gave up](retry-loops-give-up-in-failover.md).
 
 **Cost.** In that period a write can be refused where PostgreSQL would wait for the holder; the brief's three seconds take precedence. After
 smaller failovers and at other times [the wait has no limit](ke5-contended-writers-on-busy-host.md), so that a program which waits for a lock on

@@ -141,6 +141,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [bulk-load-blocks-switchover](bugs/bulk-load-blocks-switchover.md) | A bulk load and a switchover wait for each other | open |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
+| [generated-column-uses-follower-time-zone](bugs/generated-column-uses-follower-time-zone.md) | A follower computes a generated column with its own time zone rules | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
 | [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
@@ -166,6 +167,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
+| [unknown-time-zone-hangs-write](bugs/unknown-time-zone-hangs-write.md) | A write hangs if the coordinator's JDK lacks its session's time zone | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |

@@ -46,8 +46,8 @@ public final class TransactionPacer {
   /** A transaction that has used up its timeout elsewhere, as in an election, gets up to this. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** How long after its deadline the iteration that refuses a transaction may be expected. */
-  private static final long MAX_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A longer iteration is a pause of the process, which is no reason to refuse anything. */
+  private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final CompletableFuture<Long> STARTED = CompletableFuture.completedFuture(0L);
 
@@ -72,7 +72,7 @@ public final class TransactionPacer {
   private int remainingCost = COST_PER_ITERATION;
   private boolean isIterationScheduled;
 
-  /** The time since the queue was last empty. */
+  /** The time since the queue was last empty, without pauses. */
   private long clockNanos;
 
   private long lastIterationNanos;
@@ -127,8 +127,7 @@ public final class TransactionPacer {
 
   private void runIteration() {
     long nowNanos = clock.getAsLong();
-    long iterationNanos = nowNanos - lastIterationNanos;
-    clockNanos += iterationNanos;
+    clockNanos += Math.min(nowNanos - lastIterationNanos, MAX_ITERATION_NANOS);
     lastIterationNanos = nowNanos;
     remainingCost = COST_PER_ITERATION;
     while (remainingCost > 0 && !waiters.isEmpty()) {
@@ -136,9 +135,7 @@ public final class TransactionPacer {
       remainingCost -= waiter.work.cost;
       waiter.complete(clockNanos - waiter.arrivalNanos);
     }
-    // An overloaded loop's iterations take up to seconds, so the next one could be far too late.
-    long horizonNanos = clockNanos + Math.max(0, iterationNanos - MAX_LATENESS_NANOS);
-    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= horizonNanos) {
+    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= clockNanos) {
       Waiter overdue = waiters.remove();
       overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
     }

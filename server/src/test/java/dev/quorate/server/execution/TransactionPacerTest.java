@@ -14,8 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionPacerTest {
   private final Queue<Runnable> iterations = new ArrayDeque<>();
@@ -90,12 +88,11 @@ class TransactionPacerTest {
     assertThat(last).isCompletedExceptionally();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {300, 1_000, 2_000})
-  void slowIterationsDoNotExtendTheTimeout(int iterationMillis) {
-    List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
-    runIterations(
-        (int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() / iterationMillis, iterationMillis);
-    assertThat(starts).allMatch(CompletableFuture::isDone);
+  @Test
+  void pauseOfTheProcessRefusesNothing() {
+    List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
+    runIterations(1, 10_000);
+    runIterations(2, 1);
+    assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
   }
 }

@@ -41,6 +41,13 @@ public interface SequenceOperations {
    */
   @Nullable SequenceState getSequenceState(long sequenceId);
 
+  /**
+   * Declares that this transaction has replaced {@code oldId}, which has {@code oldRange}, by a
+   * copy. Its draws from {@code newId} are then reserved under both IDs, because a failover aborts
+   * it and must not repeat them.
+   */
+  void linkSequenceCopy(long newId, long oldId, SequenceRange oldRange);
+
   /** Frees the state of a sequence at commit. */
   void dropSequence(long sequenceId);
 }

@@ -71,8 +71,8 @@ final class SequenceDdl {
   }
 
   /**
-   * Applies {@code options}. A new position, range or cache size takes new storage, so a rollback
-   * undoes it.
+   * Applies {@code options}. As in PostgreSQL, any but OWNED BY takes new storage even if its value
+   * is unchanged, so a rollback undoes it and the draws after it.
    */
   static void alter(DdlContext context, Sequence old, List<SequenceOption> options) {
     lock(context, old);
@@ -94,16 +94,23 @@ final class SequenceDdl {
     if (findOption(options, SequenceOption.Restart.class)
         instanceof SequenceOption.Restart restart) {
       restart(context, sequence, Objects.requireNonNullElse(restart.value(), range.start()));
-    } else if (range.equals(old.range()) && cacheSize == old.cacheSize()) {
+    } else if (options.stream().allMatch(SequenceDdl::keepsStorage)) {
       context.editor.put(sequence);
     } else {
       SequenceState state = context.transaction.getSequenceState(old.storageId());
       restart(context, sequence, state == null ? old.firstValue() : state.value());
+      int storageId = context.getCatalog().get(Sequence.class, old.oid()).storageId();
       if (state != null) {
-        context.transaction.setSequenceState(
-            context.getCatalog().get(Sequence.class, old.oid()).storageId(), state);
+        context.transaction.setSequenceState(storageId, state);
       }
+      context.transaction.linkSequenceCopy(storageId, old.storageId(), old.toStorageRange());
     }
+  }
+
+  private static boolean keepsStorage(SequenceOption option) {
+    return option instanceof SequenceOption.OwnedBy
+        || option instanceof SequenceOption.OwnedByNone
+        || option instanceof SequenceOption.SequenceName;
   }
 
   /** Keeps out the transactions that would draw from {@code sequence} under its old definition. */

@@ -387,6 +387,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public void linkSequenceCopy(long newId, long oldId, SequenceRange oldRange) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void dropSequence(long sequenceId) {
     throw refuseWrite();
   }

@@ -26,7 +26,9 @@ import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -38,6 +40,8 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     permits ReadCommittedTransaction {
   private record Savepoint(int writeCount, HeldLocks.Position lockPosition) {}
 
+  private record OriginalSequence(long id, SequenceRange range) {}
+
   /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
   private static final int MAX_INLINE_RELEASE_COUNT = 8_192;
 
@@ -46,6 +50,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
   private final List<Long> allocatedObjectIds = new ArrayList<>();
+
+  /** Null until {@link #linkSequenceCopy}. */
+  private @Nullable Map<Long, OriginalSequence> originalsByCopyId;
 
   /** The newest commit that reserved or set a sequence value for this transaction. */
   private @Nullable Commit lastReservation;
@@ -283,6 +290,12 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     coordinator.sequences.cacheState(sequenceId, control);
     Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, generator);
     dependOnReservation(draw.reservation());
+    OriginalSequence original =
+        originalsByCopyId == null ? null : originalsByCopyId.get(sequenceId);
+    if (original != null) {
+      dependOnReservation(
+          coordinator.sequences.reserveValue(original.id(), original.range(), draw.value()));
+    }
     return draw.value();
   }
 
@@ -311,6 +324,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   public @Nullable SequenceState getSequenceState(long sequenceId) {
     coordinator.sequences.cacheState(sequenceId, control);
     return coordinator.sequences.getState(sequenceId, statements.getSnapshot()::dependOn);
+  }
+
+  @Override
+  public void linkSequenceCopy(long newId, long oldId, SequenceRange oldRange) {
+    if (originalsByCopyId == null) {
+      originalsByCopyId = new HashMap<>();
+    }
+    originalsByCopyId.put(
+        newId, originalsByCopyId.getOrDefault(oldId, new OriginalSequence(oldId, oldRange)));
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.quorate.transaction.versions.History;
 import dev.quorate.transaction.versions.View;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -51,6 +52,10 @@ public final class Sequences {
     @GuardedBy("this")
     @Nullable SequenceState state;
 
+    /** The logged state, at which the next term starts. */
+    @GuardedBy("this")
+    @Nullable SequenceState storedState;
+
     @GuardedBy("this")
     @Nullable SequenceRange blockRange;
 
@@ -72,6 +77,7 @@ public final class Sequences {
     Sequence(@Nullable SequenceState state, int rewindCount, Commit reservation) {
       this.rewindCount = rewindCount;
       this.state = state;
+      storedState = state;
       this.reservation = reservation;
     }
   }
@@ -168,18 +174,44 @@ public final class Sequences {
       long sequenceId, Sequence sequence, SequenceRange range, long value, long extraCount) {
     synchronized (sequence) {
       if (sequence.remainingCount <= extraCount || !range.equals(sequence.blockRange)) {
-        long stepCount = countSteps(value, range, Math.max(sequence.blockSize - 1, extraCount));
-        sequence.reservation =
-            store(
-                sequenceId,
-                new SequenceState(value + stepCount * range.increment(), true),
-                sequence.rewindCount);
+        sequence.remainingCount = reserveBlock(sequenceId, sequence, range, value, extraCount);
         sequence.blockRange = range;
-        sequence.remainingCount = stepCount + 1;
-        sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
       }
       sequence.remainingCount -= extraCount + 1;
       sequence.state = new SequenceState(value + extraCount * range.increment(), true);
+    }
+  }
+
+  /**
+   * Makes later terms start after {@code value} if they could otherwise draw it, and returns the
+   * commit that makes this durable. The position in this term does not change.
+   */
+  public Commit reserveValue(long sequenceId, SequenceRange range, long value) {
+    Sequence sequence = load(sequenceId);
+    synchronized (sequence) {
+      SequenceState stored =
+          Objects.requireNonNullElse(sequence.storedState, new SequenceState(range.start(), false));
+      if (value >= range.minimum()
+          && value <= range.maximum()
+          && stored.precedes(new SequenceState(value, true), range.increment())) {
+        var _ = reserveBlock(sequenceId, sequence, range, value, 0);
+      }
+      return sequence.reservation;
+    }
+  }
+
+  /**
+   * Logs a block that has {@code value} and at least {@code extraCount} more, and returns its size.
+   */
+  private long reserveBlock(
+      long sequenceId, Sequence sequence, SequenceRange range, long value, long extraCount) {
+    synchronized (sequence) {
+      long stepCount = countSteps(value, range, Math.max(sequence.blockSize - 1, extraCount));
+      SequenceState end = new SequenceState(value + stepCount * range.increment(), true);
+      sequence.reservation = store(sequenceId, end, sequence.rewindCount);
+      sequence.storedState = end;
+      sequence.blockSize = Math.min(2 * sequence.blockSize, MAX_BLOCK_SIZE);
+      return stepCount + 1;
     }
   }
 
@@ -195,6 +227,7 @@ public final class Sequences {
       sequence.reservation = store(sequenceId, state, rewindCount);
       sequence.rewindCount = rewindCount;
       sequence.state = state;
+      sequence.storedState = state;
       sequence.remainingCount = 0;
       sequence.caches.remove(session);
       return sequence.reservation;

@@ -145,10 +145,13 @@ final class DurableState {
     replaceMetadata(metadata.withEvidence(evidence));
   }
 
-  /** Adds to the evidence each node that {@code vector} names and the own crash vector does not. */
+  /**
+   * Adds to the evidence each node of which {@code vector} has a later incarnation than the own
+   * crash vector. That one keeps the IDs of removed nodes, which new voters may have reused.
+   */
   void recordUnknownNodes(IncarnationVector vector) {
     List<Integer> unknownIds = new ArrayList<>(vector.incarnations().keySet());
-    unknownIds.removeAll(getIncarnations().incarnations().keySet());
+    unknownIds.removeIf(id -> vector.getIncarnation(id) <= getIncarnations().getIncarnation(id));
     setEvidence(getEvidence().withNodeIds(unknownIds));
   }
 

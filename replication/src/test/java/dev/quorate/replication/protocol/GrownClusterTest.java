@@ -202,14 +202,7 @@ class GrownClusterTest {
   }
 
   private void assertNoElectionWithout(Integer... absentIds) {
-    int electionCount = scenario.getElectionCount();
-    scenario.network.partition(absentIds);
-    scenario.runFor(100);
-    scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.runFor(5_000);
-    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
-
-    scenario.network.heal();
+    scenario.assertNoElectionWithout(absentIds);
     scenario.waitForConvergence(ALL_NODES);
   }
 

@@ -193,6 +193,17 @@ final class Scenario {
     return network.addCut((_, to, bulk) -> bulk && blockedIds.contains(to));
   }
 
+  /** Starts every node with {@code absentIds} cut off, and heals the network afterwards. */
+  void assertNoElectionWithout(Integer... absentIds) {
+    int electionCount = getElectionCount();
+    network.partition(absentIds);
+    runFor(100);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runFor(5_000);
+    assertThat(getElectionCount()).isEqualTo(electionCount);
+    network.heal();
+  }
+
   Transaction begin(int nodeId) {
     return new Transaction(nodeId);
   }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Adds voters to a running cluster, and copies the disks in each configuration. */
+/** Changes the members of a running cluster, and copies the disks in each configuration. */
 public final class Growth {
   private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -45,7 +45,10 @@ public final class Growth {
 
   public void addLearner() {
     copyDisks();
-    SimulatedNode node = cluster.addNode();
+    addLearner(cluster.addNode());
+  }
+
+  public void addLearner(SimulatedNode node) {
     node.start();
     commitChange(
         new MembershipChange.AddLearner(node.getId(), SimulatedCluster.getAddress(node.getId())),
@@ -56,6 +59,12 @@ public final class Growth {
     copyDisks();
     commitChange(
         new MembershipChange.Promote(nodeId), configuration -> configuration.isVoter(nodeId));
+  }
+
+  public void removeMember(int nodeId) {
+    commitChange(
+        new MembershipChange.Remove(nodeId),
+        configuration -> configuration.findMember(nodeId) == null);
   }
 
   private void copyDisks() {

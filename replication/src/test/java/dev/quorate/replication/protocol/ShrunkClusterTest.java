@@ -1,0 +1,64 @@
+package dev.quorate.replication.protocol;
+
+import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.simulation.Growth;
+import dev.quorate.replication.simulation.SimulatedDisk;
+import dev.quorate.replication.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The crash vectors of a cluster that has shrunk from five voters to three still name all five. */
+class ShrunkClusterTest {
+  private static final List<Integer> REMOVED_IDS = List.of(4, 5);
+
+  private final Scenario scenario = Scenario.start();
+  private final Growth growth = new Growth(scenario.cluster);
+
+  @BeforeEach
+  void removeTwoVoters() {
+    REMOVED_IDS.forEach(growth::removeMember);
+    scenario.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void votersResumeAfterPowerLossWithoutTheRemovedNodes() {
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
+    int coordinatorId = scenario.waitForCoordinator(1, 2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  @Test
+  void removedNodesDoNotOutvoteTheLastCurrentDisk() {
+    scenario.getNode(3).kill();
+    SimulatedDisk image = scenario.getNode(1).getDisk().copy();
+    scenario.commitTransaction(1);
+    scenario.getNode(1).restoreDisk(image);
+    scenario.assertNoElectionWithout(2);
+    scenario.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void oldDisksWaitForNewVotersThatReuseRemovedIds() {
+    SimulatedDisk firstImage = scenario.getNode(1).getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).freezeCommandLine());
+    scenario.getNode(3).kill();
+    for (int nodeId : REMOVED_IDS) {
+      SimulatedNode node = scenario.getNode(nodeId);
+      node.cutPower();
+      node.wipeDisk();
+      growth.addLearner(node);
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    scenario.getNode(1).restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    scenario.assertNoElectionWithout(4, 5);
+    scenario.waitForConvergence(ALL_NODES);
+  }
+}

@@ -1,6 +1,6 @@
 # An UPDATE of the documented size got 53200 after a large commit of wide rows
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): `documented_update_size_refused.py`.
 
@@ -9,9 +9,9 @@ Status: open
 **Cause.** The last commit stays reachable after its pruning, and released its changes only if it had over 32,768. Heap histograms
 showed 370 MB of one such commit on an idle coordinator.
 
-**Fix.** A commit of over 16 MiB releases them too. One of at most 64 changes still does not: readers index that list by cached
-positions, so emptying it needs a change to the read path.
+**Fix.** A commit of over 16 MiB releases them too, however few they are. Readers index a list of at most 64 changes by cached
+positions, so `Commit.collectVersions` skips an empty list. Its callers already check afterwards that the commit was not pruned.
 
 **Cost.** None measured.
 
-**Test.** `PrunedCommitTest`; `fewVeryWideRowsAreReleased` is expected to fail.
+**Test.** `PrunedCommitTest`.

@@ -77,9 +77,7 @@ public final class Commit {
    * caller of {@link #collectVersions} must check afterwards that the commit was not pruned.
    */
   void releaseChanges(long sizeBytes) {
-    // The key words of a shorter list are positions in it, which a reader may be using.
-    boolean hasWideRows = changes.size() > LINEAR_SEARCH_LIMIT && sizeBytes > MAX_RETAINED_BYTES;
-    if ((changes.size() > MAX_INLINE_SORT_COUNT || hasWideRows) && !isFrozen) {
+    if ((changes.size() > MAX_INLINE_SORT_COUNT || sizeBytes > MAX_RETAINED_BYTES) && !isFrozen) {
       changes = List.of();
       sortedVersions = null;
     }
@@ -93,6 +91,10 @@ public final class Commit {
   /** Adds the versions in {@code range}; those of one key come in write order. */
   void collectVersions(KeyWords.Range range, List<Version> result) {
     List<Change> current = changes;
+    if (current.isEmpty()) {
+      // After releaseChanges, the cached key words are positions in the released list.
+      return;
+    }
     if (current.size() <= LINEAR_SEARCH_LIMIT) {
       collectVersionsLinearly(current, range, result);
       return;

@@ -50,6 +50,12 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /** Begins a READ COMMITTED transaction of the same term and {@link LockGroup}. */
   Transaction beginInSameLockGroup();
 
+  /**
+   * Declares that a running statement of {@code parent} waits for this transaction. A switchover
+   * that waits for {@code parent} then does not delay this one.
+   */
+  void setParent(Transaction parent);
+
   // Between statements
 
   /**

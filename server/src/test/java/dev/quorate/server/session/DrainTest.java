@@ -6,27 +6,38 @@ import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An open transaction can finish while a switchover makes new ones wait. */
 class DrainTest extends WireSessionTest {
   private static final String BULK_LOAD =
       "CREATE TABLE loaded AS SELECT id, repeat('x', 1000) FROM generate_series(1, 20000) id";
 
+  /** A statement that waits for the drain never ends, so this only has to suit a busy machine. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   @Test
-  @ExpectedToFail(
-      value = "the load's side transaction waits for the drain to end",
-      withExceptions = AssertionError.class)
   void openTransactionCanStartABulkLoad() throws Exception {
-    client.query("BEGIN; INSERT INTO item VALUES (2)");
+    assertCommitsDuringDrain(BULK_LOAD);
+  }
+
+  @Test
+  void openTransactionCanUseASessionLock() throws Exception {
+    assertCommitsDuringDrain("SELECT pg_advisory_lock(1), pg_advisory_unlock(1)");
+  }
+
+  private void assertCommitsDuringDrain(String sql) throws Exception {
+    client.query("BEGIN; INSERT INTO item VALUES (2); SELECT pg_current_xact_id()");
     Coordinator coordinator = cluster.database.getCoordinator();
-    var _ = coordinator.drain();
-    Future<String> load = TestCluster.startInBackground(() -> client.query(BULK_LOAD));
+    Future<?> drained = coordinator.drain();
+    Future<String> reply = TestCluster.startInBackground(() -> client.query(sql));
     try {
-      assertThat(load).succeedsWithin(Duration.ofSeconds(2));
+      assertThat(reply).succeedsWithin(TIMEOUT).asString().endsWith("Z(T)");
+      assertThat(drained).isNotDone();
+      assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+      assertThat(drained).succeedsWithin(TIMEOUT);
     } finally {
       coordinator.resume();
-      load.get();
+      reply.get();
     }
   }
 }

@@ -41,6 +41,7 @@ public final class SideTransactions {
       try {
         // The end of the statement's term interrupts it, so this refuses a side of a later term.
         context.chargeWork(1);
+        side.setParent(context.getTransaction());
         side.setLockTimeout(Math.min(LOCK_POLL_MILLIS, remainingMillis));
         T result = side.runStatement(() -> work.apply(side));
         CompletableFuture<?> commit = side.commit();
@@ -61,6 +62,7 @@ public final class SideTransactions {
   /** Runs one statement of {@code side}, with the session's lock timeout. */
   public static <T> T runStatement(
       ExecutionContext context, Transaction side, Supplier<T> attempt) {
+    side.setParent(context.getTransaction());
     side.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
     side.setBlocking(false);
     while (true) {

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.Transaction;
@@ -16,6 +17,9 @@ abstract class BaseTransaction implements Transaction {
 
   final StatementControl control = new StatementControl();
   final OpenCursors cursors = new OpenCursors(this, control);
+
+  /** The ID of the read-write transaction given to {@link #setParent}, or NONE. */
+  long parentId = TransactionIds.NONE;
 
   /** The thread inside {@link #runStatement}, if any. Only assertions read it. */
   private @Nullable Thread statementThread;
@@ -58,6 +62,11 @@ abstract class BaseTransaction implements Transaction {
   @Override
   public final KeyCursor scanWithoutValidation(byte[] from, byte[] to, boolean reverse) {
     return openCursor(from, to, reverse, null, cursors);
+  }
+
+  @Override
+  public final void setParent(Transaction parent) {
+    parentId = parent instanceof ReadWriteTransaction writer ? writer.id : TransactionIds.NONE;
   }
 
   @Override

@@ -373,7 +373,8 @@ public final class Coordinator implements AutoCloseable {
             Reason.SERIALIZATION_FAILURE,
             "transaction " + transactionId + " ran no statement in its first hour");
       }
-      if (current == null) {
+      // The drain cannot end before an open parent, which waits for this transaction.
+      if (current == null || transactions.containsKey(transaction.parentId)) {
         return;
       }
       remove(transactionId, transaction);

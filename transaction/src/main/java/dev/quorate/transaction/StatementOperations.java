@@ -44,6 +44,9 @@ public interface StatementOperations {
    */
   void interrupt(RuntimeException reason);
 
+  /** Undoes {@link #interrupt} with {@code reason}, unless another interrupt has followed it. */
+  void clearInterrupt(RuntimeException reason);
+
   /** Limits each lock wait to {@code timeoutMillis}; 0 means no limit. */
   void setLockTimeout(long timeoutMillis);
 

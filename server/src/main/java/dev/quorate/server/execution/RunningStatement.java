@@ -59,6 +59,12 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile boolean isShed;
   private volatile boolean hasEnded;
 
+  /** Whether the attempt that sent the last intermediate reply has returned. */
+  private volatile boolean hasOutputEnded;
+
+  /** Whether a stop has replaced another interrupt, and so must fail the statement as that would. */
+  private boolean isCanceled;
+
   /** Whether an attempt has been discarded, to wait or to move to a worker. */
   private volatile boolean hasBlocked;
 
@@ -119,11 +125,26 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Answers the last intermediate reply. */
   CompletableFuture<Reply> resume(Request request) {
     if (request == Request.Step.STOP) {
-      interrupt(STOPPED);
+      stopOutput();
     }
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Objects.requireNonNull(followUp, "followUp").complete(new FollowUp(request, reply));
     return reply;
+  }
+
+  private synchronized void stopOutput() {
+    isCanceled = isCanceled || (interruptReason != null && !STOPPED.equals(interruptReason));
+    if (isCanceled || !hasOutputEnded) {
+      interrupt(STOPPED);
+    }
+  }
+
+  /** A stop alone must not fail what follows the output, such as a wait to log the writes. */
+  private synchronized void endOutput() {
+    hasOutputEnded = true;
+    if (!isCanceled) {
+      transaction.clearInterrupt(STOPPED);
+    }
   }
 
   void interrupt(RuntimeException reason) {
@@ -166,7 +187,11 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
     isReplyBarrierWaived = commitFollows;
     streamingError = null;
-    return attempt.apply(this);
+    Reply reply = attempt.apply(this);
+    if (followUp != null) {
+      endOutput();
+    }
+    return reply;
   }
 
   /** Declares that a successful reply of the running attempt reveals no pending commit. */
@@ -227,6 +252,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     transaction.countWork(0);
     CompletableFuture<Reply> reply = Objects.requireNonNull(awaitedReply);
     awaitedReply = null;
+    hasOutputEnded = false;
     followUp = new CompletableFuture<>();
     eventLoop.execute(() -> reply.complete(new Reply(status, output, tag, 0, null, null)));
   }

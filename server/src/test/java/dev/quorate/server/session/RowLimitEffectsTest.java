@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,18 @@ class RowLimitEffectsTest {
     }
 
     assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+  }
+
+  @Test
+  void pausedPortalThatHasWrittenClosesUnderLogBackpressure() throws IOException {
+    client.query("BEGIN; INSERT INTO job SELECT generate_series(4, 2000)");
+    assertThat(fetchFirstRow("SELECT quorate_set_idempotency_key('k' || nextval('s')) IS NOT NULL FROM job"))
+        .isEqualTo("1 2 D(t) s Z(T)");
+    cluster.database.reportBacklogUntil(
+        new CompletableFuture<Void>().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS));
+
+    assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+    assertThat(client.query("SELECT quorate_idempotency_status('k1')")).contains("D(committed)");
   }
 
   @Test

@@ -118,8 +118,16 @@ public final class StatementControl implements DiskPolicy {
 
   public void interrupt(RuntimeException reason) {
     if (running) {
-      interruptReason = reason;
+      synchronized (this) {
+        interruptReason = reason;
+      }
       wake();
+    }
+  }
+
+  public synchronized void clearInterrupt(RuntimeException reason) {
+    if (reason.equals(interruptReason)) {
+      interruptReason = null;
     }
   }
 

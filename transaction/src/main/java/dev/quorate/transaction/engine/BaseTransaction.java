@@ -98,4 +98,9 @@ abstract class BaseTransaction implements Transaction {
   public final void interrupt(RuntimeException reason) {
     control.interrupt(reason);
   }
+
+  @Override
+  public final void clearInterrupt(RuntimeException reason) {
+    control.clearInterrupt(reason);
+  }
 }

@@ -138,7 +138,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 
 | Entry | Bug | Status |
 |---|---|---|
-| [bulk-load-blocks-switchover](bugs/bulk-load-blocks-switchover.md) | A bulk load and a switchover wait for each other | open |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [generated-column-uses-follower-time-zone](bugs/generated-column-uses-follower-time-zone.md) | A follower computes a generated column with its own time zone rules | open |
@@ -164,7 +163,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
-| [pruned-commit-retains-wide-rows](bugs/pruned-commit-retains-wide-rows.md) | An UPDATE of the documented size got 53200 after a large commit of wide rows | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
@@ -182,6 +180,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [blocking-wait-keeps-lock-on-deleted-row](bugs/blocking-wait-keeps-lock-on-deleted-row.md) | A statement on a worker kept its lock on a deleted row | fixed |
 | [bound-portal-resolves-names-late](bugs/bound-portal-resolves-names-late.md) | A bound portal followed a later search path, and an unnamed statement inferred its types again | fixed |
 | [bulk-load-aborts-own-transaction](bugs/bulk-load-aborts-own-transaction.md) | The new limit on the log refused bulk loads larger than --max-log-size | fixed |
+| [bulk-load-blocks-switchover](bugs/bulk-load-blocks-switchover.md) | A bulk load and a switchover waited for each other | fixed |
 | [cached-plans-retain-catalogs](bugs/cached-plans-retain-catalogs.md) | Cached plans retained every obsolete catalog | fixed |
 | [cancel-fails-later-fetch](bugs/cancel-fails-later-fetch.md) | A cancel spared its own FETCH and failed the next | fixed |
 | [cancel-fails-later-statement](bugs/cancel-fails-later-statement.md) | A completed cancel failed a later statement if a cursor was open | fixed |
@@ -336,6 +335,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |
+| [old-disk-ignores-reused-node-id](bugs/old-disk-ignores-reused-node-id.md) | Old disks ignored new voters that reused the IDs of removed nodes | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |
 | [optional-filter-recheck-skips-row](bugs/optional-filter-recheck-skips-row.md) | A recheck took a subquery under OR or NOT for a semijoin | fixed |
 | [outer-join-recheck-drops-match](bugs/outer-join-recheck-drops-match.md) | A recheck took a subquery in an outer join's ON for a semijoin | fixed |
@@ -360,6 +360,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
 | [privilege-rules-differ](bugs/privilege-rules-differ.md) | Seven privilege rules differed from PostgreSQL | fixed |
 | [prune-accepts-backup-of-other-history](bugs/prune-accepts-backup-of-other-history.md) | verify and prune accepted a backup of another history | fixed |
+| [pruned-commit-retains-wide-rows](bugs/pruned-commit-retains-wide-rows.md) | An UPDATE of the documented size got 53200 after a large commit of wide rows | fixed |
 | [query-succeeds-after-advisory-lock-loss](bugs/query-succeeds-after-advisory-lock-loss.md) | A query succeeded in a session that had lost its advisory lock | fixed |
 | [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
 | [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
@@ -415,6 +416,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [stale-prefetched-reply-loses-insert](bugs/stale-prefetched-reply-loses-insert.md) | An INSERT was acknowledged with the leftover reply of a failed pipeline | fixed |
 | [stalled-commit-looks-like-clock-step](bugs/stalled-commit-looks-like-clock-step.md) | A commit that stalled for 100 ms looked like a step of the clock | fixed |
 | [stalled-follower-keeps-row-locks](bugs/stalled-follower-keeps-row-locks.md) | A follower with a stalled disk kept its row locks | fixed |
+| [stopped-portal-fails-under-backpressure](bugs/stopped-portal-fails-under-backpressure.md) | Closing a portal that had written got 57014 under log backpressure | fixed |
 | [stored-setval-runs-twice](bugs/stored-setval-runs-twice.md) | A setval in a view or a default ran twice after a lost reply | fixed |
 | [streamed-locking-read-two-snapshots](bugs/streamed-locking-read-two-snapshots.md) | A streamed locking query might send rows of two snapshots | refuted |
 | [swapping-voids-high-water-mark](bugs/swapping-voids-high-water-mark.md) | Swapping could void the high-water mark | fixed |

@@ -3,7 +3,6 @@ package dev.quorate.replication.protocol;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.simulation.Growth;
 import dev.quorate.replication.simulation.SimulatedDisk;
 import dev.quorate.replication.simulation.SimulatedNode;

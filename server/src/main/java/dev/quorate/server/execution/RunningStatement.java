@@ -62,7 +62,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Whether the attempt that sent the last intermediate reply has returned. */
   private volatile boolean hasOutputEnded;
 
-  /** Whether a stop has replaced another interrupt, and so must fail the statement as that would. */
+  /**
+   * Whether a stop has replaced another interrupt, and so must fail the statement as that would.
+   */
   private boolean isCanceled;
 
   /** Whether an attempt has been discarded, to wait or to move to a worker. */

@@ -46,7 +46,10 @@ public final class TransactionPacer {
   /** A transaction that has used up its timeout elsewhere, as in an election, gets up to this. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** A longer iteration is a pause of the process, which is no reason to refuse anything. */
+  /**
+   * One longer iteration may be a pause of the process, which is no reason to refuse anything.
+   * Several in one backlog are a starved loop, so only the longest is cut to this.
+   */
   private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final CompletableFuture<Long> STARTED = CompletableFuture.completedFuture(0L);
@@ -72,8 +75,11 @@ public final class TransactionPacer {
   private int remainingCost = COST_PER_ITERATION;
   private boolean isIterationScheduled;
 
-  /** The time since the queue was last empty, without pauses. */
+  /** The time since the queue was last empty, without one pause. */
   private long clockNanos;
+
+  /** The longest iteration in that time, and at least {@link #MAX_ITERATION_NANOS}. */
+  private long longestIterationNanos;
 
   private long lastIterationNanos;
 
@@ -105,6 +111,7 @@ public final class TransactionPacer {
     if (!isIterationScheduled) {
       lastIterationNanos = clock.getAsLong();
       clockNanos = 0;
+      longestIterationNanos = MAX_ITERATION_NANOS;
       scheduleIteration();
     }
     long timeoutNanos =
@@ -127,7 +134,10 @@ public final class TransactionPacer {
 
   private void runIteration() {
     long nowNanos = clock.getAsLong();
-    clockNanos += Math.min(nowNanos - lastIterationNanos, MAX_ITERATION_NANOS);
+    long iterationNanos = nowNanos - lastIterationNanos;
+    long countedNanos = Math.min(iterationNanos, longestIterationNanos);
+    longestIterationNanos = Math.max(iterationNanos, longestIterationNanos);
+    clockNanos += countedNanos;
     lastIterationNanos = nowNanos;
     remainingCost = COST_PER_ITERATION;
     while (remainingCost > 0 && !waiters.isEmpty()) {
@@ -135,7 +145,9 @@ public final class TransactionPacer {
       remainingCost -= waiter.work.cost;
       waiter.complete(clockNanos - waiter.arrivalNanos);
     }
-    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= clockNanos) {
+    // A starved loop's next iteration could be seconds past a deadline.
+    long horizonNanos = clockNanos + Math.max(0, countedNanos - MAX_ITERATION_NANOS);
+    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= horizonNanos) {
       Waiter overdue = waiters.remove();
       overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
     }

@@ -14,6 +14,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionPacerTest {
   private final Queue<Runnable> iterations = new ArrayDeque<>();
@@ -86,6 +88,42 @@ class TransactionPacerTest {
     runIterations(
         (int) Duration.ofNanos(TransactionPacer.OVERLOAD_TIMEOUT_NANOS).toMillis() / 100, 100);
     assertThat(last).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000, 2_000})
+  void slowIterationsDoNotExtendTheTimeout(int iterationMillis) {
+    request(100 * COST_PER_ITERATION, Work.REQUEST);
+    // The first one cannot be told from a pause of the process.
+    runIterations(1, iterationMillis);
+    List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
+    runIterations(
+        (int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() / iterationMillis, iterationMillis);
+    assertThat(starts).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void shortIterationsBetweenSlowOnesDoNotExtendTheTimeout() {
+    List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
+    for (int index = 0; index < 5; index++) {
+      runIterations(1, 1);
+      runIterations(1, 550);
+    }
+    assertThat(starts).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void pauseBetweenSlowIterationsRefusesNothingInEachBacklog() {
+    for (int backlogIndex = 0; backlogIndex < 2; backlogIndex++) {
+      List<CompletableFuture<Long>> starts = request(5 * COST_PER_ITERATION, Work.REQUEST);
+      runIterations(1, 300);
+      runIterations(1, 10_000);
+      runIterations(1, 300);
+      while (!iterations.isEmpty()) {
+        runIterations(1, 1);
+      }
+      assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
+    }
   }
 
   @Test

@@ -128,7 +128,9 @@ class RowLimitEffectsTest {
   @Test
   void pausedPortalThatHasWrittenClosesUnderLogBackpressure() throws IOException {
     client.query("BEGIN; INSERT INTO job SELECT generate_series(4, 2000)");
-    assertThat(fetchFirstRow("SELECT quorate_set_idempotency_key('k' || nextval('s')) IS NOT NULL FROM job"))
+    assertThat(
+            fetchFirstRow(
+                "SELECT quorate_set_idempotency_key('k' || nextval('s')) IS NOT NULL FROM job"))
         .isEqualTo("1 2 D(t) s Z(T)");
     cluster.database.reportBacklogUntil(
         new CompletableFuture<Void>().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS));

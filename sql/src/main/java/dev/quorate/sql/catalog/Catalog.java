@@ -145,6 +145,18 @@ public final class Catalog {
         && getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
   }
 
+  /** Returns whether those rules can change a generated column or a check of {@code table}. */
+  public boolean hasOtherTimeZoneRules(Table table) {
+    return getClusterVersion() == ClusterVersion.NEWEST
+        && getTimeZoneData().differsFor(table, TimeZoneData.LOCAL);
+  }
+
+  /** Returns whether those rules can change the result of the stored {@code expression}. */
+  public boolean hasOtherTimeZoneRules(String expression) {
+    return getClusterVersion() == ClusterVersion.NEWEST
+        && getTimeZoneData().differsFor(expression, TimeZoneData.LOCAL);
+  }
+
   /** Returns how far this node can rely on {@code index}. */
   public IndexState getIndexState(Index index) {
     IndexState state = getMigrationState(index);

@@ -88,11 +88,14 @@ public final class CatalogReads {
       } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {
         markEnumChange(transaction, before, oldType, newType);
       } else if (newObject instanceof TimeZoneData data) {
-        // A local transaction may have computed their entries with the previous data.
-        before
-            .getTimeZoneData()
+        // A local transaction may have computed their entries or rows with the previous data.
+        TimeZoneData previous = before.getTimeZoneData();
+        previous
             .listDifferingIndexes(before, data)
             .forEach(index -> transaction.markAltered(index.tableOid()));
+        previous
+            .listDifferingTables(before, data)
+            .forEach(table -> transaction.markAltered(table.oid()));
       } else if (oldObject instanceof Schema
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {

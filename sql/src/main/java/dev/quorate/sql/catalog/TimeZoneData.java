@@ -14,11 +14,13 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies a JDK's time zone rules. The stored one is that with which every trusted index entry
- * was computed: a node neither reads nor writes an index for which its own rules differ.
+ * Identifies a JDK's time zone rules. Index entries, generated columns and checks are computed
+ * with the stored one: a node neither uses an index nor evaluates such an expression for a write if
+ * its own rules differ for it.
  *
  * @param version the release of the IANA database, such as 2026a
  * @param checksumsByZoneId a checksum of the rules of each zone, so that a new release affects only
@@ -64,12 +66,30 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
         .toList();
   }
 
+  /** Is {@link #listDifferingIndexes} for the generated columns and the checks of tables. */
+  public List<Table> listDifferingTables(Catalog catalog, TimeZoneData other) {
+    return catalog.list(Table.class).stream().filter(table -> differsFor(table, other)).toList();
+  }
+
   /** Returns whether {@code other} can give other entries of {@code index} than this data does. */
   boolean differsFor(Index index, TimeZoneData other) {
     return !version.equals(other.version)
-        && index.getExpressions().stream()
-            .flatMap(text -> listZoneArguments(text).stream())
-            .anyMatch(zone -> differsFor(zone, other));
+        && index.getExpressions().stream().anyMatch(text -> differsFor(text, other));
+  }
+
+  /** Returns whether {@code other} can change a generated column or a check of {@code table}. */
+  boolean differsFor(Table table, TimeZoneData other) {
+    return Stream.concat(
+            table.columns().stream()
+                .filter(column -> column.generation() == Column.Generation.STORED)
+                .map(Column::expression),
+            table.getConstraints(Constraint.Check.class).stream().map(Constraint.Check::expression))
+        .anyMatch(text -> text != null && differsFor(text, other));
+  }
+
+  boolean differsFor(String expression, TimeZoneData other) {
+    return !version.equals(other.version)
+        && listZoneArguments(expression).stream().anyMatch(zone -> differsFor(zone, other));
   }
 
   private boolean differsFor(Expr zoneArgument, TimeZoneData other) {

@@ -43,6 +43,12 @@ public record UpgradeState(
     return new UpgradeState(clusterVersion, storageIds, defects, unverifiedTableOids);
   }
 
+  public UpgradeState withUnverifiedTable(int tableOid) {
+    Set<Integer> tableOids = new HashSet<>(unverifiedTableOids);
+    tableOids.add(tableOid);
+    return new UpgradeState(clusterVersion, unverifiedStorageIds, defectsByStorageId, tableOids);
+  }
+
   public UpgradeState withRepairedTable(int tableOid) {
     return new UpgradeState(
         clusterVersion,

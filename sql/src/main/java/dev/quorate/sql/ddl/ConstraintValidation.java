@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ddl.TableSweep.EncodedPart;
 import dev.quorate.sql.dml.ForeignKeyMapping;
+import dev.quorate.sql.dml.TimeZoneGuard;
 import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -87,6 +88,7 @@ final class ConstraintValidation {
   private static RowCheck compileCondition(
       DdlContext context, Table table, Constraint.Check check) {
     ExecutionContext execution = context.createExecutionContext();
+    TimeZoneGuard.requireStoredRules(execution, table, check.expression());
     Scalar condition = context.createExpressions(table).compileCheck(check.expression());
     return new RowCheck(
         Scalars.getSlots(condition),

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.sql.dml.TimeZoneGuard;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -120,6 +121,9 @@ final class TableAlteration {
             ? ColumnDefinitions.compileGenerated(context, changed, position)
             : context.createExpressions(changed).compileDefault(position);
     ExecutionContext execution = context.createExecutionContext();
+    if (column.generation() == Generation.STORED && column.expression() != null) {
+      TimeZoneGuard.requireStoredRules(execution, table, column.expression());
+    }
     if (column.generation() == Generation.STORED || Scalars.isVolatile(value)) {
       ExecutionContext rowContext =
           column.generation() == Generation.STORED ? execution.forStoredExpressions() : execution;

@@ -4,7 +4,6 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.TimeZoneData;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
@@ -18,10 +17,8 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
-import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
-import dev.quorate.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -117,7 +114,7 @@ public final class IndexWriter {
   /** Returns the entry of {@code row}, or null if it is outside a partial index. */
   public @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
     if (hasOtherTimeZoneRules) {
-      throw createTimeZoneError(context);
+      throw TimeZoneGuard.createError(context, index);
     }
     if (predicate != null && !predicate.test(row, context.forStoredExpressions())) {
       return null;
@@ -126,18 +123,6 @@ public final class IndexWriter {
     byte[] key = checkLength(codec.encode(values));
     boolean isUnique = index.isUnique() && isConstrained(values);
     return new Entry(isUnique ? key : TableLayout.concatenate(key, locator), isUnique);
-  }
-
-  /**
-   * A coordinator meets this only until it has stored its own time zone data, early in its term.
-   */
-  private TransactionException createTimeZoneError(ExecutionContext context) {
-    return context.getTransaction() instanceof LocalTransaction
-        ? TransactionException.createNeedsCoordinator()
-        : new TransactionException(
-            TransactionException.Reason.SERIALIZATION_FAILURE,
-            "index \"%s\" was computed with other time zone data than this node's, %s"
-                .formatted(index.name(), TimeZoneData.LOCAL.version()));
   }
 
   /** Returns whether uniqueness applies to {@code row}, which it does not with a distinct NULL. */

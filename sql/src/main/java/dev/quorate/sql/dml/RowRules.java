@@ -28,6 +28,7 @@ final class RowRules {
   private final Check[] checks;
   private final BitSet changedColumns;
   private final BitSet readColumns = new BitSet();
+  private final boolean hasOtherTimeZoneRules;
 
   /** Creates the rules of a new row. */
   RowRules(TableExpressions expressions) {
@@ -42,6 +43,7 @@ final class RowRules {
   private RowRules(TableExpressions expressions, BitSet assignedColumns, boolean isNewRow) {
     table = expressions.getTable();
     changedColumns = (BitSet) assignedColumns.clone();
+    List<String> evaluatedExpressions = new ArrayList<>();
     List<Generated> generated = new ArrayList<>();
     for (int position = 0; position < table.columns().size(); position++) {
       Column column = table.columns().get(position);
@@ -51,6 +53,7 @@ final class RowRules {
                 Parser.parseExpression(column.expression()), column, Clause.GENERATED);
         if (assignedColumns.get(position) || Scalars.getSlots(value).intersects(assignedColumns)) {
           generated.add(new Generated(position, value));
+          evaluatedExpressions.add(column.expression());
           changedColumns.set(position);
           value.collectSlots(readColumns);
         }
@@ -69,11 +72,14 @@ final class RowRules {
           || !Scalars.isImmutable(condition)
           || Scalars.getSlots(condition).intersects(changedColumns)) {
         affected.add(new Check(check.name(), condition));
+        evaluatedExpressions.add(check.expression());
         condition.collectSlots(readColumns);
       }
     }
     affected.sort(Comparator.comparing(Check::name));
     checks = affected.toArray(Check[]::new);
+    hasOtherTimeZoneRules =
+        evaluatedExpressions.stream().anyMatch(expressions.getCatalog()::hasOtherTimeZoneRules);
   }
 
   private static BitSet getAllColumns(Table table) {
@@ -98,6 +104,9 @@ final class RowRules {
 
   /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */
   boolean completeAndTest(ExecutionContext context, Object[] row) {
+    if (hasOtherTimeZoneRules) {
+      throw TimeZoneGuard.createError(context, table);
+    }
     for (Generated generated : generatedColumns) {
       row[generated.position()] = generated.value().evaluate(row, context.forStoredExpressions());
     }

@@ -81,6 +81,9 @@ public final class Migration {
         editor.put(editor.getCatalog().getUpgradeState().withUnverifiedIndex(index.storageId()));
       }
     }
+    for (Table table : catalog.getTimeZoneData().listDifferingTables(catalog, TimeZoneData.LOCAL)) {
+      editor.put(editor.getCatalog().getUpgradeState().withUnverifiedTable(table.oid()));
+    }
     editor.put(TimeZoneData.LOCAL);
   }
 
@@ -110,6 +113,10 @@ public final class Migration {
           catalog.getTimeZoneData().listDifferingIndexes(catalog, TimeZoneData.LOCAL)) {
         notices.add(
             TableVerifier.describeProblem(catalog, index, TableVerifier.OTHER_TIME_ZONE_RULES));
+      }
+      for (Table table :
+          catalog.getTimeZoneData().listDifferingTables(catalog, TimeZoneData.LOCAL)) {
+        notices.add(TableVerifier.describeOtherTimeZoneRules(catalog, table));
       }
     }
     return notices;

@@ -85,6 +85,10 @@ public final class TableVerifier {
         problems.add(describeProblem(context.getCatalog(), index, problem));
       }
     }
+    if (context.getCatalog().hasOtherTimeZoneRules(table)) {
+      problems.add(describeOtherTimeZoneRules(context.getCatalog(), table));
+      return problems;
+    }
     long staleRowCount = GeneratedColumns.existIn(table) ? visitStaleRows(_ -> {}) : 0;
     if (staleRowCount > 0) {
       problems.add(
@@ -149,6 +153,11 @@ public final class TableVerifier {
 
   static String describeProblem(Catalog catalog, Index index, String problem) {
     return "index " + formatName(catalog, index) + ": " + problem;
+  }
+
+  static String describeOtherTimeZoneRules(Catalog catalog, Table table) {
+    return "a generated column or check of table %s: %s"
+        .formatted(formatName(catalog, table), OTHER_TIME_ZONE_RULES);
   }
 
   static String formatName(Catalog catalog, Relation relation) {

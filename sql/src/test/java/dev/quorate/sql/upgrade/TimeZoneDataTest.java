@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A JDK with other rules is simulated by editing the catalog: the entries are computed for Tokyo,
@@ -46,9 +47,7 @@ class TimeZoneDataTest {
   void indexWithOtherRulesIsUnusedUntilItIsRepaired() {
     session.execute(
         "CREATE UNIQUE INDEX local_time ON event ((happened AT TIME ZONE 'Asia/Tokyo'))");
-    int tableOid = Integer.parseInt(session.query("SELECT 'event'::regclass::oid").getFirst());
-    CatalogRecords.replaceText(database, tableOid, "Tokyo", "Tehran");
-    storeOtherRulesForTehran();
+    replaceTokyoWithTehran();
     String duplicate = "INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')";
 
     assertThat(session.query(LOOKUP)).containsExactly("0");
@@ -94,6 +93,71 @@ class TimeZoneDataTest {
     assertThat(session.query("EXPLAIN " + LOOKUP)).asString().doesNotContain("local_time");
     assertThat(session.getSqlState("INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')"))
         .isEqualTo("23505");
+  }
+
+  @Test
+  void generatedColumnWithOtherRulesIsRecomputedBeforeItIsWritten() {
+    session.execute(
+        """
+        ALTER TABLE event
+        ADD local_time timestamp GENERATED ALWAYS AS (happened AT TIME ZONE 'Asia/Tokyo') STORED UNIQUE
+        """);
+    replaceTokyoWithTehran();
+    String duplicate = "INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')";
+
+    assertThat(session.getSqlState(duplicate)).isEqualTo("40001");
+    assertThat(session.getSqlState("UPDATE event SET happened = now() WHERE id = 0"))
+        .isEqualTo("40001");
+    session.execute("UPDATE event SET zone = 'GMT' WHERE id = 0");
+
+    database.migrate();
+    assertThat(session.query("SELECT local_time FROM event WHERE id = 0"))
+        .containsExactly("2024-01-01 03:30:00");
+    assertThat(session.getSqlState(duplicate)).isEqualTo("23505");
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
+  void checkWithOtherRulesIsValidatedAgain() {
+    session.execute(
+        """
+        ALTER TABLE event
+        ADD CONSTRAINT late CHECK (happened AT TIME ZONE 'Asia/Tokyo' >= '2024-01-01 09:00')
+        """);
+    replaceTokyoWithTehran();
+    String insert = "INSERT INTO event VALUES (-1, '2024-01-02 00:00Z')";
+
+    assertThat(session.getSqlState(insert)).isEqualTo("40001");
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database)))
+        .singleElement()
+        .asString()
+        .contains("public.event", "time zone data");
+
+    database.migrate();
+    assertThat(session.query("SELECT convalidated FROM pg_constraint WHERE conname = 'late'"))
+        .containsExactly("f");
+    session.execute(insert);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD local_time timestamp GENERATED ALWAYS AS (happened AT TIME ZONE '%s') STORED",
+        "ADD CHECK (happened AT TIME ZONE '%s' > '2000-01-01')"
+      })
+  void alterationEvaluatesOnlyStoredRules(String action) {
+    storeOtherRulesForTehran();
+    String alteration = "ALTER TABLE event " + action;
+
+    assertThat(session.getSqlState(alteration.formatted("Asia/Tehran"))).isEqualTo("40001");
+    session.execute(alteration.formatted("Europe/Paris"));
+    session.execute("INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')");
+  }
+
+  private void replaceTokyoWithTehran() {
+    int tableOid = Integer.parseInt(session.query("SELECT 'event'::regclass::oid").getFirst());
+    CatalogRecords.replaceText(database, tableOid, "Tokyo", "Tehran");
+    storeOtherRulesForTehran();
   }
 
   private void storeOtherRulesForTehran() {

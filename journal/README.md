@@ -140,7 +140,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 |---|---|---|
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
-| [generated-column-uses-follower-time-zone](bugs/generated-column-uses-follower-time-zone.md) | A follower computes a generated column with its own time zone rules | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
 | [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
@@ -166,7 +165,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
-| [unknown-time-zone-hangs-write](bugs/unknown-time-zone-hangs-write.md) | A write hangs if the coordinator's JDK lacks its session's time zone | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
@@ -250,6 +248,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-followers-count-as-healthy](bugs/full-followers-count-as-healthy.md) | Followers with full disks counted as having space | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |
+| [generated-column-uses-follower-time-zone](bugs/generated-column-uses-follower-time-zone.md) | A follower computed a generated column with its own time zone rules | fixed |
 | [generated-scale-fails-verify](bugs/generated-scale-fails-verify.md) | verify reports a generated column after its scale is raised | refuted |
 | [getter-between-transactions-gets-40001](bugs/getter-between-transactions-gets-40001.md) | A getter between transactions got 40001, and failed the next transaction | fixed |
 | [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
@@ -443,6 +442,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [undo-procedure-rewinds-sequence](bugs/undo-procedure-rewinds-sequence.md) | The documented undo procedure set the live sequences back | fixed |
 | [undo-skips-qualified-table](bugs/undo-skips-qualified-table.md) | The documented undo command copied no row of a table outside public | fixed |
 | [unknown-outcome-never-resolves](bugs/unknown-outcome-never-resolves.md) | The ID of an 08007 stayed "in progress" until the next election | fixed |
+| [unknown-time-zone-hangs-write](bugs/unknown-time-zone-hangs-write.md) | A write hung if the coordinator's JDK lacked its session's time zone | fixed |
 | [unlock-reruns-without-advisory-lock](bugs/unlock-reruns-without-advisory-lock.md) | A statement that had released an advisory lock ran again without it | fixed |
 | [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
 | [unreadable-io-counters-hide-hung-read](bugs/unreadable-io-counters-hide-hung-read.md) | Without I/O counters, a hung read went unnoticed | fixed |

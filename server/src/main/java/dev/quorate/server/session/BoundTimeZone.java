@@ -10,6 +10,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,7 +33,8 @@ final class BoundTimeZone {
     Settings bound = portal.boundSettings;
     SessionSettings current = session.state.getSessionSettings();
     if (bound == null
-        || bound.getTimeZone().equals(current.current().getTimeZone())
+        || Objects.equals(
+            bound.getEnvironment().timeZone(), current.current().getEnvironment().timeZone())
         || !requireNonNull(portal.prepared.getStatement()).isDataStatement()) {
       return Steps.DONE;
     }

@@ -1,9 +1,11 @@
 package dev.quorate.server.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.settings.ConstraintModes;
 import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.SessionSettings;
@@ -32,6 +34,21 @@ class SettingsCodecTest {
     assertThat(settings.current().getChangedValues()).isEmpty();
     assertThat(SettingsCodec.toMaps(settings)).isEqualTo(maps);
     assertThat(SettingsCodec.toMaps(settings.dropLocalValues()).getLast()).isEqualTo(maps.get(1));
+  }
+
+  @Test
+  void timeZoneThatThisJdkLacksFailsOnlyItsUses() {
+    Map<String, String> values = Map.of("TimeZone", "America/Unreleased");
+    List<Map<String, String>> maps = List.of(Map.of(), values, values);
+
+    SessionSettings settings = SettingsCodec.fromMaps("alice", maps);
+
+    assertThat(SettingsCodec.toMaps(settings)).isEqualTo(maps);
+    assertThatThrownBy(settings.set("application_name", "other", true).current()::getTimeZone)
+        .isInstanceOf(SqlException.class)
+        .hasMessage("time zone \"America/Unreleased\" not recognized");
+    assertThat(settings.set("TimeZone", "Asia/Tokyo", false).current().getTimeZone())
+        .hasToString("Asia/Tokyo");
   }
 
   @Test

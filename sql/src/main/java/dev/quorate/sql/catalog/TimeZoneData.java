@@ -18,9 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies a JDK's time zone rules. Index entries, generated columns and checks are computed
- * with the stored one: a node neither uses an index nor evaluates such an expression for a write if
- * its own rules differ for it.
+ * Identifies a JDK's time zone rules. Index entries, generated columns and checks are computed with
+ * the stored one: a node neither uses an index nor evaluates such an expression for a write if its
+ * own rules differ for it.
  *
  * @param version the release of the IANA database, such as 2026a
  * @param checksumsByZoneId a checksum of the rules of each zone, so that a new release affects only

@@ -34,6 +34,7 @@ public final class Settings {
    * The settings that a plan depends on. Equal environments are one instance.
    *
    * @param boundRoleOid the role that plans in place of {@code currentUser}, or 0
+   * @param timeZone null if another node has set a zone that this node's JDK lacks
    */
   public record Environment(
       RoleReference authenticatedUser,
@@ -41,7 +42,7 @@ public final class Settings {
       RoleReference currentUser,
       int boundRoleOid,
       List<String> searchPath,
-      ZoneId timeZone,
+      @Nullable ZoneId timeZone,
       boolean hasExactFloatOutput) {}
 
   private final Map<String, String> values;
@@ -78,7 +79,7 @@ public final class Settings {
                 role.equals("none") ? sessionUser : new RoleReference(role, roleOids.currentUser()),
                 Integer.parseInt(values.getOrDefault(BOUND_ROLE_OID, "0")),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
-                TimeZones.parseSetting(get("TimeZone")),
+                TimeZones.findSetting(get("TimeZone")),
                 extraFloatDigits > 0));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     planCacheMode = get("plan_cache_mode");
@@ -133,8 +134,13 @@ public final class Settings {
     return environment;
   }
 
+  /**
+   * Throws 22023 if this node lacks the zone. The constructor must not, since it also decodes the
+   * settings from another node, where an error would close the channel of many sessions.
+   */
   public ZoneId getTimeZone() {
-    return environment.timeZone();
+    ZoneId zone = environment.timeZone();
+    return zone != null ? zone : TimeZones.parseSetting(get("TimeZone"));
   }
 
   public int getExtraFloatDigits() {

@@ -53,7 +53,10 @@ public final class TimeZones {
    * "UTC+3", in which positive is west. Throws 22023 for any other {@code name}.
    */
   public static ZoneId parse(String name) {
-    ZoneId zone = find(name);
+    return requireZone(name, find(name));
+  }
+
+  private static ZoneId requireZone(String name, @Nullable ZoneId zone) {
     if (zone == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
@@ -63,11 +66,16 @@ public final class TimeZones {
 
   /** Parses the TimeZone setting, where IANA names come first and a bare number is hours east. */
   public static ZoneId parseSetting(String name) {
+    return requireZone(name, findSetting(name));
+  }
+
+  /** Is {@link #parseSetting}, but returns null for an unknown {@code name}. */
+  public static @Nullable ZoneId findSetting(String name) {
     if (HOUR_COUNT.matcher(name).matches() && Math.abs(Double.parseDouble(name)) <= 18) {
       return ZoneOffset.ofTotalSeconds((int) (Double.parseDouble(name) * 3600));
     }
     String id = IDS_BY_LOWER_CASE.get(name.toLowerCase(Locale.ROOT));
-    return id != null ? ZoneId.of(id) : parse(name);
+    return id != null ? ZoneId.of(id) : find(name);
   }
 
   /** Returns the seconds east of UTC that {@code zone} has at the finite {@code timestamp}. */

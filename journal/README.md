@@ -161,7 +161,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kt9-fault-suite-gaps](bugs/kt9-fault-suite-gaps.md) | The fault suite leaves some promises unchecked | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
-| [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
@@ -240,6 +239,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |
 | [finished-subqueries-keep-wide-rows](bugs/finished-subqueries-keep-wide-rows.md) | A query with many subqueries over wide rows was refused on an idle node | fixed |
 | [flyway-migration-with-grant-commits-repeatedly](bugs/flyway-migration-with-grant-commits-repeatedly.md) | A Flyway migration with `GRANT` or `ANALYZE` committed at every retry | fixed |
+| [foreign-key-accepts-more-type-pairs](bugs/foreign-key-accepts-more-type-pairs.md) | Foreign keys accept pairs of types that PostgreSQL refuses | refuted |
 | [foreign-key-action-runs-as-caller](bugs/foreign-key-action-runs-as-caller.md) | A foreign key action ran the child's expressions with the caller's privileges | fixed |
 | [foreign-key-actions-out-of-row-order](bugs/foreign-key-actions-out-of-row-order.md) | Foreign key actions ran out of row order | fixed |
 | [foreign-key-check-precedes-removal](bugs/foreign-key-check-precedes-removal.md) | A child was accepted although its own statement then removed the parent | fixed |
@@ -355,6 +355,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
+| [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal followed the label's name | fixed |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
 | [privilege-rules-differ](bugs/privilege-rules-differ.md) | Seven privilege rules differed from PostgreSQL | fixed |

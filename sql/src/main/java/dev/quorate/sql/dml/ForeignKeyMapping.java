@@ -15,6 +15,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Representation;
+import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
@@ -261,9 +262,7 @@ public final class ForeignKeyMapping {
     }
     Cast cast = Casts.find(source, target, CastContext.IMPLICIT);
     if (cast == null) {
-      if (OPERATOR_FAMILIES.stream()
-          .anyMatch(
-              family -> family.contains(source.getName()) && family.contains(target.getName()))) {
+      if (haveSameOperatorFamily(source, target)) {
         throw SqlException.unsupported(
             "a foreign key from type %s to type %s"
                 .formatted(source.getDisplayName(), target.getDisplayName()));
@@ -281,5 +280,12 @@ public final class ForeignKeyMapping {
                       target.getDisplayName()));
     }
     return cast;
+  }
+
+  private static boolean haveSameOperatorFamily(DataType source, DataType target) {
+    return (Types.isOidAlias(source) && Types.isOidAlias(target))
+        || OPERATOR_FAMILIES.stream()
+            .anyMatch(
+                family -> family.contains(source.getName()) && family.contains(target.getName()));
   }
 }

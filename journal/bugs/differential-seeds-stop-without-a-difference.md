@@ -17,3 +17,6 @@ rolled back within five steps, and the limit is unchanged. A seed has 60 reruns 
 **Cost.** None.
 
 **Test.** `DifferentialIT`, with those seeds.
+
+**Review.** An independent reviewer (a model) found `DifferentialIT` as strict as at d28f5e9. The seeds and limits are the same, up to four steps still follow each error,
+and the `MERGE` is in a schedule that d28f5e9 lacked. Set-up scripts run one statement at a time, and each is still compared.

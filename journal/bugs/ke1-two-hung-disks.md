@@ -24,3 +24,7 @@ A later run failed with 3.0003 s, at about 180. A read's age was then counted in
 Independent checks (by models) found two replacements of `STALL_COORDINATOR_DISK` too lenient. It now allows one election, only if the
 coordinator's log shows the resignation by the repair, and only if a recorded write other than a batch overlaps the stall for 1.4 s before
 that resignation. The 1.4 s are the node's 1.5 s, less two samples of 50 ms.
+
+A third check found two more gaps. The coordinator's log must now show the full 1,500 ms too. And since the round of 2 s can end in an election, no round had to
+outlast a stall without one: `STALL_COORDINATOR_DISK_BRIEFLY` stalls the disk for 1 s, and excuses nothing.
+One run at `--cores 2` with two rounds of each passed, and one of its rounds of 2 s had an excused election.

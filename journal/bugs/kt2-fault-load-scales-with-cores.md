@@ -15,3 +15,7 @@ again, since it was among the causes of the failures on two cores.
 **Cost.** None.
 
 **Test.** None, since this is a gap in a test.
+
+**Review.** An independent reviewer (a model) compared `FaultsIT` with d28f5e9. No limit or fault duration changed. Half of all cores is never less load than half of the
+idle ones, but other tests no longer compete with it. The clients start once all nodes have caught up, which the check of the first term needs. New faults and clients
+come last, so each seed keeps its order of faults and its draws.

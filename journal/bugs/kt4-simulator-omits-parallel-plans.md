@@ -13,3 +13,13 @@ Status: open
 **Cost.** None.
 
 **Test.** None, since this is a gap in a test.
+
+**Review.** An independent reviewer (a model) compared both simulators with d28f5e9, and found neither weaker.
+
+| Change | Verdict |
+|---|---|
+| `SequenceChecker` covers every account | Stricter |
+| `ClientConnection` joins a message that spans writes, and counts suspended portals and keep-alives | As strict: the protocol allows such writes |
+| `Simulation`, `SimulationMain`, `SimulatedProcess` and `Scenario` have modes for growth and reconfiguration | As strict: the 1,000 seeds keep their profiles, phases, limits and checks, and 700 are added |
+| `CodecTest` has a further message and record | Stricter |
+| Seven mutation patches follow the code | Each breaks the same rule |

@@ -13,3 +13,6 @@ Status: open
 **Cost.** None.
 
 **Test.** None, since this is a gap in a benchmark.
+
+**Review.** An independent reviewer (a model) compared the benchmarks with d28f5e9. Both are stricter: `connections.sh` uses pgjdbc by default, and `replicas.sh commit` also
+times a new connection to each survivor.

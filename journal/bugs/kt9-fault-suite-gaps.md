@@ -16,3 +16,14 @@ After the last round, a cancel request must end a statement on each node.
 **Cost.** None.
 
 **Test.** `AvailabilityCheckerTest` and `FaultsIT`, for the closed gaps.
+
+**Review.** An independent reviewer (a model) compared the suite with d28f5e9, c12581d2 included.
+
+| Change | Verdict |
+|---|---|
+| `STALL_COORDINATOR_DISK` excuses one election | Weaker, [as the three seconds require](ke1-two-hung-disks.md). It has since been tightened |
+| The library translates wall clock deadlines | Less load after a jump, but [that load was a defect of the suite](clock-jumps-starve-fault-runs.md). The jumps are the same |
+| The library stalls more calls; large probes are woken; `JOBS` and `LOSE_TWO_DISKS` | Stricter |
+| Aborts of the wrapper's probes are counted; terms outside rounds, commit gaps, the offered rate and cancels are checked | Stricter |
+| `RecordingSession` times each request | As strict |
+| A round in `findsAnAbortOfAProbeWithoutAFailover` lasts 1 s instead of 2 | As strict: it avoids the new check of commit gaps, and asserts the same |

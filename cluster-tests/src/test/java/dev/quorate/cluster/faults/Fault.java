@@ -22,6 +22,7 @@ enum Fault {
   CUT_TWO_LINKS(Election.FORBIDDEN),
   BLOCK_COORDINATOR_INPUT(Election.EXPECTED),
   BLOCK_COORDINATOR_OUTPUT(Election.EXPECTED),
+  /** For 2 s. One election is excused if the stall has blocked a statement for 1.5 s. */
   STALL_COORDINATOR_DISK(Election.FORBIDDEN),
   STALL_FOLLOWER_DISKS(Election.FORBIDDEN),
   /** Stalls the disk for 10 s. */
@@ -52,7 +53,9 @@ enum Fault {
   /** Sends SIGTERM. */
   STOP_COORDINATOR(Election.EXPECTED),
   /** Gives the coordinator an empty disk, and at the same time a follower an empty or old one. */
-  LOSE_TWO_DISKS(Election.EXPECTED);
+  LOSE_TWO_DISKS(Election.EXPECTED),
+  /** Stalls the disk for 1 s, which is too short to excuse an election. */
+  STALL_COORDINATOR_DISK_BRIEFLY(Election.FORBIDDEN);
 
   enum Election {
     EXPECTED,

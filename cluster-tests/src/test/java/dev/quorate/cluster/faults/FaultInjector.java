@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
  * a failover stays until the other nodes serve writes, so that its repair cannot end the outage.
  */
 final class FaultInjector {
+  private static final int BRIEF_STALL_MILLIS = 1_000;
+  private static final int BLOCKING_STALL_TIMEOUT_MILLIS = 1_500;
   private static final int SHORT_FAULT_MILLIS = 2_000;
   private static final int LOG_POLL_MILLIS = 10;
   private static final int LONG_FAULT_MILLIS = 4_000;
@@ -136,6 +140,7 @@ final class FaultInjector {
         holdPartition(coordinator, coordinator);
       }
       case STALL_COORDINATOR_DISK -> stallCoordinatorDisk();
+      case STALL_COORDINATOR_DISK_BRIEFLY -> stallDisks(coordinator, BRIEF_STALL_MILLIS);
       case STALL_FOLLOWER_DISKS -> stallDisks(someFollowers, SHORT_FAULT_MILLIS);
       case HANG_COORDINATOR_DISK -> stallDisks(coordinator, HANG_MILLIS);
       case HANG_FOLLOWER_DISKS -> stallDisks(someFollowers, HANG_MILLIS);
@@ -316,10 +321,14 @@ final class FaultInjector {
     recordResignation(startNanos);
   }
 
-  /** Records when the coordinator's log first shows a resignation over blocked statements. */
+  /** Records when the coordinator's log first shows a resignation after the full timeout. */
   private void recordResignation(long stallStartNanos) throws IOException {
-    if (Files.readString(cluster.getLogFile(coordinatorId))
-        .contains("in term " + startTerm + ", because its disk or row store blocked statements")) {
+    String prefix = "in term " + startTerm + ", because its disk or row store blocked statements";
+    Matcher resignation =
+        Pattern.compile(prefix + " for (\\d+) ms")
+            .matcher(Files.readString(cluster.getLogFile(coordinatorId)));
+    if (resignation.find()
+        && Long.parseLong(resignation.group(1)) >= BLOCKING_STALL_TIMEOUT_MILLIS) {
       history.blockingStalls.putIfAbsent(
           startTerm, new BlockingStall(stallStartNanos, System.nanoTime()));
     }

@@ -46,7 +46,8 @@ class FaultsIT {
         Fault.WIPE_COORDINATOR_DISK,
         Fault.FORM_STALE_MAJORITY,
         Fault.REBOOT_ALL,
-        Fault.LOSE_TWO_DISKS);
+        Fault.LOSE_TWO_DISKS,
+        Fault.STALL_COORDINATOR_DISK_BRIEFLY);
   }
 
   @Test

@@ -16,4 +16,8 @@ core while 135 inserts started together; each probably runs its first 400 rows o
 
 **Cost.** None.
 
-**Test.** `scripts/resource-test`. No test fails every time, so none is marked as expected to fail.
+**Test.** `scripts/resource-test`. `StartQueueTest.batchBehindABurstOfLongStatementsStartsWithinASecond`, for the wait of a batch, is expected to fail.
+
+**Review.** An independent reviewer (a model) compared `MixIT` and `QueryLoads` with d28f5e9. The limit is a fifth, the loads are at least as large for the nodes' memory, and
+the test has the machine to itself. One check had become weaker: `LARGE_PARAMETERS` alone could supply the required 53200. It must again come from the other seven loads, four of
+which gave it in each of three runs.

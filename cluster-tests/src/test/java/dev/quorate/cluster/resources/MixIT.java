@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -33,7 +34,10 @@ class MixIT {
                 Load.SAVEPOINTS,
                 Load.LARGE_PARAMETERS));
 
-    assertThat(findings.getOutcomeCounts().values())
+    // Large values alone could be refused without any other load reaching the budget.
+    assertThat(findings.getOutcomeCounts().entrySet())
+        .filteredOn(entry -> entry.getKey() != Load.LARGE_PARAMETERS)
+        .map(Map.Entry::getValue)
         .anyMatch(counts -> counts.containsKey(Findings.SUCCESS))
         .anyMatch(counts -> counts.containsKey("53200"));
   }

@@ -189,7 +189,7 @@ second, with the write p99 in milliseconds. A dagger marks a run with 8 to 20% s
 | JDBC, a single hot row, 5 s | Quorate | 256 | 18,691 (26) | 10,384 (45)† | 20,518 (27) |
 
 With the default of six event loops, three closed-loop runs on another host of the same type gave 25,638, 27,824 and 24,224, at a p99 of 42 to 51 ms.
-Six cost throughput, and [shorten a failover](#34000-connections).
+Six cost throughput, and [shorten a failover](../docs/performance.md#34000-connections).
 
 **The goals are missed.** In the table, the closed loop is 2.0 to 2.2 times PostgreSQL, not 3, and JDBC is 1.5 to 1.7 times, not 2.5. The goal itself is the highest fixed rate
 with a p99 of at most 25 ms, queueing included, and none of the three rates that were tried met it. Over 34,000 connections, 12,000 a second had a p99 of

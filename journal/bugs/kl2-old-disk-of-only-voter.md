@@ -14,7 +14,7 @@ support its unanimous election too, and one with a better log refuses. With one 
 The rule applies below five voters, where two lost disks and one new voter are a majority of the next configuration. Three voters may miss one such
 node, since four tolerate only one lost disk.
 
-Two cases cannot be detected. A rebooted node with an old disk and an obsolete `--cluster`, which no peer reaches in its first second, has exactly the inputs of a
+Two cases [cannot be detected](old-disks-without-evidence.md). A rebooted node with an old disk and an obsolete `--cluster`, which no peer reaches in its first second, has exactly the inputs of a
 cluster of one. And two rolled-back disks can elect an intact voter that has been cut off since their three-voter period, if neither has any sign of the new nodes, not even in `--cluster`.
 
 **Cost.** A cluster of one or two voters starts about 0.8 s later at its bootstrap and after a reboot. Below five voters, a dead learner or a removed node that

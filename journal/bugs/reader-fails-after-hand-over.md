@@ -18,4 +18,4 @@ from the session's node would fail every transaction that then writes, which is 
 the next 2,000 such transactions are forwarded. Not measured.
 
 **Test.** `ReadingTransactionTest.longReadKeepsItsSnapshotThroughAFailover`.
-`streamedReadKeepsItsSnapshotThroughAFailover` is expected to fail.
+The other hand-overs are [still open](streamed-reader-fails-in-failover.md).

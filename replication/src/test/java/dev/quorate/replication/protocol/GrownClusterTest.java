@@ -248,6 +248,38 @@ class GrownClusterTest {
     assertThat(scenario.getRole(1)).isEqualTo(Role.COORDINATOR);
   }
 
+  @Test
+  @ExpectedToFail("Its inputs are those of a cluster of one after a reboot")
+  void oldDiskOfOnlyVoterElectsNoOneWithoutEvidence() {
+    firstNode.freezeCommandLine();
+    SimulatedDisk image = firstNode.getDisk().copy();
+    growth.growTo(5);
+    firstNode.cutPower();
+    firstNode.restoreDisk(image);
+    scenario.commitTransaction(scenario.waitForCoordinator(2, 3, 4, 5));
+    assertNoElectionWithout(2, 3, 4, 5);
+  }
+
+  @Test
+  @ExpectedToFail("Their inputs are those of a cluster of three after a power loss")
+  void oldDisksElectNoLaggardWithoutEvidence() {
+    growth.growTo(3);
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
+    SimulatedDisk firstImage = firstNode.getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    scenario.getNode(3).kill();
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    firstNode.restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    assertNoElectionWithout(4, 5);
+  }
+
   private void copyLogUpTo(int nodeId, long maxLsn) {
     scenario.network.intercept((to, message) ->
         to == nodeId

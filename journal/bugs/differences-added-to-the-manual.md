@@ -1,0 +1,26 @@
+# Some differences from PostgreSQL were documented instead of removed
+
+Status: open
+
+**Found by** an independent reviewer (a model), who compared docs/compatibility.md with its version at d28f5e9.
+
+**Symptom.** That version promised PostgreSQL's results except as it listed. These cases were listed later, and were not in the known issues.
+
+| Difference | Why it remains |
+|---|---|
+| `NOT EXISTS` is tested again after a lock wait | [PostgreSQL deletes a row that no longer satisfies it](kb4-read-committed-reruns.md) |
+| Three counts of volatile calls | [They come from PostgreSQL's executor](volatile-calls-merged.md) |
+| Five pairs of types in a foreign key get 0A000 | [Not implemented](foreign-key-to-a-narrower-type.md) |
+| Renaming what another session's temporary table names gets 55006 | [It would change the expression's meaning](rename-breaks-temporary-expressions.md) |
+| `'1day2h'::interval` and `trunc('1')` are accepted | [Released definitions can contain them](time-input-with-offset.md) |
+| A prepared statement outlives a change of a column's length | [Writers must continue when a column is widened](prepared-statement-swaps-columns.md) |
+| An update does not check unchanged foreign keys; an exclusive holder's shared advisory try succeeds behind a waiter; a permanent definition cannot name a temporary object | No attempt is recorded |
+
+**Cause.** See each entry.
+
+**Fix.** None. The README's known issues have a row for them.
+
+**Cost.** None.
+
+**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `notExistsIsNotRecheckedAfterALockWait`, `nullTestOfARowStopsAtTheFirstValue`,
+`foreignKeyCanReferToANarrowerType` and `sequenceOfATemporaryDefaultCanBeRenamed`. Their expected results were checked on PostgreSQL 15.

@@ -573,6 +573,53 @@ class JdbcWrapperIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"setSchema", "setTransactionIsolation", "setAutoCommit"})
+  void nodeFailureAfterACommitDoesNotFailThePoolsReset(String failingCall) throws Exception {
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(getUrl(cluster.getSqlAddresses().getFirst()));
+    config.setMaximumPoolSize(1);
+    config.setSchema("public");
+    config.setConnectionInitSql("SET statement_timeout = 60000");
+    try (HikariDataSource pool = new HikariDataSource(config)) {
+      try (Connection connection = pool.getConnection()) {
+        if (failingCall.equals("setTransactionIsolation")) {
+          connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        }
+        insert(connection, false);
+        if (failingCall.equals("setSchema")) {
+          connection.setSchema("pg_catalog");
+        }
+        if (failingCall.equals("setAutoCommit")) {
+          breakSocket(connection);
+        } else {
+          terminateSession(connection);
+        }
+      }
+
+      try (Connection connection = pool.getConnection()) {
+        assertThat(connection.getAutoCommit()).isTrue();
+      }
+      insertWithRetries(pool);
+    }
+    try (Connection observer = connect()) {
+      assertThat(countItems(observer)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void setAutoCommitReportsTheLossOfATransactionWithSessionState() throws Exception {
+    try (Connection connection = connect()) {
+      connection.createStatement().execute("SET statement_timeout = 60000");
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(INSERT);
+      breakSocket(connection);
+
+      assertSqlState("40001", () -> connection.setAutoCommit(true));
+      assertThat(connection.isClosed()).isTrue();
+    }
+  }
+
   @Test
   void onlyNewWorkIsRetryableAfterAResolvedCommit() throws Exception {
     try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));

@@ -107,10 +107,38 @@ final class ConnectionHandler implements Invocation.Handler {
 
   @Override
   public @Nullable Object handle(Invocation call) throws SQLException {
-    if (isClosureUnreported && RESET_METHODS.contains(call.getName())) {
-      // The borrower would take an error of the pool's reset for that of its transaction.
-      return null;
+    return RESET_METHODS.contains(call.getName()) ? handleResetCall(call) : dispatch(call);
+  }
+
+  /**
+   * The borrower would take an error of the pool's reset for that of its last transaction. So if a
+   * node's failure closes the connection between transactions, only new work reports it.
+   */
+  private @Nullable Object handleResetCall(Invocation call) throws SQLException {
+    if (!isClosureUnreported) {
+      boolean isBetweenTransactions = !closed && !hasTransaction();
+      try {
+        return dispatch(call);
+      } catch (SQLException e) {
+        // The application's own close or abort leaves the node set.
+        if (!isBetweenTransactions || !closed || node != null || !SqlErrors.isNodeFailure(e)) {
+          throw e;
+        }
+        isClosureUnreported = true;
+      }
     }
+    if (call.getName().equals("setAutoCommit")) {
+      autoCommit = Boolean.TRUE.equals(call.getFirstArgument());
+    }
+    return null;
+  }
+
+  private boolean hasTransaction() {
+    NodeConnection current = node;
+    return transactionLost || (current != null && isInTransaction(current.connection()));
+  }
+
+  private @Nullable Object dispatch(Invocation call) throws SQLException {
     if (isClosureUnreported && call.getName().equals("getAutoCommit")) {
       return autoCommit;
     }

@@ -19,6 +19,7 @@ public final class RetryLoop {
 
   private static final String OPTIONS = "/quorate?connectTimeout=1&socketTimeout=1";
   private static final long TIMEOUT_NANOS = 30_000_000_000L;
+  private static final long MAX_OVERLOAD_DELAY_MILLIS = 250;
 
   private final List<String> hosts;
   private int hostIndex;
@@ -54,7 +55,8 @@ public final class RetryLoop {
         // Closing rolls the transaction back, and the next attempt uses the next node.
         if (connection != null) connection.close();
         connection = null;
-        if (!String.valueOf(e.getSQLState()).matches("40001|40P01|08...|57P0.")) throw e;
+        if (!String.valueOf(e.getSQLState()).matches("40001|40P01|53000|08...|57P0.")) throw e;
+        if ("53000".equals(e.getSQLState())) Thread.sleep((long) (Math.random() * MAX_OVERLOAD_DELAY_MILLIS));
         lastError = e;
       }
     }

@@ -14,7 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { VALUE_SIZE = 32, MAX_HOSTS = 16, SILENCE_TIMEOUT_MS = 1000, TIMEOUT_MS = 30000 };
+enum { VALUE_SIZE = 32, MAX_HOSTS = 16, SILENCE_TIMEOUT_MS = 1000, TIMEOUT_MS = 30000, MAX_OVERLOAD_DELAY_MS = 250 };
 
 static char *hosts[MAX_HOSTS];
 static int host_count, host_index;
@@ -37,7 +37,9 @@ static bool run_query(const char *sql, const char *parameter, char *value) {
         PGresult *result = PQgetResult(connection);
         if (!result) return true;
         const char *state = PQresultErrorField(result, PG_DIAG_SQLSTATE);
-        if (state && strcmp(state, "40001") && strcmp(state, "40P01") && strncmp(state, "08", 2) && strncmp(state, "57P0", 4)) {
+        if (state && !strcmp(state, "53000")) {
+            usleep(rand() % MAX_OVERLOAD_DELAY_MS * 1000);
+        } else if (state && strcmp(state, "40001") && strcmp(state, "40P01") && strncmp(state, "08", 2) && strncmp(state, "57P0", 4)) {
             fputs(PQresultErrorMessage(result), stderr);
             exit(1);
         }
@@ -78,6 +80,7 @@ static bool insert_visit(void) { return run_query("INSERT INTO visit VALUES ($1)
 
 int main(int argc, char **argv) {
     if (argc != 3) return 2;
+    srand(getpid());
     for (char *host = strtok(argv[1], ","); host && host_count < MAX_HOSTS; host = strtok(NULL, ",")) hosts[host_count++] = host;
     connect_to_next_node();
     long longest_ms = 0;

@@ -7,6 +7,7 @@
 const { Client, DatabaseError } = require('pg');
 const { setTimeout: sleep } = require('node:timers/promises');
 
+const MAX_OVERLOAD_DELAY_MILLIS = 250;
 const hosts = process.argv[2].split(',');
 let hostIndex = 0;
 let client = null;
@@ -26,7 +27,7 @@ async function query(text, values) {
   try {
     return (await client.query(text, values)).rows;
   } catch (error) {
-    error.retryable = !(error instanceof DatabaseError) || /^(40001|40P01|08|57P0)/.test(error.code);
+    error.retryable = !(error instanceof DatabaseError) || /^(40001|40P01|53000|08|57P0)/.test(error.code);
     throw error;
   } finally {
     socket.setTimeout(0);
@@ -56,6 +57,7 @@ async function runTransaction(work) {
       client.connection.stream.destroy();
       client = null;
       if (!error.retryable) throw error;
+      if (error.code === '53000') await sleep(Math.random() * MAX_OVERLOAD_DELAY_MILLIS);
     }
   }
   throw new Error(`timed out; uncertain transaction: ${uncertainId}`);

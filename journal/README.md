@@ -355,6 +355,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
+| [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close threw 08003 if the node failed just after a commit | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
@@ -398,6 +399,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [restarted-portal-role-and-search-path](bugs/restarted-portal-role-and-search-path.md) | A bound query got 42501 after SET ROLE, and showed another search path | fixed |
 | [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
+| [retry-loops-fail-on-overload](bugs/retry-loops-fail-on-overload.md) | The documented retry loops gave up on 53000 | fixed |
 | [retry-loops-give-up-in-failover](bugs/retry-loops-give-up-in-failover.md) | The documented retry loops gave up on a failover's refusal | fixed |
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
 | [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -25,6 +26,7 @@ final class CommitCuttingProxy implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicReference<Cut> nextCut = new AtomicReference<>();
+  private final AtomicBoolean simulatesOverload = new AtomicBoolean();
 
   CommitCuttingProxy(int nodePort) throws IOException {
     Thread.startVirtualThread(() -> {
@@ -53,6 +55,15 @@ final class CommitCuttingProxy implements AutoCloseable {
     return nextCut.get() == null;
   }
 
+  /** Gives the next check violation the SQLSTATE of an overloaded node. */
+  void replaceNextCheckViolation() {
+    simulatesOverload.set(true);
+  }
+
+  boolean hasReplacedCheckViolation() {
+    return !simulatesOverload.get();
+  }
+
   private void copy(Socket source, Socket destination, Cut direction) {
     byte[] buffer = new byte[8192];
     try (source;
@@ -69,7 +80,10 @@ final class CommitCuttingProxy implements AutoCloseable {
           source.close();
           Thread.sleep(LATE_REQUEST_DELAY_MILLIS);
         }
-        destination.getOutputStream().write(buffer, 0, length);
+        if (text.contains("C23514\0") && simulatesOverload.compareAndSet(true, false)) {
+          text = text.replace("C23514\0", "C53000\0");
+        }
+        destination.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
       }
     } catch (IOException | InterruptedException expected) {
       // The other direction has closed both sockets.

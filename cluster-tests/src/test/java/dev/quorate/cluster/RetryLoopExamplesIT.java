@@ -53,6 +53,27 @@ class RetryLoopExamplesIT {
     }
   }
 
+  @Test
+  void examplesRetryAfterAnOverload() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory).nodeCount(1).memory("512m").start();
+        CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = cluster.connect(1);
+        Statement statement = connection.createStatement()) {
+      for (List<String> command : buildExamples()) {
+        statement.execute("CREATE TABLE visit (client text, attempt serial CHECK (attempt > 1))");
+        proxy.replaceNextCheckViolation();
+        ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(command));
+        builder.command().addAll(List.of("127.0.0.1:" + proxy.getPort(), "1"));
+        CommandResult.run(builder).assertSuccess();
+
+        assertThat(proxy.hasReplacedCheckViolation()).isTrue();
+        assertThat(queryCount(statement, "*")).isEqualTo(1);
+        statement.execute("DROP TABLE visit");
+      }
+    }
+  }
+
   private List<List<String>> buildExamples() throws Exception {
     Path examples = Launcher.getHomeDirectory().resolve("examples");
     String build =

@@ -143,7 +143,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
-| [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | A failover in an overload may never recover | open |
 | [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
 | [kd5-earlier-holes](bugs/kd5-earlier-holes.md) | An upgrade from 0.1.0 does not close its privilege holes by itself | open |
 | [ke10-read-committed-gets-40001](bugs/ke10-read-committed-gets-40001.md) | READ COMMITTED can get 40001 with no failover | open |
@@ -273,6 +272,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kc2-forwarded-requests](bugs/kc2-forwarded-requests.md) | Forwarded requests were not in the coordinator's budget | fixed |
 | [kc3-idle-coordinator-disk-hang](bugs/kc3-idle-coordinator-disk-hang.md) | An idle coordinator whose disk hung was never replaced | fixed |
 | [kc4-busy-coordinator-row-store-hang](bugs/kc4-busy-coordinator-row-store-hang.md) | A hung row store caused no failover, even while other sessions committed | fixed |
+| [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | An overloaded node's queue timed out many times too late | fixed |
 | [kc6-savepoint-rollback-on-event-loop](bugs/kc6-savepoint-rollback-on-event-loop.md) | ROLLBACK TO SAVEPOINT undid any number of writes on an event loop | fixed |
 | [kc9-rebuild-never-converges](bugs/kc9-rebuild-never-converges.md) | A rebuild never ended if the rows changed faster than the snapshot rate | fixed |
 | [ke1-two-hung-disks](bugs/ke1-two-hung-disks.md) | A batch waited over three seconds when two coordinators' disks hung in a row | fixed |

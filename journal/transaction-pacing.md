@@ -24,7 +24,7 @@ transactions that hold locks go first there too.
 - **One timeout for both queues and the gate.** A request carries its wait so far. Three separate timeouts could add up to 6.8 s. The later two queues still allow 0.4 and 0.6 s, so the worst sum is 3.4 s.
 - **The clients of the failed node go first.** They have lost up to a second, and a login, before they join the queue. The first transaction of a
   session that begins within 3 s of an outage counts as having waited 1 s. Its gain was not measured by itself.
-- **A paused process refuses nothing.** An iteration counts for at most 200 ms.
+- **A paused process refuses nothing.** The longest iteration of a backlog counts for at most 200 ms. A cap on every iteration [stopped the clock in an overload](bugs/kc5-failover-in-overload.md).
 - **A backlog of over 5 s shortens the timeout** from 2.4 s to 1 s. The queue is ordered by deadline, so new arrivals then pass older ones. Its gain was not measured, nor were other budgets than 16 for an iteration.
 
 ## Results

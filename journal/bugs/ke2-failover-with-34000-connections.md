@@ -5,13 +5,14 @@ Status: open
 **Found by** the developers (models): KE2.
 
 **Symptom.** At 12,000 writes a second on a quiet host, 1 of 8 trials with the built-in driver took 3.6 s. With pgjdbc at 8,000
-writes a second, three trials took 4.7, 5.5 and 6.5 s. These figures predate the latest fixes.
+writes a second, three trials took 4.7, 5.5 and 6.5 s. These figures predate the latest fixes. With them, five nodes and
+their clients on four cores of a busy host, at about four times the capacity, held a request for up to 34 s. Where it waited was not sampled.
 
 **Cause.** The dead node's sockets take 0.3 to 1.1 s to reset, and its clients then log in to nodes that have a backlog. The
 queues' deadline starts when a node begins a request, so it omits the time that the request is unread in a socket. A request also
 passes several event loops, each of which can take a second for an iteration when it is far past its capacity.
 
-**Fix.** In part: [one deadline for the queues](ke6-queue-timeouts-add-up.md), [in real time](kc5-failover-in-overload.md), and
+**Fix.** In part: [one deadline for the queues](ke6-queue-timeouts-add-up.md), [also on a starved loop](kc5-failover-in-overload.md), and
 [for row locks](failover-backlog-holds-row-waiters.md). The benchmark now reports the nodes' part as `longest_node_wait_ms`.
 [Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
 

@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Witnesses` requires those nodes to confirm the candidate's log, since they could have become voters.
 
-**Why it stays open.** Two promises conflict: an election once every voter is back, and no lost commit when a node returns with an old disk. A rebooted voter with a silent learner has the same disk, command line and messages as one whose disk is a copy from before that learner's promotion. An election in the second case loses commits, which `GrownClusterTest.oldDiskOfOnlyVoterElectsNoOne` forbids. A removed node in `--cluster` likewise looks like a voter that was added later. The brief's promise, durability, wins, so no relaxation was tried. `/health` names the nodes, and `quorate recover --trust-disk` ends the wait.
+**Why it stays open.** Two promises conflict: an election once every voter is back, and no lost commit when a node returns with an old disk. A rebooted voter with a silent learner has the same disk, command line and messages as one whose disk is a copy from before that learner's promotion. An election in the second case loses commits, which `GrownClusterTest.oldDiskOfOnlyVoterElectsNoOne` forbids. A removed node in `--cluster` likewise looks like a voter that was added later. The brief's promise, durability, wins. `/health` names the nodes, and `quorate recover --trust-disk` ends the wait.
+
+**Failed attempt.** With the learners left out of the witnesses, the test below passed. But `oldDiskOfOnlyVoterElectsNoOne` then elected two coordinators in one term, and `oldDiskDoesNotElectLaggardOfALaterConfiguration` lost commits. No record on the voter's disk can help, since a promotion's record is what the old copy lacks.
 
 **Test.** `GrownClusterTest.onlyVoterResumesAfterPowerLossWithoutItsLearner` is expected to fail.

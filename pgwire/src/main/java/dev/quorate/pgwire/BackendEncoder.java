@@ -42,6 +42,7 @@ public final class BackendEncoder {
       String name, int tableOid, int columnNumber, int typeOid, int typeSize, int typeModifier) {}
 
   public static final char DATA_ROW = 'D';
+  public static final char ROW_DESCRIPTION = 'T';
   public static final char COPY_DATA = 'd';
   public static final char COPY_IN_RESPONSE = 'G';
   public static final char COPY_OUT_RESPONSE = 'H';
@@ -107,7 +108,7 @@ public final class BackendEncoder {
   }
 
   public static void writeRowDescription(ByteBuf output, List<Column> columns, Formats formats) {
-    int lengthIndex = beginMessage(output, 'T');
+    int lengthIndex = beginMessage(output, ROW_DESCRIPTION);
     output.writeShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);

@@ -22,6 +22,7 @@ final class BufferedResult implements AutoCloseable {
   private final RoutedTransaction transaction;
   private final ClientOutput output;
   private final RowSpool spool;
+  private final RowReformatter reformatter;
   private final boolean isWrite;
   private final boolean isScrollable;
   private boolean isRunning = true;
@@ -42,11 +43,13 @@ final class BufferedResult implements AutoCloseable {
       RoutedTransaction transaction,
       ClientOutput output,
       RowSpool spool,
+      RowReformatter reformatter,
       boolean isWrite,
       boolean isScrollable) {
     this.transaction = transaction;
     this.output = output;
     this.spool = spool;
+    this.reformatter = reformatter;
     this.isWrite = isWrite;
     this.isScrollable = isScrollable;
   }
@@ -90,7 +93,12 @@ final class BufferedResult implements AutoCloseable {
         output.getBuffer().writeBytes(messages, offset, size);
         noticeBytes += size;
       }
+      if (messages[offset] == BackendEncoder.ROW_DESCRIPTION) {
+        reformatter.readDescription(
+            ByteBuffer.wrap(messages, offset + DataRows.HEADER_BYTES, size - DataRows.HEADER_BYTES));
+      }
     }
+    reformatter.recordSettings();
     if (rows.size() > 0) {
       spool.append(rows.toByteArray(), reply.countRows());
     }
@@ -164,7 +172,7 @@ final class BufferedResult implements AutoCloseable {
           position = Math.clamp(target, 0, getRowCount() + 1);
           boolean exists = position >= 1 && position <= getRowCount();
           if (exists) {
-            sink.accept(spool.readRow(position - 1));
+            sendRow(position, sink);
           }
           return CompletableFuture.completedFuture(exists ? 1L : 0L);
         });
@@ -216,7 +224,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {
-    ByteBuffer row = spool.readRow(rowNumber - 1);
+    ByteBuffer row = reformatter.reformat(spool.readRow(rowNumber - 1));
     int size = row.remaining();
     sink.accept(row);
     return size;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads DataRow messages that were buffered. */
 final class DataRows {
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private DataRows() {}
 
@@ -52,6 +52,10 @@ final class DataRows {
                     values[index], columns.get(index), requested.isBinary(index), context);
       }
     }
+    writeValues(output, values);
+  }
+
+  static void writeValues(ByteBuf output, byte[] @Nullable [] values) {
     int lengthIndex = BackendEncoder.beginMessage(output, BackendEncoder.DATA_ROW);
     BackendEncoder.writeValues(output, values);
     BackendEncoder.endMessage(output, lengthIndex);

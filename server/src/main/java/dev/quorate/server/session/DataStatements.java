@@ -6,6 +6,7 @@ import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendMessage;
+import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.FailoverBacklog;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that need a transaction, and relays their output and COPY input. */
 final class DataStatements {
@@ -234,7 +236,7 @@ final class DataStatements {
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
   BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
-    BufferedResult result = createResult(portal, isScrollable);
+    BufferedResult result = createResult(portal, portal.prepared.getDescription(), isScrollable);
     session.portals.attachResult(portal, result);
     result.accept(firstReply);
     return result;
@@ -245,16 +247,18 @@ final class DataStatements {
     if (rowLimit == 0) {
       return session.output;
     }
-    BufferedResult result = createResult(portal, false);
+    // The description of a FETCH may be that of an earlier cursor with the same name.
+    BufferedResult result = createResult(portal, null, false);
     portal.result = result;
     return new LimitedRows(result, () -> resume(result, rowLimit));
   }
 
-  private BufferedResult createResult(Portal portal, boolean isScrollable) {
+  private BufferedResult createResult(Portal portal, @Nullable Description description, boolean isScrollable) {
     return new BufferedResult(
         session.transaction,
         session.output,
         new RowSpool(session.services),
+        new RowReformatter(session.state, portal.resultFormats, description),
         getStatement(portal).getKind() == StatementKind.WRITE,
         isScrollable);
   }

@@ -115,10 +115,36 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A cursor computes its rows ahead, with the settings of that time")
   void rowsUseTheSettingsOfTheirFetch() throws IOException {
     client.query("INSERT INTO item VALUES (2)");
     client.query("BEGIN; DECLARE c CURSOR FOR SELECT to_timestamp(id) FROM item; FETCH c");
+    assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("+09)");
+  }
+
+  @Test
+  void heldCursorUsesTheOutputSettingsOfItsFetch() throws IOException {
+    client.query("BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'; SET LOCAL extra_float_digits = 0");
+    client.query(
+        "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT ARRAY[to_timestamp(id)], interval '1 day',"
+            + " 0.1::float8 + 0.2, NULL::timestamptz FROM item; COMMIT");
+    assertThat(client.query("SET IntervalStyle = iso_8601; FETCH FIRST IN c"))
+        .contains("D({\"1970-01-01 00:00:01+00\"},P1D,0.30000000000000004,null)");
+  }
+
+  @Test
+  void partlyReadPortalUsesTheOutputSettingsOfItsExecute() throws IOException {
+    client.query("INSERT INTO item VALUES (2); BEGIN");
+    client.parse("", "SELECT id, to_timestamp(id) FROM item").bind("p", "");
+    client.add('D', 'P', "p").execute("p", 1).sync();
+    client.query("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(client.execute("p", 0).sync()).startsWith("D(2,1970-01-01 09:00:02+09)");
+  }
+
+  @Test
+  @ExpectedToFail("A cursor evaluates its expressions ahead, with the settings of that time")
+  void expressionsUseTheSettingsOfTheirFetch() throws IOException {
+    client.query("INSERT INTO item VALUES (2)");
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT to_timestamp(id)::text FROM item; FETCH c");
     assertThat(client.query("SET TIME ZONE 'Asia/Tokyo'; FETCH c")).contains("+09)");
   }
 

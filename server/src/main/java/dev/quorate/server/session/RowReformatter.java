@@ -1,0 +1,109 @@
+package dev.quorate.server.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.pgwire.BackendEncoder.Column;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.Description;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the text values of buffered rows the output settings of their fetch. As in PostgreSQL,
+ * those apply when a row is sent, whenever it was computed.
+ */
+final class RowReformatter {
+  private record OutputSettings(ZoneId timeZone, boolean hasIsoIntervalStyle, int floatDigits) {
+    static OutputSettings of(SessionState state) {
+      // Every positive value selects exact output.
+      return new OutputSettings(
+          state.getTimeZone(),
+          state.hasIsoIntervalStyle(),
+          Math.min(state.getExtraFloatDigits(), 1));
+    }
+  }
+
+  private final SessionState state;
+  private final Formats formats;
+  private OutputSettings storedSettings;
+
+  /** Empty if the client has not asked for the description of its statement. */
+  private int[] typeOids;
+
+  RowReformatter(SessionState state, Formats formats, @Nullable Description description) {
+    this.state = state;
+    this.formats = formats;
+    storedSettings = OutputSettings.of(state);
+    List<Column> columns = description == null ? null : description.columns();
+    typeOids = columns == null ? new int[0] : columns.stream().mapToInt(Column::typeOid).toArray();
+  }
+
+  /** Takes the column types from the body of the RowDescription that precedes the rows. */
+  void readDescription(ByteBuffer body) {
+    typeOids = new int[body.getShort()];
+    for (int index = 0; index < typeOids.length; index++) {
+      while (body.get() != 0) {
+        // This skips the name.
+      }
+      int start = body.position();
+      typeOids[index] = body.getInt(start + Integer.BYTES + Short.BYTES);
+      body.position(start + 3 * (Integer.BYTES + Short.BYTES));
+    }
+  }
+
+  /** Follows each reply. Until its last one, only the statement itself can change a setting. */
+  void recordSettings() {
+    storedSettings = OutputSettings.of(state);
+  }
+
+  /** Returns the DataRow message {@code row} for the current settings. */
+  ByteBuffer reformat(ByteBuffer row) {
+    if (storedSettings.equals(OutputSettings.of(state))) {
+      return row;
+    }
+    var values = DataRows.readValues(row);
+    boolean hasBothFormats = values.length > typeOids.length;
+    for (int index = 0; index < typeOids.length; index++) {
+      DataType type = Types.findByOid(typeOids[index]);
+      boolean isBinary = formats.isBinary(index);
+      if (type == null || !dependsOnSettings(type) || (isBinary && !hasBothFormats)) {
+        continue;
+      }
+      int otherIndex = typeOids.length + index;
+      int textIndex = isBinary ? otherIndex : index;
+      byte[] text = values[textIndex];
+      if (text != null) {
+        values[textIndex] =
+            reformatValue(
+                type, text, hasBothFormats ? values[isBinary ? index : otherIndex] : null);
+      }
+    }
+    ByteBuf output = Unpooled.buffer(row.remaining());
+    DataRows.writeValues(output, values);
+    return output.nioBuffer();
+  }
+
+  private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
+    if (binary == null && type.hasFloats() && storedSettings.floatDigits() <= 0) {
+      // The digits that were rounded off are lost.
+      return text;
+    }
+    Object value =
+        binary == null
+            ? type.parseText(new String(text, UTF_8), state)
+            : type.parseBinary(ByteBuffer.wrap(binary), state);
+    return type.formatText(value, state).getBytes(UTF_8);
+  }
+
+  private static boolean dependsOnSettings(DataType type) {
+    DataType scalarType = type.isArray() ? type.getElementType() : type;
+    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.INTERVAL) || type.hasFloats();
+  }
+}

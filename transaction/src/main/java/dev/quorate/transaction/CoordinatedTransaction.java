@@ -44,6 +44,12 @@ public interface CoordinatedTransaction extends Transaction {
   void hideWritesSince(int savepoint);
 
   /**
+   * Between statements, makes the next READ COMMITTED statement keep the snapshot of the last one,
+   * as if it had waited for a lock since. A rerun, as after a schema change, takes a new one.
+   */
+  default void keepSnapshot() {}
+
+  /**
    * Declares that no successful reply leaves the server before the commit, which is about to
    * follow. Small writes then wait for the commit record, and locks go to whichever commit is ready
    * to use them.

@@ -63,9 +63,20 @@ public record ReplayStep(
       return this;
     }
     // A marker's value is never 0.
-    long[] marker = {savepoint - 1L};
-    return withValues(
-        VolatileValues.appendDraws(volatileValues, VolatileValues.SAVEPOINT_MARKER, marker), false);
+    return withMarker(VolatileValues.SAVEPOINT_MARKER, savepoint - 1L);
+  }
+
+  /** Returns this step, which has not run, as a query with the previous statement's snapshot. */
+  public ReplayStep withKeptSnapshot() {
+    return withMarker(VolatileValues.KEPT_SNAPSHOT_MARKER, 1);
+  }
+
+  boolean keepsSnapshot() {
+    return VolatileValues.findMarker(volatileValues, VolatileValues.KEPT_SNAPSHOT_MARKER) != 0;
+  }
+
+  private ReplayStep withMarker(long marker, long value) {
+    return withValues(VolatileValues.appendDraws(volatileValues, marker, new long[] {value}), false);
   }
 
   /** Returns the argument of {@link #withSavepoint}. */

@@ -144,6 +144,9 @@ final class Replayer {
     // The session's node does not know the values that replaced the recorded ones of answered
     // steps.
     boolean isReplayable = !hasNewValues;
+    if (step.keepsSnapshot()) {
+      transaction.keepSnapshot();
+    }
     return runStatement(step, execute, false)
         .thenApply(reply -> {
           boolean isConfirmed =

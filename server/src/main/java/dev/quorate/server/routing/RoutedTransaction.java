@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,9 @@ public final class RoutedTransaction {
   /** Whether the coordinator got the last statement of state {@code READ_ONLY} or {@code STALE}. */
   private boolean isReadForwarded;
 
+  /** See {@link #getRequestCount}. */
+  private long requestCount;
+
   private boolean isFirstTransaction = true;
   private boolean isClosed;
 
@@ -135,8 +139,8 @@ public final class RoutedTransaction {
   }
 
   /**
-   * Fixes the snapshot of a serializable transaction, which it starts if none is open, at the node
-   * that would run the query of {@code request}. A later hand-over would take a newer one.
+   * Takes a snapshot in the transaction, which it starts if none is open, at the node that would run
+   * the query of {@code request}. A later hand-over would take a newer one.
    */
   public CompletableFuture<Reply> takeSnapshot(Request.Describe request, boolean expectsNoWrites) {
     if (state != State.IDLE) {
@@ -161,20 +165,38 @@ public final class RoutedTransaction {
 
   /** Runs a query that misses the writes since {@code savepoint}. It needs {@link #isReadWrite}. */
   public CompletableFuture<Reply> submitAtSavepoint(Request.Execute request, int savepoint) {
-    return dispatch(request, false, savepoint);
+    return dispatch(request, false, step -> step.withSavepoint(savepoint));
+  }
+
+  /** Returns how many requests the session has made, without those that continue a statement. */
+  public long getRequestCount() {
+    return requestCount;
+  }
+
+  /** Returns whether {@link #submitAtLastSnapshot} applies to the open transaction. */
+  public boolean canKeepSnapshot() {
+    return state == State.FORWARDED && !session.isSerializable() && routes.supportsReplay();
+  }
+
+  /** Runs a READ COMMITTED query on the snapshot of the last request. */
+  public CompletableFuture<Reply> submitAtLastSnapshot(Request.Execute request) {
+    return dispatch(request, false, ReplayStep::withKeptSnapshot);
   }
 
   private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
-    return dispatch(request, mayRunLocally, null);
+    return dispatch(request, mayRunLocally, UnaryOperator.identity());
   }
 
   private CompletableFuture<Reply> dispatch(
-      Request request, boolean mayRunLocally, @Nullable Integer savepoint) {
+      Request request, boolean mayRunLocally, UnaryOperator<ReplayStep> stepMapper) {
+    if (request != Step.CONTINUE) {
+      requestCount++;
+    }
     if (request != Step.STOP && isInterrupted()) {
       return failInterruptedStatement();
     }
     isStatementSuspended = false;
-    return route(request, mayRunLocally, savepoint)
+    return route(request, mayRunLocally, stepMapper)
         .thenCompose(reply -> {
           isStatementSuspended = reply.isIntermediate();
           // The interrupt has crossed this reply, and would otherwise fail a later request.
@@ -199,7 +221,7 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> route(
-      Request request, boolean mayRunLocally, @Nullable Integer savepoint) {
+      Request request, boolean mayRunLocally, UnaryOperator<ReplayStep> stepMapper) {
     if (isClosed || unreportedFailure != null) {
       return completedFuture(takeFailure());
     }
@@ -209,8 +231,8 @@ public final class RoutedTransaction {
       case LOCAL ->
           mayRunLocally
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
-              : handOver(ReplayStep.of(request, session).withSavepoint(savepoint));
-      case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session).withSavepoint(savepoint));
+              : handOver(stepMapper.apply(ReplayStep.of(request, session)));
+      case FORWARDED -> forwardOrDefer(stepMapper.apply(ReplayStep.of(request, session)));
     };
   }
 

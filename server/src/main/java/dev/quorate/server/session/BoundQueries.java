@@ -93,6 +93,7 @@ final class BoundQueries {
           } else {
             dataStatements.attachResult(portal, reply, false);
           }
+          portal.snapshotRequestNumber = session.transaction.getRequestCount();
           session.portals.addPending(portal);
         });
   }

@@ -229,6 +229,10 @@ final class DataStatements {
       return session.transaction.submitAtSavepoint(
           portal.createRequest(flags, rowLimit), portal.savepoint);
     }
+    if (portal.snapshotRequestNumber == session.transaction.getRequestCount()
+        && session.transaction.canKeepSnapshot()) {
+      return session.transaction.submitAtLastSnapshot(portal.createRequest(flags, rowLimit));
+    }
     boolean isRead = statement.getKind() == StatementKind.READ;
     return session.transaction.submitOrStart(
         portal.createRequest(flags, rowLimit), isRead && (isAlone || session.state.isReadOnly()));

@@ -34,10 +34,11 @@ final class PendingPortals {
     this.session = session;
   }
 
-  /** Adds a query that has not started, after fixing the snapshot of a serializable transaction. */
+  /** Adds a query that has not started, after taking its snapshot. */
   CompletableFuture<Void> addUnstarted(Portal portal) {
     session.portals.addPending(portal);
-    if (!session.block.isOpen() || !session.state.isSerializable()) {
+    // A READ COMMITTED statement on a replica cannot keep the snapshot of an earlier one.
+    if (!session.block.isOpen() || (!session.state.isSerializable() && session.state.isReadOnly())) {
       return CompletableFuture.completedFuture(null);
     }
     boolean expectsNoWrites =
@@ -48,7 +49,10 @@ final class PendingPortals {
         .thenCompose(_ ->
             session.transaction.takeSnapshot(
                 new Request.Describe(portal.prepared.getSource()), expectsNoWrites))
-        .thenAccept(reply -> reply.requireSuccess());
+        .thenAccept(reply -> {
+          reply.requireSuccess();
+          portal.snapshotRequestNumber = session.transaction.getRequestCount();
+        });
   }
 
   /** Precedes each execution of {@code next}. */

@@ -57,6 +57,9 @@ final class Portal {
   /** Set once its transaction may have written rows that the query must not see. */
   @Nullable Integer savepoint;
 
+  /** The number of the request that took the snapshot of its Bind, or -1. */
+  long snapshotRequestNumber = -1;
+
   /** The time of its Execute messages so far. */
   long elapsedNanos;
 

@@ -64,9 +64,35 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("At READ COMMITTED, a query that starts at Execute gets the snapshot of Execute")
   void lockingQueryMissesLaterCommitsAtReadCommitted() throws IOException {
     assertLockingQueryMissesLaterCommits("READ COMMITTED");
+  }
+
+  @Test
+  @ExpectedToFail("A READ COMMITTED transaction keeps only the snapshot of its last statement")
+  void lockingQueryKeepsItsSnapshotThroughAnotherStatement() throws IOException {
+    bindInBlock("READ COMMITTED", "TABLE item FOR UPDATE");
+    queryInOtherSession("INSERT INTO item VALUES (2)");
+    client.query("SELECT");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) C(SELECT 1) Z(T)");
+  }
+
+  @Test
+  void lockingQueryRechecksRowsThatChangedAfterItsBind() throws IOException {
+    client.query("INSERT INTO item VALUES (2), (3)");
+    bindInBlock("READ COMMITTED", "SELECT id FROM item WHERE id < 10 FOR UPDATE");
+    queryInOtherSession("DELETE FROM item WHERE id = 1; UPDATE item SET id = id * 4");
+    queryInOtherSession("INSERT INTO item VALUES (5)");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(8) C(SELECT 1) Z(T)");
+    assertThat(client.query("TABLE item")).contains("T D(5) D(8) D(12) C");
+  }
+
+  @Test
+  void queryThatRunsAgainForASettingMissesLaterCommits() throws IOException {
+    bindInBlock("READ COMMITTED", "SELECT id, current_setting('app.tenant', true) FROM item");
+    queryInOtherSession("INSERT INTO item VALUES (2)");
+    client.query("SET app.tenant = b");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1,b) C(SELECT 1) Z(T)");
   }
 
   @Test

@@ -32,6 +32,9 @@ public final class VolatileValues {
   /** Marks the savepoint as of which a query reads its transaction's writes; likewise ignored. */
   public static final long SAVEPOINT_MARKER = Long.MIN_VALUE + 3;
 
+  /** Marks a query that keeps the snapshot of the previous statement; likewise ignored. */
+  public static final long KEPT_SNAPSHOT_MARKER = Long.MIN_VALUE + 4;
+
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
 

@@ -92,6 +92,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public void keepSnapshot() {
+    statements.keepSnapshot();
+  }
+
+  @Override
   public void tryRerunOnSnapshot(Object input) {
     statements.tryRerunOnSnapshot(input);
   }

@@ -174,6 +174,10 @@ final class StatementRunner {
     }
   }
 
+  void keepSnapshot() {
+    isSuspended = true;
+  }
+
   private void startAttempt() {
     if (snapshot != null) {
       if (isolation == Isolation.SERIALIZABLE

@@ -168,6 +168,7 @@ final class BufferedResult implements AutoCloseable {
       requireScrollable();
     }
     return fill(target)
+        .thenCompose(_ -> spool.loadRow(Math.max(target, 0) - 1))
         .thenCompose(_ -> {
           position = Math.clamp(target, 0, getRowCount() + 1);
           boolean exists = position >= 1 && position <= getRowCount();
@@ -192,7 +193,7 @@ final class BufferedResult implements AutoCloseable {
   private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {
     transaction.checkNotInterrupted();
     for (int byteCount = 0;
-        position < Math.min(target, getRowCount()) && byteCount < ROW_BYTES_PER_FLUSH;
+        position < Math.min(target, getRowCount()) && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position);
         position++) {
       byteCount += sendRow(position + 1, sink);
     }
@@ -209,18 +210,19 @@ final class BufferedResult implements AutoCloseable {
     return output
         .drain()
         .thenCompose(_ -> fill(position + 1))
+        .thenCompose(_ -> spool.loadRow(position))
         .thenCompose(_ -> advanceTo(target, sink));
   }
 
   private CompletableFuture<?> retreatTo(long target, Consumer<ByteBuffer> sink) {
     transaction.checkNotInterrupted();
-    for (int byteCount = 0; position > target && byteCount < ROW_BYTES_PER_FLUSH; ) {
+    for (int byteCount = 0; position > target && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position - 2); ) {
       position--;
       byteCount += position == 0 ? 0 : sendRow(position, sink);
     }
     return position == target
         ? Steps.DONE
-        : output.drain().thenCompose(_ -> retreatTo(target, sink));
+        : output.drain().thenCompose(_ -> spool.loadRow(position - 2)).thenCompose(_ -> retreatTo(target, sink));
   }
 
   private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {

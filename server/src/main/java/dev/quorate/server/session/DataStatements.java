@@ -261,7 +261,7 @@ final class DataStatements {
     return new BufferedResult(
         session.transaction,
         session.output,
-        new RowSpool(session.services),
+        new RowSpool(session.services, session.eventLoop),
         new RowReformatter(session.state, portal.resultFormats, description),
         getStatement(portal).getKind() == StatementKind.WRITE,
         isScrollable);

@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ final class RowSpool implements AutoCloseable {
   private record Chunk(int rowCount, int length, byte @Nullable [] bytes, long fileOffset) {}
 
   private final SessionServices services;
+  private final Executor eventLoop;
   private final NavigableMap<Long, Chunk> chunksByFirstRow = new TreeMap<>();
   private long rowCount;
   private long memoryBytes;
@@ -39,8 +43,9 @@ final class RowSpool implements AutoCloseable {
   /** The offset of each row of the loaded chunk, followed by the chunk's length. */
   private int[] loadedOffsets = {0};
 
-  RowSpool(SessionServices services) {
+  RowSpool(SessionServices services, Executor eventLoop) {
     this.services = services;
+    this.eventLoop = eventLoop;
   }
 
   long getRowCount() {
@@ -62,10 +67,39 @@ final class RowSpool implements AutoCloseable {
     rowCount += count;
   }
 
-  /** Returns the message of the row at the zero-based {@code rowIndex}. */
+  /** Returns whether the row at the zero-based {@code rowIndex} needs {@link #loadRow}. */
+  boolean isSpilled(long rowIndex) {
+    return !isClosed
+        && rowIndex >= 0
+        && rowIndex < rowCount
+        && !isLoaded(rowIndex)
+        && findChunk(rowIndex).getValue().bytes() == null;
+  }
+
+  /** Reads the chunk of a row that {@link #isSpilled} on a worker, and ignores any other row. */
+  CompletableFuture<?> loadRow(long rowIndex) {
+    if (!isSpilled(rowIndex)) {
+      return Steps.DONE;
+    }
+    Map.Entry<Long, Chunk> entry = findChunk(rowIndex);
+    Chunk chunk = entry.getValue();
+    TemporaryFile source = Objects.requireNonNull(file);
+    reserveLoadedBytes(chunk.length());
+    return readOnWorker(() -> source.readBytes(chunk.fileOffset(), chunk.length()))
+        .thenAccept(bytes -> {
+          if (isClosed) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "the session ended");
+          }
+          setLoadedChunk(entry, bytes);
+        });
+  }
+
+  /** Returns the message of the row at {@code rowIndex}, for which {@link #isSpilled} is false. */
   ByteBuffer readRow(long rowIndex) {
-    if (rowIndex < loadedFirstRow || rowIndex >= loadedFirstRow + loadedOffsets.length - 1) {
-      loadChunk(Objects.requireNonNull(chunksByFirstRow.floorEntry(rowIndex)));
+    if (!isLoaded(rowIndex)) {
+      Map.Entry<Long, Chunk> entry = findChunk(rowIndex);
+      reserveLoadedBytes(0);
+      setLoadedChunk(entry, Objects.requireNonNull(entry.getValue().bytes()));
     }
     int index = (int) (rowIndex - loadedFirstRow);
     int start = loadedOffsets[index];
@@ -118,15 +152,31 @@ final class RowSpool implements AutoCloseable {
     return offset;
   }
 
-  private void loadChunk(Map.Entry<Long, Chunk> entry) {
+  private boolean isLoaded(long rowIndex) {
+    return rowIndex >= loadedFirstRow && rowIndex < loadedFirstRow + loadedOffsets.length - 1;
+  }
+
+  private Map.Entry<Long, Chunk> findChunk(long rowIndex) {
+    return Objects.requireNonNull(chunksByFirstRow.floorEntry(rowIndex));
+  }
+
+  private CompletableFuture<byte[]> readOnWorker(Supplier<byte[]> reader) {
+    try {
+      return services.execution().workers().supply(reader, eventLoop);
+    } catch (SqlException _) {
+      // The limit on long statements must not fail a fetch.
+      return CompletableFuture.completedFuture(reader.get());
+    }
+  }
+
+  private void reserveLoadedBytes(int sizeBytes) {
+    services.memory().resizeLoadedRows(reservedLoadedBytes, sizeBytes);
+    reservedLoadedBytes = sizeBytes;
+  }
+
+  private void setLoadedChunk(Map.Entry<Long, Chunk> entry, byte[] bytes) {
     Chunk chunk = entry.getValue();
-    int readBytes = chunk.bytes() == null ? chunk.length() : 0;
-    services.memory().resizeLoadedRows(reservedLoadedBytes, readBytes);
-    reservedLoadedBytes = readBytes;
-    loadedBytes =
-        chunk.bytes() != null
-            ? chunk.bytes()
-            : Objects.requireNonNull(file).readBytes(chunk.fileOffset(), chunk.length());
+    loadedBytes = bytes;
     loadedFirstRow = entry.getKey();
     loadedOffsets = new int[chunk.rowCount() + 1];
     for (int index = 0; index < chunk.rowCount(); index++) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -12,28 +14,50 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowSpoolTest extends WireSessionTest {
+  private static final String DECLARE =
+      "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT n, repeat('x', 1000) FROM generate_series(1, 3000) n";
+
+  @Test
+  void readsSpilledRowsOnAWorker(@TempDir Path directory) throws IOException {
+    client.query(DECLARE);
+    assertAccessOnWorkers("jdk.FileRead", "FETCH ABSOLUTE 2000 FROM c; MOVE ALL c; MOVE BACKWARD ALL c", directory);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "an event loop reads a cursor's spilled rows",
+      value = "an event loop writes a cursor's spilled rows",
       withExceptions = AssertionError.class)
-  void readsSpilledRowsOnAWorker(@TempDir Path directory) throws IOException {
-    client.query(
-        "DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 1000) FROM generate_series(1, 3000)");
-    Path file = directory.resolve("reads.jfr");
+  void writesSpilledRowsOnAWorker(@TempDir Path directory) throws IOException {
+    assertAccessOnWorkers("jdk.FileWrite", DECLARE, directory);
+  }
+
+  @Test
+  void returnsSpilledRowsInBothDirections() throws IOException {
+    client.query(DECLARE);
+    List<String> rows = IntStream.rangeClosed(1, 3000).mapToObj(n -> "D(" + n + ",)").toList();
+    assertThat(client.query("FETCH ALL c").replace("x", ""))
+        .isEqualTo("T " + String.join(" ", rows) + " C(FETCH 3000) Z(I)");
+    assertThat(client.query("FETCH BACKWARD ALL c").replace("x", ""))
+        .isEqualTo("T " + String.join(" ", rows.reversed()) + " C(FETCH 3000) Z(I)");
+  }
+
+  private void assertAccessOnWorkers(String eventName, String sql, Path directory) throws IOException {
+    Path file = directory.resolve("accesses.jfr");
     try (Recording recording = new Recording()) {
-      recording.enable("jdk.FileRead").withoutThreshold().withStackTrace();
+      recording.enable(eventName).withoutThreshold().withStackTrace();
       recording.start();
-      client.query("FETCH ABSOLUTE 2000 FROM c");
+      client.query(sql);
       recording.dump(file);
     }
 
     assertThat(RecordingFile.readAllEvents(file))
-        .filteredOn(RowSpoolTest::isReadOfSpool)
+        .filteredOn(RowSpoolTest::isAccessOfSpool)
+        .isNotEmpty()
         .extracting(event -> event.getThread().getJavaName())
         .allMatch(name -> name.startsWith("sql-worker-"));
   }
 
-  private static boolean isReadOfSpool(RecordedEvent event) {
+  private static boolean isAccessOfSpool(RecordedEvent event) {
     return event.getStackTrace() != null
         && event.getStackTrace().getFrames().stream()
             .anyMatch(

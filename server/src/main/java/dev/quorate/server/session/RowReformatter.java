@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -95,11 +96,16 @@ final class RowReformatter {
       // The digits that were rounded off are lost.
       return text;
     }
-    Object value =
-        binary == null
-            ? type.parseText(new String(text, UTF_8), state)
-            : type.parseBinary(ByteBuffer.wrap(binary), state);
-    return type.formatText(value, state).getBytes(UTF_8);
+    try {
+      Object value =
+          binary == null
+              ? type.parseText(new String(text, UTF_8), state)
+              : type.parseBinary(ByteBuffer.wrap(binary), state);
+      return type.formatText(value, state).getBytes(UTF_8);
+    } catch (SqlException _) {
+      // At the limits of timestamptz, the local time of a valid instant can be out of range.
+      return text;
+    }
   }
 
   private static boolean dependsOnSettings(DataType type) {

@@ -132,6 +132,13 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void timestampAtItsLimitSurvivesAChangeOfTheTimeZone() throws IOException {
+    client.query("SET TIME ZONE 'Asia/Tokyo'");
+    client.query("DECLARE c CURSOR WITH HOLD FOR SELECT timestamptz '294276-12-31 23:59:59+00'");
+    assertThat(client.query("SET TIME ZONE 'UTC'; FETCH c")).endsWith("C(FETCH 1) Z(I)");
+  }
+
+  @Test
   void partlyReadPortalUsesTheOutputSettingsOfItsExecute() throws IOException {
     client.query("INSERT INTO item VALUES (2); BEGIN");
     client.parse("", "SELECT id, to_timestamp(id) FROM item").bind("p", "");

@@ -88,6 +88,14 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
+  void schemaChangeAfterBindFailsNoQueryThatHasSentRows() throws IOException {
+    client.query("CREATE SEQUENCE s; INSERT INTO item VALUES (2)");
+    bindInBlock("READ COMMITTED", "SELECT CASE id WHEN 2 THEN nextval('s') ELSE 0 END FROM item");
+    queryInOtherSession("ALTER SEQUENCE s RESTART 5");
+    assertThat(client.execute("p", 1).execute("p", 0).sync()).startsWith("D(0) s D(5) C");
+  }
+
+  @Test
   void queryThatRunsAgainForASettingMissesLaterCommits() throws IOException {
     bindInBlock("READ COMMITTED", "SELECT id, current_setting('app.tenant', true) FROM item");
     queryInOtherSession("INSERT INTO item VALUES (2)");

@@ -2,6 +2,7 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,23 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
 
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(session.query("TABLE item")).isEqualTo("D(1) D(2) C(SELECT 2)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void readCommittedQuerySurvivesTheLossOfItsSnapshot() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id");
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    session.addMessage('P', "", "TABLE item FOR UPDATE", (short) 0);
+    session.addMessage('B', "p", "", (short) 0, (short) 0, (short) 0);
+    session.awaitLastReply(session.sendSync());
+    electSuccessor(true);
+    session.addMessage('E', "p", 0);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) C(SELECT 1)");
+    electSuccessor(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
     cluster.assertIdle();
   }
 }

@@ -175,7 +175,8 @@ final class StatementRunner {
   }
 
   void keepSnapshot() {
-    isSuspended = true;
+    // On any other, the statement may need a rerun, and fail if it has sent rows by then.
+    isSuspended = snapshot != null && snapshot.hasNewestSchemaAndAllVersions();
   }
 
   private void startAttempt() {

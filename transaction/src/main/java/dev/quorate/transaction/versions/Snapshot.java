@@ -84,6 +84,12 @@ public final class Snapshot {
     return stale;
   }
 
+  /** Returns whether no schema change has followed the position, and no later version is pruned. */
+  public boolean hasNewestSchemaAndAllVersions() {
+    return history.getLast().schemaVersion == position.schemaVersion
+        && history.isCompleteAfter(position);
+  }
+
   public @Nullable Commit getDependency() {
     return replies.getCommit();
   }

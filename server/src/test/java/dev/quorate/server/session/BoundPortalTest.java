@@ -96,6 +96,13 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
+  void skipLockedFollowsARowToItsNewKey() throws IOException {
+    bindInBlock("READ COMMITTED", "TABLE item FOR UPDATE SKIP LOCKED");
+    queryInOtherSession("UPDATE item SET id = 2");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(2) C(SELECT 1) Z(T)");
+  }
+
+  @Test
   void queryThatRunsAgainForASettingMissesLaterCommits() throws IOException {
     bindInBlock("READ COMMITTED", "SELECT id, current_setting('app.tenant', true) FROM item");
     queryInOtherSession("INSERT INTO item VALUES (2)");

@@ -480,7 +480,7 @@ public final class RoutedTransaction {
     SqlStatement statement = request.findStatement();
     return statement != null
         && statement.getKind() == StatementKind.WRITE
-        && statement.isQueryWithoutWrites()
+        && (statement.isQueryWithoutWrites() || statement.getSyntaxTree() instanceof UtilityStatement.Do)
         && (state == State.STALE || session.isReadOnly());
   }
 

@@ -124,6 +124,21 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SERIALIZABLE, END",
+    "READ COMMITTED, END",
+    "SERIALIZABLE, EXCEPTION WHEN OTHERS THEN NULL; END"
+  })
+  void doBlockCanLock(String isolation, String endSql) {
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    assertThat(session.query("DO 'BEGIN PERFORM pg_advisory_xact_lock(id) FROM item; " + endSql + "'"))
+        .isEqualTo("C(DO)");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    assertThat(session.query("DO 'BEGIN DELETE FROM item; END'")).isEqualTo("E(25006)");
+    cluster.assertIdle();
+  }
+
   @Test
   void queryOfATableCanTakeTheId() {
     assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))

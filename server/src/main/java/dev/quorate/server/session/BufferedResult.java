@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.WorkerPool;
@@ -78,6 +79,16 @@ final class BufferedResult implements AutoCloseable {
   /** Returns the number of rows so far. */
   long getRowCount() {
     return spool.getRowCount();
+  }
+
+  /** Returns {@code row} for the current settings, to be sent in its stored formats. */
+  ByteBuffer reformat(ByteBuffer row) {
+    return reformat(row, reformatter.formats);
+  }
+
+  /** See {@link RowReformatter#reformat}. */
+  ByteBuffer reformat(ByteBuffer row, Formats requested) {
+    return reformatter.reformat(row, requested);
   }
 
   /** Buffers the rows of {@code reply} and passes on its other messages, or throws its error. */
@@ -226,7 +237,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {
-    ByteBuffer row = reformatter.reformat(spool.readRow(rowNumber - 1));
+    ByteBuffer row = spool.readRow(rowNumber - 1);
     int size = row.remaining();
     sink.accept(row);
     return size;

@@ -172,12 +172,12 @@ final class DataStatements {
         rowLimit,
         row ->
             DataRows.writeConverted(
-                session.output.getBuffer(), row, columns, formats, formats, session.state));
+                session.output.getBuffer(), result.reformat(row), columns, formats, formats, session.state));
   }
 
   /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */
   CompletableFuture<?> resume(BufferedResult result, int rowLimit) {
-    return sendRows(result, rowLimit, row -> session.output.getBuffer().writeBytes(row));
+    return sendRows(result, rowLimit, row -> session.output.getBuffer().writeBytes(result.reformat(row)));
   }
 
   private CompletableFuture<?> sendRows(

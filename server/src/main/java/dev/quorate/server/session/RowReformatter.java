@@ -31,8 +31,8 @@ final class RowReformatter {
     }
   }
 
+  final Formats formats;
   private final SessionState state;
-  private final Formats formats;
   private OutputSettings storedSettings;
 
   /** Empty if the client has not asked for the description of its statement. */
@@ -64,8 +64,11 @@ final class RowReformatter {
     storedSettings = OutputSettings.of(state);
   }
 
-  /** Returns the DataRow message {@code row} for the current settings. */
-  ByteBuffer reformat(ByteBuffer row) {
+  /**
+   * Returns the DataRow message {@code row} for the current settings. A value that is {@code
+   * requested} as binary keeps its text, which must not be rounded before its conversion.
+   */
+  ByteBuffer reformat(ByteBuffer row, Formats requested) {
     if (storedSettings.equals(OutputSettings.of(state))) {
       return row;
     }
@@ -74,7 +77,7 @@ final class RowReformatter {
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
       boolean isBinary = formats.isBinary(index);
-      if (type == null || !dependsOnSettings(type) || (isBinary && !hasBothFormats)) {
+      if (type == null || !dependsOnSettings(type) || requested.isBinary(index) || (isBinary && !hasBothFormats)) {
         continue;
       }
       int otherIndex = typeOids.length + index;

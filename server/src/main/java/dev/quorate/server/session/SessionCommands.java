@@ -341,7 +341,7 @@ final class SessionCommands {
             : row ->
                 DataRows.writeConverted(
                     destination.getBuffer(),
-                    row,
+                    result.reformat(row, formatSource.resultFormats),
                     columns,
                     cursor.resultFormats,
                     formatSource.resultFormats,

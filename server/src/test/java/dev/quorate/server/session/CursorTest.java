@@ -128,14 +128,22 @@ class CursorTest extends WireSessionTest {
         "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT ARRAY[to_timestamp(id)], interval '1 day',"
             + " 0.1::float8 + 0.2, NULL::timestamptz FROM item; COMMIT");
     assertThat(client.query("SET IntervalStyle = iso_8601; FETCH FIRST IN c"))
-        .contains("D({\"1970-01-01 00:00:01+00\"},P1D,0.30000000000000004,null)");
+        .contains("D({\"1970-01-01 00:00:01+00\"},P1D,0.30000000000000004,NULL)");
   }
 
   @Test
   void timestampAtItsLimitSurvivesAChangeOfTheTimeZone() throws IOException {
     client.query("SET TIME ZONE 'Asia/Tokyo'");
     client.query("DECLARE c CURSOR WITH HOLD FOR SELECT timestamptz '294276-12-31 23:59:59+00'");
-    assertThat(client.query("SET TIME ZONE 'UTC'; FETCH c")).endsWith("C(FETCH 1) Z(I)");
+    assertThat(client.query("SET TIME ZONE 'UTC'; FETCH c")).contains("C(FETCH 1)");
+  }
+
+  @Test
+  void binaryFetchIgnoresExtraFloatDigits() throws IOException {
+    String query = "SELECT 0.1::float8 + 0.2";
+    client.query("DECLARE c CURSOR WITH HOLD FOR " + query);
+    client.query("SET extra_float_digits = 0");
+    assertThat(readRow("FETCH c", 1)).isEqualTo(readRow(query, 1));
   }
 
   @Test

@@ -36,7 +36,7 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
     session.addMessage('P', "", "TABLE item FOR UPDATE", (short) 0);
     session.addMessage('B', "p", "", (short) 0, (short) 0, (short) 0);
-    session.awaitLastReply(session.sendSync());
+    cluster.loop.runUntil("Bind is answered", session.sendSync()::isDone);
     electSuccessor(true);
     session.addMessage('E', "p", 0);
     assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) C(SELECT 1)");

@@ -91,6 +91,12 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
+   * At READ COMMITTED, makes the reply wait until every commit so far is durable, so that a later
+   * statement on a replica sees them too. A commit releases its locks before that.
+   */
+  default void dependOnEarlierCommits() {}
+
+  /**
    * Scans [{@code from}, {@code to}) at the newest commit, for a constraint that holds a lock. Call
    * {@link #refreshSerializableSnapshot} between the lock and the scans.
    */

@@ -139,6 +139,22 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @CsvSource({"pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_advisory_lock"})
+  void readCommittedReaderSeesTheCommitOfThePreviousHolder(String functionName) {
+    ClientConnection holder = connect(1);
+    holder.query("BEGIN; " + LOCK + "; UPDATE item SET id = 2");
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL READ COMMITTED; TABLE item");
+    cluster.getTermLog().stall(10 * REQUEST_MICROS);
+    var commit = holder.sendQuery("COMMIT");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(commit).isNotDone();
+
+    session.query("SELECT " + functionName + "(1)");
+    assertThat(session.query("DO 'BEGIN PERFORM 1 / (id - 1) FROM item; END'")).isEqualTo("C(DO)");
+    assertThat(session.query("TABLE item")).startsWith("D(2)");
+  }
+
   @Test
   void queryOfATableCanTakeTheId() {
     assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))

@@ -171,6 +171,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public void dependOnEarlierCommits() {
+    statements.getSnapshot().dependOnAll();
+  }
+
+  @Override
   public KeyCursor scanForConstraint(byte[] from, byte[] to) {
     Snapshot current = statements.startOperation();
     Snapshot newest = current.openNewest();

@@ -178,6 +178,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [binary-fetch-goes-through-text](bugs/binary-fetch-goes-through-text.md) | A binary FETCH converted the rows from text | fixed |
 | [blocking-wait-keeps-lock-on-deleted-row](bugs/blocking-wait-keeps-lock-on-deleted-row.md) | A statement on a worker kept its lock on a deleted row | fixed |
 | [bound-portal-resolves-names-late](bugs/bound-portal-resolves-names-late.md) | A bound portal followed a later search path, and an unnamed statement inferred its types again | fixed |
+| [buffered-rows-keep-output-settings](bugs/buffered-rows-keep-output-settings.md) | Buffered rows kept the output settings of their computation | fixed |
 | [bulk-load-aborts-own-transaction](bugs/bulk-load-aborts-own-transaction.md) | The new limit on the log refused bulk loads larger than --max-log-size | fixed |
 | [bulk-load-blocks-switchover](bugs/bulk-load-blocks-switchover.md) | A bulk load and a switchover waited for each other | fixed |
 | [cached-plans-retain-catalogs](bugs/cached-plans-retain-catalogs.md) | Cached plans retained every obsolete catalog | fixed |
@@ -360,6 +361,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal followed the label's name | fixed |
+| [prepared-statement-follows-temporary-table](bugs/prepared-statement-follows-temporary-table.md) | A prepared statement uses a later temporary table of the same name | refuted |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
 | [privilege-rules-differ](bugs/privilege-rules-differ.md) | Seven privilege rules differed from PostgreSQL | fixed |
@@ -370,7 +372,10 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
 | [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
 | [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
+| [read-only-do-block-cannot-lock](bugs/read-only-do-block-cannot-lock.md) | A DO block could take no advisory lock in a READ ONLY transaction | fixed |
+| [read-only-lock-misses-holder-commit](bugs/read-only-lock-misses-holder-commit.md) | A READ ONLY transaction missed the commit of its lock's previous holder | fixed |
 | [read-only-sequence-reader-fails-in-failover](bugs/read-only-sequence-reader-fails-in-failover.md) | A READ ONLY transaction without a lock or an ID failed in a failover | fixed |
+| [read-only-transaction-has-id](bugs/read-only-transaction-has-id.md) | A READ ONLY transaction was thought to have an ID that it had not asked for | refuted |
 | [read-only-unlock-keeps-lock](bugs/read-only-unlock-keeps-lock.md) | An unlock on a replica returned false and kept the lock | fixed |
 | [readded-member-unreachable-for-laggard](bugs/readded-member-unreachable-for-laggard.md) | A laggard never reached a member that had moved while it was down | fixed |
 | [reader-fails-after-hand-over](bugs/reader-fails-after-hand-over.md) | A transaction that only read got 40001 in a failover after a long query | fixed |
@@ -415,6 +420,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
+| [skip-locked-omits-moved-row](bugs/skip-locked-omits-moved-row.md) | SKIP LOCKED omitted a row whose key had changed | fixed |
 | [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |

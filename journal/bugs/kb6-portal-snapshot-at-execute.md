@@ -17,11 +17,16 @@ it a savepoint, and it then treats the later writes as its own: it misses them, 
 The savepoint travels as an answered step and a marker among the volatile values, so it needs no request, can be replayed, and is
 ignored by earlier releases. Starting a locking query before that write was rejected: it would return rows that PostgreSQL skips.
 
-Two parts are open. At READ COMMITTED such a query sees the commits between its Bind and its Execute, because a savepoint keeps no
-snapshot. After DDL, COPY or DO of its own transaction it sees that transaction's writes, because the new schema may name an index or
+At READ COMMITTED, Bind takes a snapshot on the coordinator too. If the Execute is the transaction's next request, another marker makes it
+keep that snapshot, as a statement does that has waited for a lock. It does not after a schema change, or once later versions are
+pruned, since it might then need a rerun after it has sent rows. Of 108 comparisons with PostgreSQL 15, 46 differed before and 16 after,
+none of them new: those have DDL, or wait for a row beyond the row limit.
+
+Two parts are open. At READ COMMITTED such a query sees the commits between its Bind and its Execute if the transaction runs another
+statement meanwhile, because it has one snapshot, which only moves forward. So it does in a READ ONLY transaction, and after a failover. After DDL, COPY or DO of its own transaction it sees that transaction's writes, because the new schema may name an index or
 a storage that the old rows lack. A cursor can also still report the error of a row that was not fetched.
 
 **Cost.** A query that is bound and never executed now runs. While a portal waits for its first Execute, pipelines are not forwarded
-in batches, and one with side effects moves its transaction to the coordinator. Bind followed by Execute is unchanged; not measured.
+in batches, and one with side effects moves its transaction to the coordinator. At READ COMMITTED, its Bind takes a round trip. Bind followed by Execute is unchanged; not measured.
 
-**Test.** `BoundPortalTest`, where `lockingQueryMissesLaterCommitsAtReadCommitted` is expected to fail.
+**Test.** `BoundPortalTest`, where `lockingQueryKeepsItsSnapshotThroughAnotherStatement` is expected to fail.

@@ -21,11 +21,12 @@ savepoint](kb6-portal-snapshot-at-execute.md) must skip the rows already sent, a
 or SKIP LOCKED changes their order. Buffering the scan and deferring only the select list misses calls in WHERE and row locks, which are
 the harmful cases. Suspending the statement would work. But its reads, lock marks, cursors, interrupt and session state belong to the
 transaction, and would each need a stack that the serial model does not cover, and a request to resume it needs a new cluster version.
-The same limit makes a cursor compute its rows with the settings of its start, unless [it can run again](cursor-uses-settings-of-declare.md).
+The same limit makes a cursor evaluate its expressions with the settings of its start, unless [it can run again](cursor-uses-settings-of-declare.md).
+Only [the output format](buffered-rows-keep-output-settings.md) follows each fetch.
 Stopping the portal and failing its next fetch was rejected too: it would break every loop that runs a statement for each fetched row.
 
 **Cost.** A paused query holds a worker, takes a round trip for each fetch, and cannot be replayed. The request flag
 needs cluster version 3. Not measured.
 
 **Test.** `RowLimitEffectsTest`, where `openPortalDrawsNoSequenceValuesForAnotherStatement` is expected to fail,
-and so is `CursorTest.rowsUseTheSettingsOfTheirFetch`.
+and so is `CursorTest.expressionsUseTheSettingsOfTheirFetch`.

@@ -76,7 +76,8 @@ public record ReplayStep(
   }
 
   private ReplayStep withMarker(long marker, long value) {
-    return withValues(VolatileValues.appendDraws(volatileValues, marker, new long[] {value}), false);
+    return withValues(
+        VolatileValues.appendDraws(volatileValues, marker, new long[] {value}), false);
   }
 
   /** Returns the argument of {@link #withSavepoint}. */

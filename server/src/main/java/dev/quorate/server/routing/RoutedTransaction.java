@@ -139,8 +139,8 @@ public final class RoutedTransaction {
   }
 
   /**
-   * Takes a snapshot in the transaction, which it starts if none is open, at the node that would run
-   * the query of {@code request}. A later hand-over would take a newer one.
+   * Takes a snapshot in the transaction, which it starts if none is open, at the node that would
+   * run the query of {@code request}. A later hand-over would take a newer one.
    */
   public CompletableFuture<Reply> takeSnapshot(Request.Describe request, boolean expectsNoWrites) {
     if (state != State.IDLE) {
@@ -480,7 +480,8 @@ public final class RoutedTransaction {
     SqlStatement statement = request.findStatement();
     return statement != null
         && statement.getKind() == StatementKind.WRITE
-        && (statement.isQueryWithoutWrites() || statement.getSyntaxTree() instanceof UtilityStatement.Do)
+        && (statement.isQueryWithoutWrites()
+            || statement.getSyntaxTree() instanceof UtilityStatement.Do)
         && (state == State.STALE || session.isReadOnly());
   }
 

@@ -106,7 +106,8 @@ final class BufferedResult implements AutoCloseable {
       }
       if (messages[offset] == BackendEncoder.ROW_DESCRIPTION) {
         reformatter.readDescription(
-            ByteBuffer.wrap(messages, offset + DataRows.HEADER_BYTES, size - DataRows.HEADER_BYTES));
+            ByteBuffer.wrap(
+                messages, offset + DataRows.HEADER_BYTES, size - DataRows.HEADER_BYTES));
       }
     }
     reformatter.recordSettings();
@@ -204,7 +205,9 @@ final class BufferedResult implements AutoCloseable {
   private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {
     transaction.checkNotInterrupted();
     for (int byteCount = 0;
-        position < Math.min(target, getRowCount()) && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position);
+        position < Math.min(target, getRowCount())
+            && byteCount < ROW_BYTES_PER_FLUSH
+            && !spool.isSpilled(position);
         position++) {
       byteCount += sendRow(position + 1, sink);
     }
@@ -227,13 +230,17 @@ final class BufferedResult implements AutoCloseable {
 
   private CompletableFuture<?> retreatTo(long target, Consumer<ByteBuffer> sink) {
     transaction.checkNotInterrupted();
-    for (int byteCount = 0; position > target && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position - 2); ) {
+    for (int byteCount = 0;
+        position > target && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position - 2); ) {
       position--;
       byteCount += position == 0 ? 0 : sendRow(position, sink);
     }
     return position == target
         ? Steps.DONE
-        : output.drain().thenCompose(_ -> spool.loadRow(position - 2)).thenCompose(_ -> retreatTo(target, sink));
+        : output
+            .drain()
+            .thenCompose(_ -> spool.loadRow(position - 2))
+            .thenCompose(_ -> retreatTo(target, sink));
   }
 
   private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {

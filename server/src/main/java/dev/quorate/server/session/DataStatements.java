@@ -172,12 +172,18 @@ final class DataStatements {
         rowLimit,
         row ->
             DataRows.writeConverted(
-                session.output.getBuffer(), result.reformat(row), columns, formats, formats, session.state));
+                session.output.getBuffer(),
+                result.reformat(row),
+                columns,
+                formats,
+                formats,
+                session.state));
   }
 
   /** Sends up to {@code rowLimit} more rows of a suspended portal, or all of them for 0. */
   CompletableFuture<?> resume(BufferedResult result, int rowLimit) {
-    return sendRows(result, rowLimit, row -> session.output.getBuffer().writeBytes(result.reformat(row)));
+    return sendRows(
+        result, rowLimit, row -> session.output.getBuffer().writeBytes(result.reformat(row)));
   }
 
   private CompletableFuture<?> sendRows(
@@ -257,7 +263,8 @@ final class DataStatements {
     return new LimitedRows(result, () -> resume(result, rowLimit));
   }
 
-  private BufferedResult createResult(Portal portal, @Nullable Description description, boolean isScrollable) {
+  private BufferedResult createResult(
+      Portal portal, @Nullable Description description, boolean isScrollable) {
     return new BufferedResult(
         session.transaction,
         session.output,

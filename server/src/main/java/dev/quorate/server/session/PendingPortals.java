@@ -38,7 +38,8 @@ final class PendingPortals {
   CompletableFuture<Void> addUnstarted(Portal portal) {
     session.portals.addPending(portal);
     // A READ COMMITTED statement on a replica cannot keep the snapshot of an earlier one.
-    if (!session.block.isOpen() || (!session.state.isSerializable() && session.state.isReadOnly())) {
+    if (!session.block.isOpen()
+        || (!session.state.isSerializable() && session.state.isReadOnly())) {
       return CompletableFuture.completedFuture(null);
     }
     boolean expectsNoWrites =

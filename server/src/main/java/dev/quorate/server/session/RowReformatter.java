@@ -77,7 +77,10 @@ final class RowReformatter {
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
       boolean isBinary = formats.isBinary(index);
-      if (type == null || !dependsOnSettings(type) || requested.isBinary(index) || (isBinary && !hasBothFormats)) {
+      if (type == null
+          || !dependsOnSettings(type)
+          || requested.isBinary(index)
+          || (isBinary && !hasBothFormats)) {
         continue;
       }
       int otherIndex = typeOids.length + index;

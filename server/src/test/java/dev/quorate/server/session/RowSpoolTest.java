@@ -20,7 +20,8 @@ class RowSpoolTest extends WireSessionTest {
   @Test
   void readsSpilledRowsOnAWorker(@TempDir Path directory) throws IOException {
     client.query(DECLARE);
-    assertAccessOnWorkers("jdk.FileRead", "FETCH ABSOLUTE 2000 FROM c; MOVE ALL c; MOVE BACKWARD ALL c", directory);
+    assertAccessOnWorkers(
+        "jdk.FileRead", "FETCH ABSOLUTE 2000 FROM c; MOVE ALL c; MOVE BACKWARD ALL c", directory);
   }
 
   @Test
@@ -41,7 +42,8 @@ class RowSpoolTest extends WireSessionTest {
         .isEqualTo("T " + String.join(" ", rows.reversed()) + " C(FETCH 3000) Z(I)");
   }
 
-  private void assertAccessOnWorkers(String eventName, String sql, Path directory) throws IOException {
+  private void assertAccessOnWorkers(String eventName, String sql, Path directory)
+      throws IOException {
     Path file = directory.resolve("accesses.jfr");
     try (Recording recording = new Recording()) {
       recording.enable(eventName).withoutThreshold().withStackTrace();

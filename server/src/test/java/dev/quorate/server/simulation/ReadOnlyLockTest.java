@@ -132,7 +132,8 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
   })
   void doBlockCanLock(String isolation, String endSql) {
     session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
-    assertThat(session.query("DO 'BEGIN PERFORM pg_advisory_xact_lock(id) FROM item; " + endSql + "'"))
+    assertThat(
+            session.query("DO 'BEGIN PERFORM pg_advisory_xact_lock(id) FROM item; " + endSql + "'"))
         .isEqualTo("C(DO)");
     assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
     assertThat(session.query("DO 'BEGIN DELETE FROM item; END'")).isEqualTo("E(25006)");

@@ -403,7 +403,10 @@ public final class ExecutionContext implements QueryContext {
         : calls.findResult(new CompanionCalls.Call(functionName, List.of(arguments)));
   }
 
-  /** Returns whether the statement has failed only because it lacks one of the {@link CompanionCalls}. */
+  /**
+   * Returns whether the statement has failed only because it lacks one of the {@link
+   * CompanionCalls}.
+   */
   public boolean needsCompanionCall() {
     CompanionCalls calls = transaction.isReadOnly() ? session.getCompanionCalls() : null;
     return calls != null && calls.getMissingCall() != null;

@@ -463,6 +463,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
 | [upgrade-refuses-set-constraints](bugs/upgrade-refuses-set-constraints.md) | Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000 | fixed |
 | [upgrade-stores-newer-overload](bugs/upgrade-stores-newer-overload.md) | DDL in a mixed cluster stored operators that older members cannot bind | fixed |
+| [upgrade-stores-recursive-except-view](bugs/upgrade-stores-recursive-except-view.md) | A rolling upgrade stored views that older members cannot bind | fixed |
 | [upgrade-stores-unreadable-definition](bugs/upgrade-stores-unreadable-definition.md) | DDL in a mixed cluster stored expressions that 0.1.0 cannot bind | fixed |
 | [upgrade-temp-table-deletes-permanent](bugs/upgrade-temp-table-deletes-permanent.md) | A coordinator of 0.1.0 deleted a permanent table in place of a temporary one | fixed |
 | [upgraded-whole-row-index-goes-stale](bugs/upgraded-whole-row-index-goes-stale.md) | ADD COLUMN corrupted a whole-row index that d28f5e9 had stored | fixed |

@@ -41,6 +41,22 @@ class ClusterVersionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"EXCEPT SELECT 9", "INTERSECT SELECT 2"})
+  void version2RefusesAViewWithARecursiveReferenceInASetOperation(String operation) {
+    String query =
+        "WITH RECURSIVE r(id) AS (SELECT 1 UNION ALL (SELECT id + 1 FROM r WHERE id < 4 %s)) TABLE r";
+    String definition = "CREATE VIEW v AS " + query.formatted(operation);
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V2);
+        TestSession session = database.connect()) {
+      assertThat(session.getSqlState(definition)).isEqualTo("0A000");
+      session.execute(query.formatted(operation));
+      session.execute("CREATE VIEW plain AS " + query.formatted(""));
+      database.raiseClusterVersion();
+      session.execute(definition);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "CREATE TABLE device (id int PRIMARY KEY, address inet)",
@@ -52,6 +68,7 @@ class ClusterVersionTest {
         "CREATE VIEW document AS SELECT row_to_json(host, true) FROM host",
         "CREATE VIEW marked AS SELECT jsonb_set_lax('{}', '{a}', '1')",
         "ALTER TABLE host ADD CHECK (name::bytea LIKE 'a%')",
+        "CREATE VIEW total AS SELECT DISTINCT sum(random()) FROM host GROUP BY id ORDER BY sum(random())",
         "CREATE VIEW size AS SELECT pg_size_pretty(id::numeric) FROM host",
         "CREATE VIEW overlap AS SELECT (now(), interval '1 day') OVERLAPS (now(), now())",
         "ALTER TABLE host ADD CHECK (name::json IS DISTINCT FROM NULL)",

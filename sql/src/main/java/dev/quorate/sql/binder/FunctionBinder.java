@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.AggregateCall;
@@ -260,10 +261,12 @@ final class FunctionBinder {
     Scope owner = findOwner(call.getInputs());
     checkAggregate(call, owner);
     Slot result = owner.level.reusableAggregates.get(call);
-    // A sort key denotes the output that it equals.
+    // From cluster version 3, a sort key denotes the output that it equals.
+    boolean sharesOutput =
+        owner.clause == Clause.ORDER_BY
+            && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3);
     if (result == null
-        || (owner.clause != Clause.ORDER_BY
-            && call.getInputs().stream().anyMatch(Scalars::isVolatile))) {
+        || (!sharesOutput && call.getInputs().stream().anyMatch(Scalars::isVolatile))) {
       result = statement.slots.allocate(routine.resultType(), call.toString());
       owner.level.aggregates.put(result, call);
       owner.level.reusableAggregates.putIfAbsent(call, result);

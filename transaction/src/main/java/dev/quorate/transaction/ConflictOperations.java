@@ -91,7 +91,7 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * At READ COMMITTED, makes the reply wait until every commit so far is durable, so that a later
+   * Makes the reply wait until every commit so far is durable, so that a later
    * statement on a replica sees them too. A commit releases its locks before that.
    */
   default void dependOnEarlierCommits() {}

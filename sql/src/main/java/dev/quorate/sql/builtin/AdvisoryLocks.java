@@ -104,7 +104,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       // The caller is about to read what the previous holder wrote.
       transaction.refreshSnapshotUnlessStaleReader();
     }
-    dependOnPreviousHolder(context);
+    transaction.dependOnEarlierCommits();
     if (transactionKeys.add(request.key())) {
       context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));
       transaction.reserveMemory(TRANSACTION_KEY_BYTES);
@@ -129,7 +129,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
           SideTransactions.runStatement(context, holder, () -> acquire(holder, request, isWaiting));
       if (isHeld) {
         changeHoldCount(request, 1);
-        dependOnPreviousHolder(context);
+        context.getTransaction().dependOnEarlierCommits();
       }
       return isHeld;
     } finally {
@@ -166,13 +166,6 @@ public final class AdvisoryLocks implements SessionState.Resource {
       context.getTransaction().forbidRerun();
     }
     close();
-  }
-
-  /** A READ ONLY transaction may go on to read from a replica, which has only durable commits. */
-  private static void dependOnPreviousHolder(ExecutionContext context) {
-    if (context.getSession().isReadOnly()) {
-      context.getTransaction().dependOnEarlierCommits();
-    }
   }
 
   /** Throws 25006 on a replica if the session's locks are on another node. */

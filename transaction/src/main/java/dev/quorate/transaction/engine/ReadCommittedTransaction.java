@@ -171,11 +171,6 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
-  public void dependOnEarlierCommits() {
-    statements.getSnapshot().dependOnAll();
-  }
-
-  @Override
   public KeyCursor scanForConstraint(byte[] from, byte[] to) {
     Snapshot current = statements.startOperation();
     Snapshot newest = current.openNewest();

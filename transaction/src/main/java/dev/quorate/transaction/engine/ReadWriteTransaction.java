@@ -163,6 +163,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void dependOnEarlierCommits() {
+    statements.dependOnEarlierCommits();
+  }
+
+  @Override
   public void requestRerun() {
     statements.getSnapshot().markStale();
   }
@@ -444,6 +449,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     checkNotEnded();
     cursors.closeFrom(0);
     if (!hasEffects() && !writes.hasLoggedEvent()) {
+      if (holdsOnlyLocks()) {
+        dependOnEarlierCommits();
+      }
       CompletableFuture<?> barrier = getReplyBarrier();
       return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
@@ -482,7 +490,17 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     allocatedObjectIds.forEach(coordinator.sequences::forget);
     CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
-    return end(true, idRevealed ? logged.handle((result, failure) -> null) : COMPLETED);
+    CompletableFuture<?> awaited =
+        idRevealed ? logged : holdsOnlyLocks() ? coordinator.history.getLast().durability : COMPLETED;
+    return end(true, awaited.handle((result, failure) -> null));
+  }
+
+  /**
+   * If so, its client may have waited for the previous holders in order to read their commits next,
+   * which a replica has only once they are durable.
+   */
+  private boolean holdsOnlyLocks() {
+    return !hasEffects() && locks.held.getLockCount() > 0;
   }
 
   /**

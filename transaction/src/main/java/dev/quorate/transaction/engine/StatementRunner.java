@@ -384,6 +384,12 @@ final class StatementRunner {
     return rerunInput;
   }
 
+  void dependOnEarlierCommits() {
+    if (snapshot != null) {
+      snapshot.dependOn(coordinator.history.getLast());
+    }
+  }
+
   Snapshot getSnapshot() {
     return Objects.requireNonNull(snapshot, "no statement is running");
   }

@@ -371,6 +371,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [query-succeeds-after-advisory-lock-loss](bugs/query-succeeds-after-advisory-lock-loss.md) | A query succeeded in a session that had lost its advisory lock | fixed |
 | [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
 | [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
+| [read-after-lock-wait-misses-commit](bugs/read-after-lock-wait-misses-commit.md) | A read after a lock wait missed the previous holder's commit | fixed |
 | [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
 | [read-only-do-block-cannot-lock](bugs/read-only-do-block-cannot-lock.md) | A DO block could take no advisory lock in a READ ONLY transaction | fixed |
 | [read-only-lock-misses-holder-commit](bugs/read-only-lock-misses-holder-commit.md) | A READ ONLY transaction missed the commit of its lock's previous holder | fixed |

@@ -10,7 +10,7 @@ previous holder, and a later one had it, so rows changed under the lock.
 **Cause.** A regression of [the companion transaction](kl19-read-only-locks.md). A commit releases its locks when it is logged, but the
 reads ran on a replica, which has it only once it is durable.
 
-**Fix.** In such a transaction, the reply that grants an advisory lock waits until every commit so far is durable. Forwarding the later
+**Fix.** The reply that grants an advisory lock [waits until every commit so far is durable](read-after-lock-wait-misses-commit.md). Forwarding the later
 queries instead would have left `DO`, `COPY` and catalog lookups on the replica.
 
 **Cost.** The grant waits for up to one log sync. Not measured. A coordinator of an earlier release does not wait.

@@ -91,8 +91,8 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * Makes the reply wait until every commit so far is durable, so that a later
-   * statement on a replica sees them too. A commit releases its locks before that.
+   * Makes the reply wait until every commit so far is durable, so that a later statement on a
+   * replica sees them too. A commit releases its locks before that.
    */
   default void dependOnEarlierCommits() {}
 

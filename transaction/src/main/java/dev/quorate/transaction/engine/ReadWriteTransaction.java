@@ -491,7 +491,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
     CompletableFuture<?> awaited =
-        idRevealed ? logged : holdsOnlyLocks() ? coordinator.history.getLast().durability : COMPLETED;
+        idRevealed
+            ? logged
+            : holdsOnlyLocks() ? coordinator.history.getLast().durability : COMPLETED;
     return end(true, awaited.handle((result, failure) -> null));
   }
 

@@ -460,6 +460,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [unlock-reruns-without-advisory-lock](bugs/unlock-reruns-without-advisory-lock.md) | A statement that had released an advisory lock ran again without it | fixed |
 | [unprivileged-role-holds-schema-lock](bugs/unprivileged-role-holds-schema-lock.md) | A role without privileges blocked all DDL with BEGIN; ANALYZE | fixed |
 | [unreadable-io-counters-hide-hung-read](bugs/unreadable-io-counters-hide-hung-read.md) | Without I/O counters, a hung read went unnoticed | fixed |
+| [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changed the type of a stored NULLIF without notice | fixed |
 | [upgrade-ignores-replication-role](bugs/upgrade-ignores-replication-role.md) | A coordinator of 0.1.0 ignored session_replication_role | fixed |
 | [upgrade-leaves-violated-check](bugs/upgrade-leaves-violated-check.md) | After an upgrade, rows violated a check that was marked valid | fixed |
 | [upgrade-refuses-set-constraints](bugs/upgrade-refuses-set-constraints.md) | Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000 | fixed |

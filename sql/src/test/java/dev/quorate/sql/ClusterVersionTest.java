@@ -69,6 +69,7 @@ class ClusterVersionTest {
         "CREATE VIEW marked AS SELECT jsonb_set_lax('{}', '{a}', '1')",
         "ALTER TABLE host ADD CHECK (name::bytea LIKE 'a%')",
         "CREATE VIEW total AS SELECT DISTINCT sum(random()) FROM host GROUP BY id ORDER BY sum(random())",
+        "CREATE VIEW today AS SELECT NULLIF(current_date, localtimestamp)",
         "CREATE VIEW size AS SELECT pg_size_pretty(id::numeric) FROM host",
         "CREATE VIEW overlap AS SELECT (now(), interval '1 day') OVERLAPS (now(), now())",
         "ALTER TABLE host ADD CHECK (name::json IS DISTINCT FROM NULL)",

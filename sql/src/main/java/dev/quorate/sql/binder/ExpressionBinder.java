@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
@@ -392,11 +393,16 @@ final class ExpressionBinder {
   /** PostgreSQL compares dates and timestamps without a cast, so the result keeps its type. */
   private Scalar bindNullIf(Scalar value, Scalar other) {
     Compare equality = operators.resolveEquality(value, other);
-    return (value.type().is(Types.DATE) || value.type().is(Types.TIMESTAMP))
-            && equality.left() instanceof Call cast
-            && !cast.type().is(value.type())
-        ? Constructs.createNullIfBeforeCast(cast, equality.right())
-        : Constructs.createNullIf(equality);
+    if ((value.type().is(Types.DATE) || value.type().is(Types.TIMESTAMP))
+        && equality.left() instanceof Call cast
+        && !cast.type().is(value.type())) {
+      // An earlier release would give a stored definition the type of the cast instead.
+      if (!scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3)) {
+        throw SqlException.unsupported("NULLIF of different date and time types");
+      }
+      return Constructs.createNullIfBeforeCast(cast, equality.right());
+    }
+    return Constructs.createNullIf(equality);
   }
 
   private Scalar bindConditional(Expr.Conditional expr) {

@@ -89,11 +89,9 @@ public final class TableVerifier {
       problems.add(describeOtherTimeZoneRules(context.getCatalog(), table));
       return problems;
     }
-    long staleRowCount = GeneratedColumns.existIn(table) ? visitStaleRows(_ -> {}) : 0;
-    if (staleRowCount > 0) {
-      problems.add(
-          "table %s: a generated column differs from its expression in %d rows"
-              .formatted(formatName(context.getCatalog(), table), staleRowCount));
+    String columnProblem = GeneratedColumns.existIn(table) ? findGeneratedColumnProblem() : null;
+    if (columnProblem != null) {
+      problems.add("table " + formatName(context.getCatalog(), table) + ": " + columnProblem);
     }
     for (Constraint.Check check : findViolatedChecks()) {
       problems.add(
@@ -101,6 +99,20 @@ public final class TableVerifier {
               .formatted(formatName(context.getCatalog(), table), Identifiers.quote(check.name())));
     }
     return problems;
+  }
+
+  private @Nullable String findGeneratedColumnProblem() {
+    try {
+      long staleRowCount = visitStaleRows(_ -> {});
+      return staleRowCount == 0
+          ? null
+          : "a generated column differs from its expression in " + staleRowCount + " rows";
+    } catch (SqlException e) {
+      if (!e.getState().describesDefinition()) {
+        throw e;
+      }
+      return "one of its expressions is no longer valid: " + e.getMessage();
+    }
   }
 
   /**

@@ -247,6 +247,25 @@ class MigrationTest {
   }
 
   @Test
+  void generatedColumnThatNoLongerBindsIsReportedAndCanBeDropped() {
+    session.execute(
+        """
+        ALTER TABLE person ADD born date;
+        ALTER TABLE person ADD age interval GENERATED ALWAYS AS (greatest(born, timestamp '1970-01-01') - born) STORED
+        """);
+    replaceInExpressions("GREATEST", "NULLIF");
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(findProblems())
+        .singleElement()
+        .asString()
+        .contains("public.person", "no longer valid");
+
+    session.execute("ALTER TABLE person DROP age");
+    assertThat(findProblems()).isEmpty();
+  }
+
+  @Test
   void viewThatNoLongerBindsCanStillBeDumped() {
     session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
     CatalogRecords.replaceText(

@@ -14,6 +14,8 @@ Status: open
 | Renaming what another session's temporary table names gets 55006 | [It would change the expression's meaning](rename-breaks-temporary-expressions.md) |
 | `'1day2h'::interval` and `trunc('1')` are accepted | [Released definitions can contain them](time-input-with-offset.md) |
 | A prepared statement outlives a change of a column's length | [Writers must continue when a column is widened](prepared-statement-swaps-columns.md) |
+| A prepared statement uses a later temporary table of the same name at once | [PostgreSQL's choice depends on its plan cache](prepared-statement-follows-temporary-table.md) |
+| New time zone rules change stored generated values | [Every node must compute the same value](generated-column-uses-follower-time-zone.md) |
 | An update does not check unchanged foreign keys; an exclusive holder's shared advisory try succeeds behind a waiter; a permanent definition cannot name a temporary object | No attempt is recorded |
 
 **Cause.** See each entry.

@@ -23,3 +23,5 @@ Status: open
 | `Simulation`, `SimulationMain`, `SimulatedProcess` and `Scenario` have modes for growth and reconfiguration | As strict: the 1,000 seeds keep their profiles, phases, limits and checks, and 700 are added |
 | `CodecTest` has a further message and record | Stricter |
 | Seven mutation patches follow the code | Each breaks the same rule |
+
+At aae98b64, `scripts/mutation-test` detected all 52 mutations.

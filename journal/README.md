@@ -436,6 +436,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
 | [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
+| [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade lost its default when the sequence was renamed | fixed |
 | [temporary-default-outlives-sequence](bugs/temporary-default-outlives-sequence.md) | A temporary table's default failed after another session dropped its sequence | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |

@@ -91,7 +91,8 @@ public final class CatalogStore {
 
   /** Returns that catalog with the temporary objects that {@code settings} carry. */
   public Catalog getCatalog(Transaction transaction, SessionSettings settings) {
-    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), settings);
+    return addOverlay(
+        LaterLabels.apply(getCatalog(transaction), transaction), settings, transaction);
   }
 
   /** See {@link LaterLabels#tryRerun}. */
@@ -109,7 +110,7 @@ public final class CatalogStore {
             this,
             transaction,
             session,
-            addOverlay(catalog, session.getSessionSettings()),
+            addOverlay(catalog, session.getSessionSettings(), transaction),
             stamp,
             true);
     if (catalog == initialCatalog) {
@@ -129,7 +130,7 @@ public final class CatalogStore {
         false);
   }
 
-  private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
+  private Catalog addOverlay(Catalog permanent, SessionSettings settings, Transaction transaction) {
     TemporaryObjects objects = settings.temporaryObjects();
     if (objects.isEmpty()) {
       return permanent;
@@ -137,7 +138,9 @@ public final class CatalogStore {
     OverlayKey key = new OverlayKey(permanent, objects);
     Catalog overlay = overlays.getIfPresent(key);
     if (overlay == null) {
-      overlay = overlays.get(key, _ -> objects.overlay(permanent));
+      // It can read the disk, which must not happen under the cache's lock.
+      Catalog created = objects.overlay(permanent, transaction);
+      overlay = overlays.get(key, _ -> created);
       if (overlaidCatalogs.recordUse(permanent)) {
         overlays.asMap().keySet().removeIf(old -> !overlaidCatalogs.contains(old.permanent()));
       }

@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -139,7 +140,7 @@ public final class TemporaryObjects {
   }
 
   /** Returns {@code permanent} with these objects, but for the tables whose types were dropped. */
-  Catalog overlay(Catalog permanent) {
+  Catalog overlay(Catalog permanent, Transaction transaction) {
     Catalog catalog = permanent.withObject(SCHEMA.oid(), SCHEMA);
     for (byte[] record : records) {
       Object decoded = CatalogCodec.decode(record, permanent);
@@ -153,19 +154,17 @@ public final class TemporaryObjects {
         catalog = removeTable(catalog, relation);
       }
     }
-    // An earlier version has no claims, so a missing relation may only have been renamed.
-    if (permanent.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-      for (Relation relation : catalog.listTemporaryRelations()) {
-        if (relation instanceof Table table) {
-          catalog = removeDroppedDefaults(catalog, table);
-        }
+    for (Relation relation : catalog.listTemporaryRelations()) {
+      if (relation instanceof Table table) {
+        catalog = removeDroppedDefaults(catalog, table, transaction);
       }
     }
     return catalog.asOverlayOf(permanent);
   }
 
   /** Completes another session's DROP ... CASCADE of a sequence that {@code original} uses. */
-  private static Catalog removeDroppedDefaults(Catalog catalog, Table original) {
+  private static Catalog removeDroppedDefaults(
+      Catalog catalog, Table original, Transaction transaction) {
     Table table = original;
     for (int position : original.getLivePositions()) {
       Column column = original.columns().get(position);
@@ -175,7 +174,11 @@ public final class TemporaryObjects {
         table = table.withColumn(position, column.withGeneration(Column.Generation.NONE, null));
       }
     }
-    return table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
+    // A table from before cluster version 3 has no claims, so its sequence may have been renamed.
+    return table.equals(original)
+            || !TemporaryStorage.ownerUsesDroppedObject(transaction, table.oid(), catalog)
+        ? catalog
+        : catalog.withObject(table.oid(), table);
   }
 
   private static boolean namesMissingRelation(String text, Catalog catalog) {

@@ -176,6 +176,19 @@ public final class TemporaryStorage {
   }
 
   /**
+   * Returns whether the session that owns the temporary table {@code tableOid} has claimed an
+   * object that {@code catalog} lacks.
+   */
+  static boolean ownerUsesDroppedObject(Transaction transaction, int tableOid, Catalog catalog) {
+    Map<Claim, Byte> kinds = readKinds(transaction, 0, Integer.MAX_VALUE);
+    return kinds.entrySet().stream()
+        .anyMatch(entry ->
+            Use.find(entry.getValue()) != null
+                && catalog.find(CatalogObject.class, entry.getKey().id()) == null
+                && kinds.containsKey(new Claim(entry.getKey().processId(), tableOid)));
+  }
+
+  /**
    * Waits for uncommitted claims on {@code oid}, and returns the processes with such {@code uses}.
    */
   public static List<Integer> lockAndListUsers(Transaction transaction, int oid, Set<Use> uses) {

@@ -375,6 +375,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
 | [read-only-do-block-cannot-lock](bugs/read-only-do-block-cannot-lock.md) | A DO block could take no advisory lock in a READ ONLY transaction | fixed |
 | [read-only-lock-misses-holder-commit](bugs/read-only-lock-misses-holder-commit.md) | A READ ONLY transaction missed the commit of its lock's previous holder | fixed |
+| [read-only-lock-table-after-query](bugs/read-only-lock-table-after-query.md) | LOCK TABLE got 25006 after a query in a READ ONLY transaction | fixed |
 | [read-only-sequence-reader-fails-in-failover](bugs/read-only-sequence-reader-fails-in-failover.md) | A READ ONLY transaction without a lock or an ID failed in a failover | fixed |
 | [read-only-transaction-has-id](bugs/read-only-transaction-has-id.md) | A READ ONLY transaction was thought to have an ID that it had not asked for | refuted |
 | [read-only-unlock-keeps-lock](bugs/read-only-unlock-keeps-lock.md) | An unlock on a replica returned false and kept the lock | fixed |

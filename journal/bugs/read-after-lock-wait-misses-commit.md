@@ -10,7 +10,7 @@ next read lacked their rows, which appeared later.
 **Cause.** A commit releases its locks when it is logged. The next holder's replies waited only for the commits whose values they revealed,
 and its next read ran on a replica, which has only durable commits.
 
-**Fix.** The grant of an advisory lock, or of a table lock that excludes writers, waits until every commit so far is durable. So does the
+**Fix.** The grant of an advisory lock, or of LOCK TABLE, waits until every commit so far is durable. So does the
 commit or rollback of a transaction that holds locks and has written nothing. One that commits a write follows those commits in the log.
 The grant of a row lock does not wait, so writers of a contended row still overlap their syncs. So a row lock is no fence for
 another session's read while it is held, or if a rollback to a savepoint or of a write ends it.

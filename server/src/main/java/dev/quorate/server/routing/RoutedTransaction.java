@@ -515,6 +515,9 @@ public final class RoutedTransaction {
       return !link.isUnopened();
     }
     SqlStatement statement = request.findStatement();
+    if (statement != null && statement.getSyntaxTree() instanceof UtilityStatement.LockTables) {
+      return session.isReadOnly() && statement.getKind() == StatementKind.WRITE;
+    }
     return statement != null
         && statement.isDataStatement()
         && (session.isSerializable()

@@ -11,6 +11,7 @@ class LockFenceTest extends ScriptedClusterTest {
   @ValueSource(
       strings = {
         "BEGIN; LOCK event IN SHARE MODE",
+        "BEGIN; LOCK event IN ROW SHARE MODE",
         "BEGIN; SELECT pg_advisory_xact_lock(1)",
         "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_try_advisory_xact_lock(1)",
         "SELECT pg_advisory_lock(1)",
@@ -24,7 +25,7 @@ class LockFenceTest extends ScriptedClusterTest {
     ClientConnection session = connect(FOLLOWER);
     ClientConnection reader = connect(FOLLOWER);
     holder.query("CREATE TABLE parent AS SELECT 1 AS id; CREATE TABLE event (id int PRIMARY KEY)");
-    holder.query("BEGIN; SELECT pg_advisory_xact_lock(1); TABLE parent FOR UPDATE");
+    holder.query("BEGIN; LOCK event; SELECT pg_advisory_xact_lock(1); TABLE parent FOR UPDATE");
     holder.query("INSERT INTO event VALUES (1)");
     cluster.getTermLog().stall(10 * REQUEST_MICROS);
     var commit = holder.sendQuery("COMMIT");

@@ -156,6 +156,21 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     assertThat(session.query("TABLE item")).startsWith("D(2)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SERIALIZABLE, D(1)", "READ COMMITTED, D(2)"})
+  void tableCanBeLockedAfterAQuery(String isolation, String expectedRow) {
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    queryInOtherSession("UPDATE item SET id = 2");
+    assertThat(session.query("LOCK item IN SHARE MODE")).isEqualTo("C(LOCK TABLE)");
+    assertThat(session.query("TABLE item")).startsWith(expectedRow);
+    ClientConnection writer = connect(2);
+    var pending = writer.sendQuery("DELETE FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(writer.awaitLastReply(pending)).isEqualTo("C(DELETE 1)");
+  }
+
   @Test
   void queryOfATableCanTakeTheId() {
     assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))

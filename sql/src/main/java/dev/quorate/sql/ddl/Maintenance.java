@@ -126,6 +126,7 @@ public final class Maintenance {
     }
     try {
       transaction.lockTable(oid, mode);
+      transaction.dependOnEarlierCommits();
     } finally {
       transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
     }

@@ -137,7 +137,5 @@ final class SchemaAccess {
   private void lockStrongly(Snapshot snapshot, long tableId, int mode) {
     locks.lockTableStrongly(tableId, mode);
     snapshot.advance();
-    // The previous holder released the lock before its commit was durable.
-    snapshot.dependOnAll();
   }
 }

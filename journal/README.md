@@ -284,6 +284,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [ke8-successor-resigns-on-slow-disks](bugs/ke8-successor-resigns-on-slow-disks.md) | On slow disks, a healthy successor resigned before its first commit | fixed |
 | [ke9-heavy-load-causes-election](bugs/ke9-heavy-load-causes-election.md) | A load that filled the heap caused false elections | fixed |
 | [key-share-refused-after-commit](bugs/key-share-refused-after-commit.md) | FOR KEY SHARE NOWAIT could fail on the lock of a committed transaction | fixed |
+| [key-share-skip-locked-returns-released-row](bugs/key-share-skip-locked-returns-released-row.md) | `FOR KEY SHARE SKIP LOCKED` returns a row that was released while it waited | refuted |
 | [keyless-upsert-race-gets-40001](bugs/keyless-upsert-race-gets-40001.md) | A deferred upsert on a table without a primary key got a needless 40001 | fixed |
 | [kill-loses-acknowledged-row](bugs/kill-loses-acknowledged-row.md) | One SIGKILL of the coordinator lost acknowledged rows of a table without a key | fixed |
 | [kl1-second-bootstrap](bugs/kl1-second-bootstrap.md) | The first node of a grown cluster could create a second cluster | fixed |
@@ -344,6 +345,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [outer-join-recheck-drops-match](bugs/outer-join-recheck-drops-match.md) | A recheck took a subquery in an outer join's ON for a semijoin | fixed |
 | [p521-certificate-refused](bugs/p521-certificate-refused.md) | A valid P-521 certificate was refused | fixed |
 | [parallel-copy-limited-by-memory](bugs/parallel-copy-limited-by-memory.md) | Three large COPYs into empty tables at once got 53200 | fixed |
+| [parser-accepts-three-invalid-forms](bugs/parser-accepts-three-invalid-forms.md) | The parser accepted three forms that PostgreSQL's grammar refuses | fixed |
 | [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
 | [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |

@@ -57,6 +57,8 @@ final class ExpressionParser {
   private Expr parseNonAssociative(Precedence level) {
     Expr operand = parseAbove(level);
     tokens.require(peekInfixLevel() != level);
+    // Without TO it is no operator, but it has the precedence of one.
+    tokens.require(level != Precedence.MEMBERSHIP || !tokens.isAt("similar"));
     return operand;
   }
 

@@ -7,6 +7,8 @@ import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +30,13 @@ final class RoleParser {
       return DdlStatement.SESSION_USER;
     }
     tokens.require(tokens.peek().isLabel());
-    return tokens.parseWordOrString();
+    Position position = tokens.getPosition();
+    String name = tokens.parseWordOrString();
+    if (name.equals("none")) {
+      throw position.attachTo(
+          new SqlException(SqlState.RESERVED_NAME, "role name \"none\" is reserved"));
+    }
+    return name;
   }
 
   static DdlStatement parseCreateRole(TokenStream tokens, boolean impliesLogin) {

@@ -108,6 +108,8 @@ class ParserTest {
           SELECT 1 FROM | 42601 | 14 | syntax error at end of input
           SELEC 1 | 42601 | 1 | syntax error at or near "SELEC"
           SELECT 1 < 2 < 3 | 42601 | 14 | syntax error at or near "<"
+          SELECT a LIKE b SIMILAR | 42601 | 17 | syntax error at or near "SIMILAR"
+          REVOKE ALL ON t FROM NONE | 42939 | 22 | role name "none" is reserved
           SELECT 'abc | 42601 | 8 | unterminated quoted string at or near "'abc"
           SELECT 1x | 42601 | 8 | trailing junk after numeric literal at or near "1x"
           SELECT $99999 | 42P02 | 8 | there is no parameter $99999

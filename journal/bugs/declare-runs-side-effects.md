@@ -19,6 +19,11 @@ since it had no reads yet to prevent that. Another session's DDL failed it or ga
 `set_config('role')`. READ ONLY accepted its FOR UPDATE. Wrong rows are worse than early side effects, so the change was reverted. A fix
 needs a statement that holds its plan, snapshot and table locks [while others run](kl11-row-limit-runs-later-rows.md).
 
+**Second failed attempt.** A prototype postponed only serializable cursors without a locking clause. It fixed the snapshot at DECLARE, and
+started the cursor before any write, lock or SET of its transaction. The test's case then matched PostgreSQL 15, but another session's
+INSERT followed by any DDL appeared in the cursor: `nextval` locks its sequence, that lock advances the snapshot past a schema change, and
+the cursor had no reads yet to prevent it. Today's cursor returns the right rows there, so the prototype was dropped.
+
 **Cost.** None.
 
 **Test.** `CursorTest`, where `sideEffectsOfAScanWaitForFetch` is expected to fail. Its last five tests fail with the reverted change.

@@ -16,7 +16,7 @@ with FOR UPDATE. Still open: a portal that stays open while another statement ru
 docs/sessions.md says. A transaction has one running statement, whose snapshot, locks and undo position a second one
 would replace.
 
-Three designs for that were worked out, and none was built. Stopping the portal and running it again [as of a
+Three designs for that were worked out, and one was tried. Stopping the portal and running it again [as of a
 savepoint](kb6-portal-snapshot-at-execute.md) must skip the rows already sent, and would lose or repeat rows when the plan, `random()`
 or SKIP LOCKED changes their order. Buffering the scan and deferring only the select list misses calls in WHERE and row locks, which are
 the harmful cases. Suspending the statement would work. But its reads, lock marks, cursors, interrupt and session state belong to the
@@ -24,6 +24,12 @@ transaction, and would each need a stack that the serial model does not cover, a
 The same limit makes a cursor evaluate its expressions with the settings of its start, unless [it can run again](cursor-uses-settings-of-declare.md).
 Only [the output format](buffered-rows-keep-output-settings.md) follows each fetch.
 Stopping the portal and failing its next fetch was rejected too: it would break every loop that runs a statement for each fetched row.
+
+**Failed attempt.** A prototype left a paused statement on its worker, and ran the next one in the same transaction. It matched
+PostgreSQL 15 in 16 of 18 simple cases, the test's among them, where today's code matches in 10. But it gave three wrong answers that today's
+code does not, at both isolation levels. A subquery of the resumed portal saw the transaction's later UPDATE. A FOR UPDATE portal
+returned rows with that UPDATE's values. A second portal got a `nextval` result that the first had already returned, since the draws that a
+rerun reuses belong to the transaction. It was dropped.
 
 **Cost.** A paused query holds a worker, takes a round trip for each fetch, and cannot be replayed. The request flag
 needs cluster version 3. Not measured.

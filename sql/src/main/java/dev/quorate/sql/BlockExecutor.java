@@ -80,7 +80,7 @@ final class BlockExecutor {
       context.chargeWork(0);
       if (e.getState() == SqlState.READ_ONLY_SQL_TRANSACTION
           && transaction.isReadOnly()
-          && (!session.isReadOnly() || context.needsCompanionCall())) {
+          && !session.isReadOnly()) {
         // The client allows the write, so the session must learn that the replica refused it.
         throw e;
       }

@@ -403,15 +403,6 @@ public final class ExecutionContext implements QueryContext {
         : calls.findResult(new CompanionCalls.Call(functionName, List.of(arguments)));
   }
 
-  /**
-   * Returns whether the statement has failed only because it lacks one of the {@link
-   * CompanionCalls}.
-   */
-  public boolean needsCompanionCall() {
-    CompanionCalls calls = transaction.isReadOnly() ? session.getCompanionCalls() : null;
-    return calls != null && calls.getMissingCall() != null;
-  }
-
   /** Throws 25001 if other statements can share the transaction. */
   public void requireNoTransactionBlock(String commandName) {
     if (session.isInTransactionBlock()) {

@@ -1,6 +1,6 @@
-# An upgrade changed the type of a stored NULLIF without notice
+# An upgrade changes the type of a stored NULLIF
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model): `upgrade_breaks_nullif_definitions.py`.
 
@@ -10,10 +10,12 @@ Status: fixed
 **Cause.** a7031258 gave that `NULLIF` [PostgreSQL's type](implicit-cast-differences.md), at every binding version. `TableVerifier`
 let the error of a generated column escape.
 
-**Fix.** Before cluster version 3, a new definition with it gets 0A000. The verifier names the table and continues. The upgrade
+**Fix.** Partial. Before cluster version 3, a new definition with it gets 0A000. The verifier names the table and continues. The upgrade
 steps in the changelog give the cast that keeps the old meaning.
 
-**Cost.** Such a definition needs that manual step. Keeping the old type for stored text was rejected: builds of cluster version 3
-have stored the same text with the new type, and nothing tells the two apart.
+**Cost.** Without that step, the definition still fails. Keeping the old type for all stored text was rejected: builds of cluster
+version 3 have stored the same text with the new type. Adding the cast when the cluster version rises was not tried: it would rewrite
+views, indexes and generated columns in a commit that cannot be undone, for a rare expression.
 
 **Test.** `MigrationTest.generatedColumnThatNoLongerBindsIsReportedAndCanBeDropped` and `ClusterVersionTest`.
+`MigrationTest.generatedNullIfKeepsItsTypeThroughAnUpgrade` is expected to fail.

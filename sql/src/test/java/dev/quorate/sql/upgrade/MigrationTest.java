@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The data of an earlier release is simulated by changing an expression in the catalog after its
@@ -248,14 +249,7 @@ class MigrationTest {
 
   @Test
   void generatedColumnThatNoLongerBindsIsReportedAndCanBeDropped() {
-    session.execute(
-        """
-        ALTER TABLE person ADD born date;
-        ALTER TABLE person ADD age interval GENERATED ALWAYS AS (greatest(born, timestamp '1970-01-01') - born) STORED
-        """);
-    replaceInExpressions("GREATEST", "NULLIF");
-    database.raiseClusterVersion();
-    database.migrate();
+    upgradeNullIfOfADate();
     assertThat(findProblems())
         .singleElement()
         .asString()
@@ -263,6 +257,15 @@ class MigrationTest {
 
     session.execute("ALTER TABLE person DROP age");
     assertThat(findProblems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No migration adds the cast that earlier releases applied to the result of NULLIF",
+      withExceptions = AssertionError.class)
+  void generatedNullIfKeepsItsTypeThroughAnUpgrade() {
+    upgradeNullIfOfADate();
+    assertThat(session.getSqlState("UPDATE person SET born = '2027-01-01'")).isEqualTo("00000");
   }
 
   @Test
@@ -342,6 +345,18 @@ class MigrationTest {
   private void createStaleIndex(String definition) {
     session.execute(definition);
     replaceInExpressions("btrim", "lower");
+  }
+
+  /** GREATEST has the type that earlier releases gave to NULLIF. */
+  private void upgradeNullIfOfADate() {
+    session.execute(
+        """
+        ALTER TABLE person ADD born date;
+        ALTER TABLE person ADD age interval GENERATED ALWAYS AS (greatest(born, timestamp '1970-01-01') - born) STORED
+        """);
+    replaceInExpressions("GREATEST", "NULLIF");
+    database.raiseClusterVersion();
+    database.migrate();
   }
 
   private void replaceInExpressions(String oldText, String newText) {

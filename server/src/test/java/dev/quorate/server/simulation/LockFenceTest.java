@@ -2,8 +2,10 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session that has had a lock sees the commit of its previous holder, on any replica. */
 class LockFenceTest extends ScriptedClusterTest {
@@ -21,6 +23,19 @@ class LockFenceTest extends ScriptedClusterTest {
         "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM parent FOR SHARE; ROLLBACK"
       })
   void laterReadSeesTheCommitOfThePreviousHolder(String lockSql) {
+    assertCommitIsVisibleAfter(lockSql);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The grant of a row lock waits only for the commits whose values it returns",
+      withExceptions = AssertionError.class)
+  void otherSessionSeesTheCommitWhileARowLockIsHeld() {
+    assertCommitIsVisibleAfter(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM parent FOR SHARE");
+  }
+
+  private void assertCommitIsVisibleAfter(String lockSql) {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);
     ClientConnection reader = connect(FOLLOWER);

@@ -178,6 +178,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |
 | [binary-fetch-goes-through-text](bugs/binary-fetch-goes-through-text.md) | A binary FETCH converted the rows from text | fixed |
+| [bind-snapshot-ignores-table-lock](bugs/bind-snapshot-ignores-table-lock.md) | The snapshot of a Bind ignored another transaction's table lock | fixed |
 | [blocking-wait-keeps-lock-on-deleted-row](bugs/blocking-wait-keeps-lock-on-deleted-row.md) | A statement on a worker kept its lock on a deleted row | fixed |
 | [bound-portal-resolves-names-late](bugs/bound-portal-resolves-names-late.md) | A bound portal followed a later search path, and an unnamed statement inferred its types again | fixed |
 | [buffered-rows-keep-output-settings](bugs/buffered-rows-keep-output-settings.md) | Buffered rows kept the output settings of their computation | fixed |
@@ -406,6 +407,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [replay-reuses-undurable-row-id](bugs/replay-reuses-undurable-row-id.md) | A replay used a row ID that no durable commit had reserved | fixed |
 | [rerun-keeps-sequence-value-without-lock](bugs/rerun-keeps-sequence-value-without-lock.md) | A statement that moved to a worker kept sequence values whose lock it had released | fixed |
 | [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
+| [restarted-portal-fails-after-rollback-to](bugs/restarted-portal-fails-after-rollback-to.md) | A portal that ran again within a savepoint failed after ROLLBACK TO | fixed |
 | [restarted-portal-role-and-search-path](bugs/restarted-portal-role-and-search-path.md) | A bound query got 42501 after SET ROLE, and showed another search path | fixed |
 | [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |

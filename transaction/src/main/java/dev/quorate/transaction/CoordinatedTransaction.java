@@ -45,8 +45,8 @@ public interface CoordinatedTransaction extends Transaction {
 
   /**
    * Between statements, makes the next READ COMMITTED statement keep the snapshot of the last one,
-   * as if it had waited for a lock since. It takes a new one after a schema change, or if later
-   * versions were pruned.
+   * as if it had waited for a lock since. It takes a new one after a schema change or a table lock
+   * that excludes writers, or if later versions were pruned.
    */
   default void keepSnapshot() {}
 

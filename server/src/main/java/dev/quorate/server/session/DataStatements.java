@@ -65,7 +65,10 @@ final class DataStatements {
    */
   CompletableFuture<?> runWithBoundSettings(Portal portal, Supplier<CompletableFuture<?>> action) {
     if (!needsBoundSettings(portal)) {
-      return action.get();
+      // Its first run has ended, and a rollback to a savepoint since then would stop this one.
+      return portal.isRestarted
+          ? Steps.runAfter(action.get(), session.portals::drainRunning)
+          : action.get();
     }
     SessionState state = session.state;
     String boundPath = Objects.requireNonNull(portal.boundSettings).get(SEARCH_PATH);

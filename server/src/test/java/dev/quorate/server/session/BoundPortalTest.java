@@ -103,6 +103,26 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
+  void lockingQuerySeesTheCommitOfATableLockHeldAtItsBind() throws IOException {
+    try (WireClient holder = connect()) {
+      holder.query("BEGIN; LOCK item IN EXCLUSIVE MODE; INSERT INTO item VALUES (2)");
+      bindInBlock("READ COMMITTED", "TABLE item FOR UPDATE");
+      holder.query("COMMIT");
+    }
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) D(2) C(SELECT 2) Z(T)");
+  }
+
+  @Test
+  void queryThatRunsAgainInASavepointSurvivesItsRollback() throws IOException {
+    bindInBlock("SERIALIZABLE", "SELECT repeat('x', 1000) FROM generate_series(1, 1000)");
+    client.query("SAVEPOINT s; SET LOCAL app.tenant = b");
+    client.execute("p", 1).sync();
+    client.query("ROLLBACK TO s");
+    assertThat(client.execute("p", 0).sync().replaceAll("D\\(x+\\) ", ""))
+        .isEqualTo("C(SELECT 999) Z(T)");
+  }
+
+  @Test
   void queryThatRunsAgainForASettingMissesLaterCommits() throws IOException {
     bindInBlock("READ COMMITTED", "SELECT id, current_setting('app.tenant', true) FROM item");
     queryInOtherSession("INSERT INTO item VALUES (2)");

@@ -89,6 +89,9 @@ final class StatementRunner {
   /** Whether the running statement has had an attempt that ended in a wait. */
   private boolean isSuspended;
 
+  /** From before the running or last statement took its snapshot. */
+  private long strongTableLockMark;
+
   private @Nullable Object rerunInput;
 
   private boolean isAdmitted;
@@ -175,11 +178,18 @@ final class StatementRunner {
   }
 
   void keepSnapshot() {
-    // On any other, the statement may need a rerun, and fail if it has sent rows by then.
-    isSuspended = snapshot != null && snapshot.hasNewestSchemaAndAllVersions();
+    isSuspended =
+        snapshot != null
+            // Otherwise the statement may need a rerun, and fail if it has sent rows by then.
+            && snapshot.hasNewestSchemaAndAllVersions()
+            // It has no table locks yet, and must see the writes of their previous holders.
+            && !coordinator.rows.hasHadStrongTableLockerSince(strongTableLockMark);
   }
 
   private void startAttempt() {
+    if (!isSuspended) {
+      strongTableLockMark = coordinator.rows.getStrongTableLockMark();
+    }
     if (snapshot != null) {
       if (isolation == Isolation.SERIALIZABLE
           && statementCount > 0

@@ -381,6 +381,7 @@ public final class LockOwner {
       moved.forEach(entry -> table.release(entry, this));
     }
     if (hasRequestedStrongTableLock) {
+      table.endedStrongTableLockerCount.incrementAndGet();
       table.strongTableLockerCount.decrementAndGet();
     }
   }

@@ -36,6 +36,9 @@ public abstract class LockTable<E extends Lock> {
   /** The number of transactions that hold or request a table lock that conflicts with writing. */
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
 
+  /** How many such transactions have ended. It rises before the count above falls. */
+  final AtomicLong endedStrongTableLockerCount = new AtomicLong();
+
   /** Lists the owners of the open transactions. */
   final Supplier<Stream<LockOwner>> openOwners;
 
@@ -57,6 +60,16 @@ public abstract class LockTable<E extends Lock> {
   /** Returns whether a transaction holds or requests a table lock that conflicts with writing. */
   public boolean hasStrongTableLocker() {
     return strongTableLockerCount.get() != 0;
+  }
+
+  /** Returns a mark for {@link #hasHadStrongTableLockerSince}. */
+  public long getStrongTableLockMark() {
+    return endedStrongTableLockerCount.get();
+  }
+
+  /** Returns whether {@link #hasStrongTableLocker} has held at any time since {@code mark}. */
+  public boolean hasHadStrongTableLockerSince(long mark) {
+    return hasStrongTableLocker() || endedStrongTableLockerCount.get() != mark;
   }
 
   long allocateWaitNumber() {

@@ -62,6 +62,8 @@ final class BlockExecutor {
     try {
       new PlanSize(context).addText(body);
       executeBlock(Parser.parseBlock(body));
+      // For the deferred checks of a commit that follows.
+      applyLockTimeout();
     } catch (SqlException e) {
       // It is an offset in a part of the body, not in the client's text.
       throw e.without(SqlException.Field.POSITION);
@@ -195,6 +197,7 @@ final class BlockExecutor {
       throw SqlException.unsupported("DO in DO");
     }
     transaction.startSubstatement();
+    applyLockTimeout();
     SubstatementSink sink = new SubstatementSink(clientSink);
     switch (statement.getKind()) {
       case READ, WRITE ->
@@ -205,5 +208,10 @@ final class BlockExecutor {
               "a transaction, cursor or prepared statement command in DO");
     }
     return sink;
+  }
+
+  /** A statement of the block, or a handler's rollback, may have changed the setting. */
+  private void applyLockTimeout() {
+    transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
   }
 }

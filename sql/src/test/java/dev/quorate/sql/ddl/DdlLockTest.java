@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,20 @@ class DdlLockTest extends DatabaseTest {
 
       assertThat(waits.get(isTableWaitLast ? 0 : 1).get()).isEqualTo("00000");
       assertThat(results).map(CompletableFuture::join).containsOnly("00000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET LOCAL lock_timeout = 1", "PERFORM set_config('lock_timeout', '1', true)"})
+  void doBlockObeysItsOwnLockTimeout(String setting) {
+    other.execute("SET lock_timeout = 0");
+    session.execute("BEGIN; INSERT INTO shipment VALUES (1)");
+    String block = "DO $$ BEGIN " + setting + "; ALTER TABLE shipment ADD weight int; END $$";
+    CompletableFuture<String> sqlState = runInBackground(() -> other.getSqlState(block));
+    try {
+      assertThat(sqlState).succeedsWithin(Duration.ofSeconds(20)).isEqualTo("55P03");
+    } finally {
+      session.execute("ROLLBACK");
     }
   }
 

@@ -218,6 +218,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [differential-seeds-stop-without-a-difference](bugs/differential-seeds-stop-without-a-difference.md) | `DifferentialIT` stopped at seeds from 910001 and 920001 | fixed |
 | [discard-all-returns-before-unlock](bugs/discard-all-returns-before-unlock.md) | DISCARD ALL returned before its advisory locks were released | fixed |
 | [discarded-table-blocks-drop-type](bugs/discarded-table-blocks-drop-type.md) | A discarded temporary table blocked DROP TYPE | fixed |
+| [do-block-ignores-own-lock-timeout](bugs/do-block-ignores-own-lock-timeout.md) | A `DO` block ignored the `lock_timeout` that it set | fixed |
 | [do-block-reads-incomplete-index](bugs/do-block-reads-incomplete-index.md) | A serializable DO block read a new index without most of its entries | fixed |
 | [do-handler-catches-interrupt](bugs/do-handler-catches-interrupt.md) | A `DO` handler caught a failover's lock timeout | fixed |
 | [dropped-enum-makes-catalog-unreadable](bugs/dropped-enum-makes-catalog-unreadable.md) | Dropping an enum that a view named by its array type made the database unreadable | fixed |

@@ -35,6 +35,11 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return value == null ? null : new LockedRow(key, value);
   }
 
+  /** Returns whether {@link #lockRow} follows the snapshot's row of {@code key} to another key. */
+  default boolean followsMove(byte[] key) {
+    return false;
+  }
+
   /** Returns whether a statement keeps its snapshot whatever has changed in a row that it locks. */
   default boolean rechecksChangedRows() {
     return false;

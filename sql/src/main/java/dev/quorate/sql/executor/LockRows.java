@@ -103,9 +103,12 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
-    if (!transaction.tryLock(key, lock.mode)
-        || transaction.isRemovedAfterSnapshot(key, scan::mayPassFilter)
-        || !lockRow(frame, context)) {
+    // The old key of a moved row may be another row's by now.
+    boolean mayBeAvailable =
+        transaction.followsMove(key)
+            || (transaction.tryLock(key, lock.mode)
+                && !transaction.isRemovedAfterSnapshot(key, scan::mayPassFilter));
+    if (!mayBeAvailable || !lockRow(frame, context)) {
       scan.addSkippedRow(key);
       return false;
     }

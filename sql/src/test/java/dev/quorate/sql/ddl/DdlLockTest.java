@@ -128,7 +128,8 @@ class DdlLockTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SET LOCAL lock_timeout = 1", "PERFORM set_config('lock_timeout', '1', true)"})
+  @ValueSource(
+      strings = {"SET LOCAL lock_timeout = 1", "PERFORM set_config('lock_timeout', '1', true)"})
   void doBlockObeysItsOwnLockTimeout(String setting) {
     other.execute("SET lock_timeout = 0");
     session.execute("BEGIN; INSERT INTO shipment VALUES (1)");

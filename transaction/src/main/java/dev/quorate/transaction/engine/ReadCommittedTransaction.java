@@ -6,7 +6,6 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
-import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.versions.LaterVersions;
 import dev.quorate.transaction.versions.RowEntry;
@@ -87,11 +86,9 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     }
   }
 
-  /** A row that has moved to another key is left to {@link #lockRow}, which follows it. */
   @Override
-  public boolean isRemovedAfterSnapshot(byte[] key, RowPredicate predicate) {
-    return super.isRemovedAfterSnapshot(key, predicate)
-        && LaterVersions.followMoves(statements.getSnapshot(), key) == null;
+  public boolean followsMove(byte[] key) {
+    return LaterVersions.followMoves(statements.getSnapshot(), key) != null;
   }
 
   @Override

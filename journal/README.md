@@ -245,6 +245,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
 | [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |
 | [finished-subqueries-keep-wide-rows](bugs/finished-subqueries-keep-wide-rows.md) | A query with many subqueries over wide rows was refused on an idle node | fixed |
+| [flyway-migration-conflicts-with-same-name](bugs/flyway-migration-conflicts-with-same-name.md) | A Flyway migration was applied twice after DDL on another object with the same name | fixed |
 | [flyway-migration-with-grant-commits-repeatedly](bugs/flyway-migration-with-grant-commits-repeatedly.md) | A Flyway migration with `GRANT` or `ANALYZE` committed at every retry | fixed |
 | [foreign-key-accepts-more-type-pairs](bugs/foreign-key-accepts-more-type-pairs.md) | Foreign keys accept pairs of types that PostgreSQL refuses | refuted |
 | [foreign-key-action-runs-as-caller](bugs/foreign-key-action-runs-as-caller.md) | A foreign key action ran the child's expressions with the caller's privileges | fixed |

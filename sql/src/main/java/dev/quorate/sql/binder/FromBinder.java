@@ -141,16 +141,21 @@ final class FromBinder {
     ComputedScan scan =
         new ComputedScan(
             relation.name(),
-            (context, key, usedColumns) -> {
+            (context, key, schemaKey, usedColumns) -> {
               context.forbidReplay();
               return key != null && rowSource instanceof VirtualTable.NamedRowSource named
-                  ? named.getRowsNamed(ExecutionContext.from(context), (String) key, usedColumns)
+                  ? named.getRowsNamed(
+                      ExecutionContext.from(context), (String) key, (String) schemaKey, usedColumns)
                   : rowSource.getRows(ExecutionContext.from(context));
             },
             new RowLayout(slots),
             rowSource instanceof VirtualTable.NamedRowSource named
-                ? slots.get(named.getNameColumnIndex())
+                ? new ComputedScan.KeySlots(
+                    slots.get(named.getNameColumnIndex()),
+                    slots.get(named.getSchemaOidColumnIndex()),
+                    named.listsSchemas())
                 : null,
+            null,
             null,
             new BitSet());
     return new Result(

@@ -2,6 +2,7 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
@@ -30,6 +31,12 @@ public final class CatalogReads {
   /** Is {@link #ANY_SCHEMA} for a row's other columns, such as its privileges and its row count. */
   private static final String ROW_PROPERTIES = "pg_properties";
 
+  /** Is {@link #ANY_SCHEMA} for one row of {@code pg_namespace}. */
+  private static final String SCHEMA_ROW = "pg_namespace";
+
+  /** With a schema's name appended, is {@link #ANY_SCHEMA} for one row of {@code pg_class}. */
+  private static final String RELATION_ROW_PREFIX = "pg_class.";
+
   private CatalogReads() {}
 
   /** Records a read of {@code ids}. The partitions of a parallel plan may call it. */
@@ -46,17 +53,40 @@ public final class CatalogReads {
     record(transaction, WHOLE_CATALOG_ID);
   }
 
+  /** Records a read of the OID and name in the row of {@code pg_namespace} with {@code name}. */
+  public static void recordSchemaRow(Transaction transaction, String name) {
+    record(transaction, getNameId(canUseRowIds(transaction) ? SCHEMA_ROW : ANY_SCHEMA, name));
+  }
+
   /**
-   * Records a read of the rows of {@code pg_class} or {@code pg_namespace} with {@code name}.
-   *
-   * @param readsProperties false if only their OIDs, names, schemas and kinds are read
+   * Records a read of the OIDs, names, schemas and kinds in the rows of {@code pg_class} with
+   * {@code name}, in the schema {@code schemaName} or, if that is null, in all schemas.
    */
-  public static void recordRowsNamed(
-      Transaction transaction, String name, boolean readsProperties) {
-    record(transaction, getNameId(ANY_SCHEMA, name));
-    if (readsProperties) {
-      record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
+  public static void recordRelationRows(
+      Transaction transaction, @Nullable String schemaName, String name) {
+    if (schemaName != null && canUseRowIds(transaction)) {
+      // A renamed schema marks only its own row, and the plan need not have scanned that.
+      record(transaction, getRelationRowId(schemaName, name), getNameId(SCHEMA_ROW, schemaName));
+    } else {
+      record(transaction, getNameId(ANY_SCHEMA, name));
     }
+  }
+
+  /** Records a read of the other columns of the rows with {@code name} in those two catalogs. */
+  public static void recordRowProperties(Transaction transaction, String name) {
+    record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
+  }
+
+  /**
+   * Earlier releases of the same cluster version do not mark the IDs of single rows. So only a
+   * transaction whose reads this process validates may record them.
+   */
+  private static boolean canUseRowIds(Transaction transaction) {
+    return transaction instanceof CoordinatedTransaction;
+  }
+
+  private static long getRelationRowId(String schemaName, String name) {
+    return getNameId(RELATION_ROW_PREFIX + schemaName, name);
   }
 
   static long getNameId(String schemaName, String name) {
@@ -106,7 +136,7 @@ public final class CatalogReads {
     }
   }
 
-  /** Marks the rows of {@link #recordRowsNamed} that show a property of {@code object}. */
+  /** Marks the rows of {@code pg_class} and {@code pg_namespace} that show {@code object}. */
   private static void markRows(
       Transaction transaction,
       Catalog catalog,
@@ -134,6 +164,11 @@ public final class CatalogReads {
           || (shown instanceof Relation relation
               && relation.schemaOid() != ((Relation) other).schemaOid())) {
         transaction.markAltered(getNameId(ANY_SCHEMA, shown.name()));
+        transaction.markAltered(
+            shown instanceof Relation relation
+                ? getRelationRowId(
+                    catalog.get(Schema.class, relation.schemaOid()).name(), shown.name())
+                : getNameId(SCHEMA_ROW, shown.name()));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Compare;
@@ -60,6 +61,47 @@ final class JoinGraph {
         members.forEach(member -> deriveRestriction(or, member));
       }
     }
+    members.replaceAll(member -> deriveSchemaKey(member, planner));
+  }
+
+  /**
+   * From {@code c.relnamespace = n.oid AND n.nspname = 'a'}, derives that only the schema {@code a}
+   * matters to the scan of {@code c}, which then does not conflict with DDL in other schemas.
+   */
+  private Member deriveSchemaKey(Member member, Planner planner) {
+    ComputedScan.KeySlots objectSlots = findKeySlots(member);
+    if (objectSlots == null || objectSlots.isSchema()) {
+      return member;
+    }
+    List<Scalar> schemaOids = Planner.listEqualValues(conjuncts, objectSlots.schemaOid());
+    for (Member other : members) {
+      ComputedScan.KeySlots schemaSlots = findKeySlots(other);
+      if (schemaSlots == null
+          || !schemaSlots.isSchema()
+          || !schemaOids.contains(schemaSlots.schemaOid())) {
+        continue;
+      }
+      Scalar key = planner.findRequiredConstant(conjuncts, schemaSlots.name());
+      if (key != null) {
+        LogicalNode.Planned node = (LogicalNode.Planned) member.node();
+        ComputedScan scan = ((ComputedScan) node.operator()).withSchemaKey(key);
+        return new Member(
+            new LogicalNode.Planned(scan, node.slots(), false),
+            member.slots(),
+            member.freeSlots(),
+            null);
+      }
+    }
+    return member;
+  }
+
+  /** Returns null unless {@code member} is an inner-joined catalog scan that can have a key. */
+  private static ComputedScan.@Nullable KeySlots findKeySlots(Member member) {
+    return member.outerConjuncts() == null
+            && member.node() instanceof LogicalNode.Planned planned
+            && planned.operator() instanceof ComputedScan scan
+        ? scan.keySlots()
+        : null;
   }
 
   /**

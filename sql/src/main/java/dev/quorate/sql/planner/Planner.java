@@ -263,27 +263,46 @@ public final class Planner {
 
   /** Gives {@code scan} a key, if {@code request} has one that is the same for all rows. */
   private Plan planComputedScan(ComputedScan scan, List<Slot> columns, PlanRequirements request) {
-    Slot keySlot = scan.keySlot();
+    ComputedScan.KeySlots keySlots = scan.keySlots();
     ComputedScan result = scan;
-    if (keySlot != null) {
+    if (keySlots != null) {
       BitSet usedSlots =
           SlotSets.unite(request.requiredSlots(), Scalars.getSlots(request.conjuncts()));
       BitSet usedColumns = new BitSet();
       for (int position = 0; position < columns.size(); position++) {
         usedColumns.set(position, usedSlots.get(columns.get(position).index()));
       }
-      for (Scalar conjunct : request.conjuncts()) {
-        Compare compare = IndexMatch.orientComparison(conjunct, keySlot, Scalars.getSlots(keySlot));
-        if (compare != null
-            && compare.comparison() == Comparison.EQUAL
-            && Scalars.getSlots(compare.right()).isEmpty()
-            && Scalars.isImmutable(compare.right())
-            && !Subquery.isPartOf(compare.right())) {
-          result = scan.withKey(compiler.compileSimplified(compare.right()), usedColumns);
-        }
+      Scalar key = findRequiredConstant(request.conjuncts(), keySlots.name());
+      if (key != null) {
+        result = scan.withKey(key, usedColumns);
       }
     }
     return createLeaf(result, PLANNED_ROW_COUNT, Costs.SCANNED_ROW);
+  }
+
+  /**
+   * Returns the compiled value, the same for all rows, that a conjunct equates with {@code slot}.
+   */
+  @Nullable Scalar findRequiredConstant(List<Scalar> conjuncts, Slot slot) {
+    for (Scalar value : listEqualValues(conjuncts, slot).reversed()) {
+      if (Scalars.getSlots(value).isEmpty()
+          && Scalars.isImmutable(value)
+          && !Subquery.isPartOf(value)) {
+        return compiler.compileSimplified(value);
+      }
+    }
+    return null;
+  }
+
+  static List<Scalar> listEqualValues(List<Scalar> conjuncts, Slot slot) {
+    List<Scalar> values = new ArrayList<>();
+    for (Scalar conjunct : conjuncts) {
+      Compare compare = IndexMatch.orientComparison(conjunct, slot, Scalars.getSlots(slot));
+      if (compare != null && compare.comparison() == Comparison.EQUAL) {
+        values.add(compare.right());
+      }
+    }
+    return values;
   }
 
   private Plan planOther(LogicalNode node, PlanRequirements request) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The relations and functions of {@code pg_catalog} and {@code information_schema}. */
 public final class SystemCatalogs implements Extension {
@@ -40,10 +41,6 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_description", Descriptions::writeDescriptions),
           Map.entry("pg_type", TypeRows::writeTypes),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
-
-  /** The tables that {@link CatalogReads#recordRowsNamed} covers, and their columns of names. */
-  private static final Map<String, String> NAME_COLUMNS =
-      Map.of("pg_class", "relname", "pg_namespace", "nspname");
 
   /** The tables whose rows depend on the session or on the node. */
   private static final Map<String, BiConsumer<ExecutionContext, CatalogRowBuilder>> CONTEXT_TABLES =
@@ -84,13 +81,11 @@ public final class SystemCatalogs implements Extension {
     if (catalogTable != null) {
       VirtualTable.RowSource cached =
           cacheRows(layout, (context, rows) -> catalogTable.accept(context.getCatalog(), rows));
-      String nameColumn = NAME_COLUMNS.get(tableName);
-      return nameColumn == null
-          ? recordWholeCatalog(cached)
-          : new NamedRows(
-              cached,
-              Objects.requireNonNull(layout.positions().get(nameColumn)),
-              findPropertyColumns(layout));
+      return switch (tableName) {
+        case "pg_class" -> new NamedRows(cached, layout, false, findPropertyColumns(layout));
+        case "pg_namespace" -> new NamedRows(cached, layout, true, findPropertyColumns(layout));
+        default -> recordWholeCatalog(cached);
+      };
     }
     // It binds views, which needs a context but gives the same result in every session.
     if (tableName.equals("pg_depend")) {
@@ -129,11 +124,19 @@ public final class SystemCatalogs implements Extension {
   }
 
   private record NamedRows(
-      VirtualTable.RowSource source, int nameColumnIndex, BitSet propertyColumns)
+      VirtualTable.RowSource source,
+      CatalogRowBuilder.Layout layout,
+      boolean listsSchemas,
+      BitSet propertyColumns)
       implements VirtualTable.NamedRowSource {
     @Override
     public int getNameColumnIndex() {
-      return nameColumnIndex;
+      return Objects.requireNonNull(layout.positions().get(listsSchemas ? "nspname" : "relname"));
+    }
+
+    @Override
+    public int getSchemaOidColumnIndex() {
+      return Objects.requireNonNull(layout.positions().get(listsSchemas ? "oid" : "relnamespace"));
     }
 
     @Override
@@ -143,9 +146,15 @@ public final class SystemCatalogs implements Extension {
 
     @Override
     public Iterable<Object[]> getRowsNamed(
-        ExecutionContext context, String name, BitSet usedColumns) {
-      CatalogReads.recordRowsNamed(
-          context.getTransaction(), name, usedColumns.intersects(propertyColumns));
+        ExecutionContext context, String name, @Nullable String schemaName, BitSet usedColumns) {
+      if (listsSchemas) {
+        CatalogReads.recordSchemaRow(context.getTransaction(), name);
+      } else {
+        CatalogReads.recordRelationRows(context.getTransaction(), schemaName, name);
+      }
+      if (usedColumns.intersects(propertyColumns)) {
+        CatalogReads.recordRowProperties(context.getTransaction(), name);
+      }
       return source.getRows(context);
     }
   }

@@ -69,6 +69,10 @@ class CatalogReadTest extends DatabaseTest {
           SELECT FROM pg_class WHERE relname = 'price' AND (SELECT reltuples < 0) | ANALYZE
           SELECT FROM generate_series(-1, 1) n JOIN pg_class ON n = reltuples AND relname = 'price' | ANALYZE
           SELECT relnamespace FROM pg_class WHERE relname = 'room_pkey' | CREATE SCHEMA red; ALTER TABLE room SET SCHEMA red
+          SELECT FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = relnamespace AND nspname = 'blue' WHERE relname = 'absent' | CREATE TABLE green.absent ()
+          SELECT FROM pg_class c JOIN pg_namespace n ON n.oid <> relnamespace WHERE nspname = 'blue' AND relname = 'absent' | CREATE TABLE green.absent ()
+          SELECT FROM pg_class c, pg_namespace n WHERE nspname = 'blue' AND relname = 'absent' | CREATE TABLE green.absent ()
+          SELECT FROM pg_class a JOIN pg_class b USING (relnamespace) WHERE a.relname = 'absent' AND b.relname = 'stock' | CREATE TABLE blue.absent ()
           SELECT count(*) FROM pg_roles | CREATE ROLE auditor
           DROP TABLE IF EXISTS absent | CREATE TABLE absent (amount int)
           CREATE TEMP TABLE copy AS TABLE constant | DROP VIEW constant
@@ -97,10 +101,43 @@ class CatalogReadTest extends DatabaseTest {
           SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'blue'::varchar AND relname = 'stock'::varchar | CREATE SCHEMA red; CREATE TABLE blue.absent (amount int)
           SELECT FROM pg_class WHERE relname = 'price' AND relkind = 'r' | GRANT SELECT ON price TO clerk; ANALYZE
           SELECT count(*) FROM pg_namespace WHERE nspname = 'green' | GRANT USAGE ON SCHEMA green TO clerk
+          SELECT count(*) FROM pg_namespace WHERE nspname = 'green' | CREATE TABLE green.green (amount int)
           SELECT nextval('counter') | CREATE TABLE absent (amount int)
           """)
   void unrelatedChangeDoesNotFailTheCommit(String read, String change) {
     assertThat(commitAround(read, change)).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          blue | absent | CREATE TABLE green.absent () | 00000
+          blue | stock | CREATE SCHEMA red; CREATE TABLE red.stock () | 00000
+          green | price | DROP TABLE public.price CASCADE | 00000
+          blue | stock | CREATE TABLE blue.blue () | 00000
+          blue | absent | CREATE TABLE blue.absent () | 40001
+          blue | absent | CREATE INDEX absent ON blue.stock (amount) | 40001
+          blue | stock | DROP TABLE blue.stock | 40001
+          blue | stock | ALTER TABLE blue.stock RENAME TO renamed | 40001
+          blue | stock | ALTER TABLE blue.stock SET SCHEMA green | 40001
+          blue | stock | ALTER SCHEMA blue RENAME TO red | 40001
+          blue | stock | DROP SCHEMA blue CASCADE | 40001
+          blue | room_pkey | ALTER TABLE room SET SCHEMA blue | 40001
+          red | stock | ALTER SCHEMA blue RENAME TO red | 40001
+          red | absent | CREATE SCHEMA red; CREATE TABLE red.absent () | 40001
+          """)
+  void lookupByQualifiedNameDependsOnlyOnThatRelation(
+      String schemaName, String name, String change, String expected) {
+    // Flyway's test for its history table.
+    String read =
+        """
+        SELECT EXISTS (SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+          WHERE n.nspname = '%s' AND c.relname = '%s' AND c.relkind = 'r')
+        """
+            .formatted(schemaName, name);
+    assertThat(commitAround(read, change)).isEqualTo(expected);
   }
 
   @Test

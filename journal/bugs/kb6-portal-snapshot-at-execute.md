@@ -28,5 +28,7 @@ a storage that the old rows lack. A cursor can also still report the error of a 
 
 **Cost.** A query that is bound and never executed now runs. While a portal waits for its first Execute, pipelines are not forwarded
 in batches, and one with side effects moves its transaction to the coordinator. At READ COMMITTED, its Bind takes a round trip. Bind followed by Execute is unchanged; not measured.
+A locking query that is only bound at READ COMMITTED now makes `quorate switchover` wait for its transaction, and give up with 55000
+if that stays open. At aae98b64 it did not, though a plain or serializable one did. This is kept, since a switchover would lose its snapshot.
 
 **Test.** `BoundPortalTest`, where `lockingQueryKeepsItsSnapshotThroughAnotherStatement` is expected to fail.

@@ -249,30 +249,31 @@ final class DataStatements {
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
   BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
-    BufferedResult result = createResult(portal, portal.prepared.getDescription(), isScrollable);
+    Description description = portal.prepared.getDescription();
+    BufferedResult result = createResult(portal, description == null ? null : description.columns(), isScrollable);
     session.portals.attachResult(portal, result);
     result.accept(firstReply);
     return result;
   }
 
-  /** Returns where the rows go that {@code portal} computes on this node. */
-  RowDestination openDestination(Portal portal, int rowLimit) {
-    if (rowLimit == 0) {
+  /** Returns where the rows go that {@code portal} computes on this node, if it has {@code columns}. */
+  RowDestination openDestination(Portal portal, @Nullable List<Column> columns, int rowLimit) {
+    if (columns == null || rowLimit == 0) {
       return session.output;
     }
     // The description of a FETCH may be that of an earlier cursor with the same name.
-    BufferedResult result = createResult(portal, null, false);
+    BufferedResult result = createResult(portal, columns, false);
     portal.result = result;
     return new LimitedRows(result, () -> resume(result, rowLimit));
   }
 
   private BufferedResult createResult(
-      Portal portal, @Nullable Description description, boolean isScrollable) {
+      Portal portal, @Nullable List<Column> columns, boolean isScrollable) {
     return new BufferedResult(
         session.transaction,
         session.output,
         new RowSpool(session.services, session.eventLoop),
-        new RowReformatter(session.state, portal.resultFormats, description),
+        new RowReformatter(session.state, portal.resultFormats, columns),
         getStatement(portal).getKind() == StatementKind.WRITE,
         isScrollable);
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
-import dev.quorate.server.execution.Description;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
@@ -38,11 +37,10 @@ final class RowReformatter {
   /** Empty if the client has not asked for the description of its statement. */
   private int[] typeOids;
 
-  RowReformatter(SessionState state, Formats formats, @Nullable Description description) {
+  RowReformatter(SessionState state, Formats formats, @Nullable List<Column> columns) {
     this.state = state;
     this.formats = formats;
     storedSettings = OutputSettings.of(state);
-    List<Column> columns = description == null ? null : description.columns();
     typeOids = columns == null ? new int[0] : columns.stream().mapToInt(Column::typeOid).toArray();
   }
 

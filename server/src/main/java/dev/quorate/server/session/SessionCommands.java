@@ -334,7 +334,7 @@ final class SessionCommands {
     Portal formatSource = options.isExtended() ? portal : cursor;
     dispatcher.writeDescription(formatSource, columns, options.describeFlags());
     RowDestination destination =
-        dataStatements.openDestination(portal, columns == null ? 0 : options.rowLimit());
+        dataStatements.openDestination(portal, columns, options.rowLimit());
     Consumer<ByteBuffer> sink =
         columns == null
             ? _ -> {}

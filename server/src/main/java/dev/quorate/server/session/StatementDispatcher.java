@@ -339,7 +339,7 @@ final class StatementDispatcher {
       return session.output.complete("SET");
     }
     RowDestination destination =
-        dataStatements.openDestination(portal, columns == null ? 0 : options.rowLimit());
+        dataStatements.openDestination(portal, columns, options.rowLimit());
     ResultEncoder encoder = new ResultEncoder(destination.getBuffer(), portal.resultFormats);
     return destination.complete(engine.executeSetting(statement, session.state, encoder).getTag());
   }

@@ -156,6 +156,15 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void partlyReadFetchUsesTheOutputSettingsOfItsExecute() throws IOException {
+    client.query("INSERT INTO item VALUES (2)");
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT id, to_timestamp(id) FROM item");
+    client.parse("", "FETCH ALL c").bind("p", "").execute("p", 1).sync();
+    client.query("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(client.execute("p", 0).sync()).startsWith("D(2,1970-01-01 09:00:02+09)");
+  }
+
+  @Test
   @ExpectedToFail("A cursor evaluates its expressions ahead, with the settings of that time")
   void expressionsUseTheSettingsOfTheirFetch() throws IOException {
     client.query("INSERT INTO item VALUES (2)");

@@ -159,6 +159,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kt4-simulator-omits-parallel-plans](bugs/kt4-simulator-omits-parallel-plans.md) | The routing simulator runs no parallel plans | open |
 | [kt5-benchmark-omits-transaction-ids](bugs/kt5-benchmark-omits-transaction-ids.md) | The benchmark of 34,000 connections asks for no transaction IDs | open |
 | [kt9-fault-suite-gaps](bugs/kt9-fault-suite-gaps.md) | The fault suite leaves some promises unchecked | open |
+| [lock-keeps-renamed-table](bugs/lock-keeps-renamed-table.md) | `LOCK` also keeps the lock of a table that was renamed while it waited | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
@@ -242,6 +243,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [failover-backlog-holds-row-waiters](bugs/failover-backlog-holds-row-waiters.md) | A write in a failover's backlog waited over 3 s for a row lock | fixed |
 | [failover-breaks-sequence-lock-order](bugs/failover-breaks-sequence-lock-order.md) | A failover's replay keeps sequence values that followed an inserted key or a locking view | fixed |
 | [failover-timeout-is-exceeded](bugs/failover-timeout-is-exceeded.md) | The wrapper exceeded failoverTimeout | fixed |
+| [fetch-portal-keeps-output-settings](bugs/fetch-portal-keeps-output-settings.md) | A partly read `FETCH` portal ignored a later `SET TimeZone` | fixed |
 | [field-index-makes-catalog-unreadable](bugs/field-index-makes-catalog-unreadable.md) | Dropping the enum of a column indexed as (table).column made the database unreadable | fixed |
 | [file-limit-halts-node](bugs/file-limit-halts-node.md) | Clients within the documented limits used up a node's file descriptors | fixed |
 | [finished-subqueries-keep-wide-rows](bugs/finished-subqueries-keep-wide-rows.md) | A query with many subqueries over wide rows was refused on an idle node | fixed |

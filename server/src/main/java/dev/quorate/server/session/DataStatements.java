@@ -250,13 +250,16 @@ final class DataStatements {
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
   BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
     Description description = portal.prepared.getDescription();
-    BufferedResult result = createResult(portal, description == null ? null : description.columns(), isScrollable);
+    BufferedResult result =
+        createResult(portal, description == null ? null : description.columns(), isScrollable);
     session.portals.attachResult(portal, result);
     result.accept(firstReply);
     return result;
   }
 
-  /** Returns where the rows go that {@code portal} computes on this node, if it has {@code columns}. */
+  /**
+   * Returns where the rows go that {@code portal} computes on this node, if it has {@code columns}.
+   */
   RowDestination openDestination(Portal portal, @Nullable List<Column> columns, int rowLimit) {
     if (columns == null || rowLimit == 0) {
       return session.output;

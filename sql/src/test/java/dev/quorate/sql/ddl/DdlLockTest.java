@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table locks of schema changes, which are those of PostgreSQL 15. */
 class DdlLockTest extends DatabaseTest {
@@ -105,6 +106,19 @@ class DdlLockTest extends DatabaseTest {
     assertThat(session.query("SELECT id FROM shipment")).containsExactly("2");
   }
 
+  @Test
+  void lockThatWaitedForARenameCoversTheReplacementTable() {
+    lockDuringRename();
+    assertThat(session.getSqlState("BEGIN; LOCK shipment NOWAIT")).isEqualTo("55P03");
+  }
+
+  @Test
+  @ExpectedToFail("A statement that runs again keeps the table locks of its earlier attempt")
+  void lockThatWaitedForARenameReleasesTheRenamedTable() {
+    lockDuringRename();
+    assertThat(session.getSqlState("BEGIN; LOCK previous NOWAIT")).isEqualTo("00000");
+  }
+
   /** The cycle exists only because the second writer is queued behind the index build. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -140,6 +154,14 @@ class DdlLockTest extends DatabaseTest {
     } finally {
       session.execute("ROLLBACK");
     }
+  }
+
+  private void lockDuringRename() {
+    other.execute("RESET lock_timeout");
+    session.execute("BEGIN; ALTER TABLE shipment RENAME TO previous; CREATE TABLE shipment ()");
+    CompletableFuture<String> lock = startBlocked("BEGIN; LOCK shipment");
+    session.execute("COMMIT");
+    assertThat(lock.join()).isEqualTo("00000");
   }
 
   private void assertSqlStateDuring(String schemaChange, String statement, String expected) {

@@ -20,6 +20,10 @@ import java.util.List;
 final class DurableState {
   private record HeldMessage(long version, int recipientId, PeerMessage message) {}
 
+  /** Outranks every log. */
+  private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private final int nodeId;
   private final Effects effects;
   private final List<HeldMessage> heldMessages = new ArrayList<>();
   private final StallTimer writeTimer = new StallTimer();
@@ -27,6 +31,9 @@ final class DurableState {
   private Metadata metadata;
   private LogPosition durableEnd;
   private boolean proven;
+
+  /** The log end before a known loss of events. Only the fact of the loss survives a restart. */
+  private LogPosition lostEnd = LogPosition.ORIGIN;
 
   /** Counts metadata changes: durable ≤ writing ≤ current. */
   private long version;
@@ -36,6 +43,7 @@ final class DurableState {
 
   DurableState(Startup startup, TermIndex terms, Effects effects) {
     this.effects = effects;
+    nodeId = startup.nodeId();
     metadata = startup.metadata();
     durableEnd = terms.getEnd();
     HighWaterMark mark = startup.highWaterMark();
@@ -43,7 +51,14 @@ final class DurableState {
       proven = true;
       replaceMetadata(mark.metadata());
     } else if (mark != null) {
-      recordUnknownNodes(mark.metadata().incarnations());
+      IncarnationVector marked = mark.metadata().incarnations();
+      recordUnknownNodes(marked);
+      // Messages then carry the mark's peers to the other voters, whose own marks may lack them.
+      long ownIncarnation = getIncarnations().getIncarnation(nodeId);
+      setIncarnations(getIncarnations().merge(marked).withIncarnation(nodeId, ownIncarnation));
+      recordLostEvents(isSameCluster(mark.metadata()) ? mark.durableEnd() : UNKNOWN_END);
+    } else if (getEvidence().nodeIds().contains(nodeId)) {
+      lostEnd = UNKNOWN_END;
     }
   }
 
@@ -80,6 +95,7 @@ final class DurableState {
   void setProven(boolean proven) {
     if (proven) {
       setEvidence(PeerEvidence.NONE);
+      lostEnd = LogPosition.ORIGIN;
     }
     this.proven = proven;
     if (proven) {
@@ -153,6 +169,19 @@ final class DurableState {
     List<Integer> unknownIds = new ArrayList<>(vector.incarnations().keySet());
     unknownIds.removeIf(id -> vector.getIncarnation(id) <= getIncarnations().getIncarnation(id));
     setEvidence(getEvidence().withNodeIds(unknownIds));
+  }
+
+  /** Records that the log of this unproven node once ended at {@code formerEnd}. */
+  void recordLostEvents(LogPosition formerEnd) {
+    if (formerEnd.compareTo(lostEnd) > 0) {
+      lostEnd = formerEnd;
+    }
+    setEvidence(getEvidence().withNodeIds(List.of(nodeId)));
+  }
+
+  /** Returns true if this node might have refused {@code logEnd} before it lost events. */
+  boolean mayLackLostEvents(LogPosition logEnd) {
+    return logEnd.compareTo(lostEnd) < 0;
   }
 
   /** Changes everything but the evidence. */

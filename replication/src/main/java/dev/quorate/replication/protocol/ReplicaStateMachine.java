@@ -285,6 +285,9 @@ public final class ReplicaStateMachine implements Replica {
             "the log is damaged at LSN " + damagedLsn + "; a restart repairs it from the peers");
       }
       node.startIncarnation("the log is damaged at LSN " + damagedLsn);
+      if (node.recovery != null) {
+        node.state.recordLostEvents(node.log.getEnd());
+      }
       node.applyFeed.cancelRead();
       node.truncateLog(damagedLsn - 1);
     }

@@ -65,6 +65,10 @@ final class Witnesses {
     // majority needs data: a wrong election also takes an old disk, which does not.
     if (!isBlankVoter) {
       nodeIds.addAll(node.state.getEvidence().nodeIds());
+      if (node.state.mayLackLostEvents(logEnd)) {
+        // The lost events may have promoted any node, and the crash vector names every voter.
+        nodeIds.addAll(node.state.getIncarnations().incarnations().keySet());
+      }
       configuration.members().forEach(member -> nodeIds.add(member.nodeId()));
       reportsByNode.values().stream()
           .filter(report -> report.logEnd().compareTo(logEnd) > 0)

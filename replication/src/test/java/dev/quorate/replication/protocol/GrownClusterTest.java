@@ -201,6 +201,69 @@ class GrownClusterTest {
     assertNoElectionWithout(4, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDisksWaitForVotersThatStartedBeforeTheImages(boolean restartsAgain) {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    SimulatedDisk firstImage = firstNode.getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    scenario.getNode(3).kill();
+    addVoters(newNodes);
+    scenario.commitTransaction(1);
+    firstNode.restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    if (restartsAgain) {
+      newNodes.forEach(SimulatedNode::kill);
+      scenario.runFor(100);
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        scenario.getNode(nodeId).start();
+        scenario.runFor(100);
+        scenario.getNode(nodeId).cutPower();
+      }
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
+  void logCutAtADamagedEventWaitsForTheVotersThatItPromoted() {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    SimulatedDisk image = firstNode.getDisk().copy();
+    long threeVoterLsn = scenario.getStatus(1).lastLsn();
+    scenario.getNode(3).kill();
+    scenario.getNode(2).setApplierStalled(true);
+    addVoters(newNodes);
+    scenario.commitTransactions(1, 50);
+    scenario.restart(2);
+    scenario.getNode(2).setApplierStalled(false);
+    scenario.getNode(2).getDisk().damage(threeVoterLsn + 1);
+    // A heartbeat after the cut would report a commit LSN, which is evidence too.
+    var dropped =
+        scenario.network.intercept((to, _) -> to == 2 && scenario.getStatus(2).commitLsn() > 0);
+    scenario.waitUntil(() -> scenario.getStatus(2).lastLsn() == threeVoterLsn);
+    firstNode.cutPower();
+    firstNode.restoreDisk(image);
+    scenario.network.partition(4, 5);
+    scenario.network.stopIntercepting(dropped);
+    assertNoElectionWithout(4, 5);
+  }
+
+  /** The voters learn the incarnations of the returned nodes, which their --cluster lacks. */
+  private List<SimulatedNode> startTwoNodesBesideThreeVoters() {
+    growth.growTo(3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
+    List<SimulatedNode> newNodes = List.of(scenario.cluster.addNode(), scenario.cluster.addNode());
+    newNodes.forEach(SimulatedNode::start);
+    scenario.runFor(500);
+    return newNodes;
+  }
+
+  private void addVoters(List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      growth.addLearner(node);
+      growth.promoteLearner(node.getId());
+    }
+  }
+
   private void assertNoElectionWithout(Integer... absentIds) {
     scenario.assertNoElectionWithout(absentIds);
     scenario.waitForConvergence(ALL_NODES);

@@ -60,4 +60,33 @@ class ShrunkClusterTest {
     scenario.assertNoElectionWithout(4, 5);
     scenario.waitForConvergence(ALL_NODES);
   }
+
+  @Test
+  void oldDisksWaitForReaddedVotersThatKeptTheirIncarnations() {
+    SimulatedDisk firstImage = scenario.getNode(1).getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).freezeCommandLine());
+    scenario.getNode(3).kill();
+    for (int nodeId : REMOVED_IDS) {
+      growth.addLearner(scenario.getNode(nodeId));
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    scenario.getNode(1).restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    scenario.assertNoElectionWithout(4, 5);
+    scenario.waitForConvergence(ALL_NODES);
+  }
+
+  @Test
+  void oldDiskElectsALogWithItsLostEventsWithoutTheRemovedNodes() {
+    SimulatedDisk image = scenario.getNode(1).getDisk().copy();
+    scenario.commitTransaction(1);
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.getNode(1).restoreDisk(image);
+    List.of(2, 3, 4, 5).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
+    int coordinatorId = scenario.waitForCoordinator(2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
 }

@@ -27,6 +27,13 @@ final class ReconfigurationSimulation implements SeededRun {
   private static final long CHANGE_TIMEOUT_MILLIS = 1_500;
 
   private final long seed;
+
+  /**
+   * Whether all nodes start before the first disk image, which then has their incarnations. The
+   * high-water marks are then the only sign of growth: no node reboots or updates its --cluster.
+   */
+  private final boolean startsNodesEarly;
+
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final Map<Integer, List<SimulatedDisk>> imagesByNode = new TreeMap<>();
@@ -34,8 +41,9 @@ final class ReconfigurationSimulation implements SeededRun {
   /** For each node that is down or cut off, the action that ends the fault. */
   private final Map<Integer, Runnable> repairsByNode = new TreeMap<>();
 
-  ReconfigurationSimulation(long seed) {
+  ReconfigurationSimulation(long seed, boolean startsNodesEarly) {
     this.seed = seed;
+    this.startsNodesEarly = startsNodesEarly;
     int voterCount = new SplittableRandom(~seed).nextInt(1, FINAL_VOTER_COUNT);
     cluster =
         new SimulatedCluster(seed, voterCount, ReplicaSettings.DEFAULTS, new ModelApplication());
@@ -59,12 +67,16 @@ final class ReconfigurationSimulation implements SeededRun {
         cluster.runUntil(
             15_000, () -> cluster.getNodes().stream().allMatch(SimulatedNode::isProven)),
         "the bootstrap did not finish");
+    if (startsNodesEarly) {
+      startRemainingNodes();
+    }
     reconfigure();
     cluster.runFor(random.nextInt(1, 500));
     replaceTwoDisks();
     for (int i = 0; i < PARTITION_COUNT; i++) {
       long candidates = random.nextLong();
-      long sides = candidates & random.nextLong(); // A quarter of the nodes, on average.
+      long randomSides = candidates & random.nextLong(); // A quarter of the nodes, on average.
+      long sides = startsNodesEarly && i == 0 ? getFaultyNodeMask() : randomSides;
       cluster.trace(0, "the network splits by the bits of " + Long.toBinaryString(sides & 0xfe));
       Cut cut = cluster.network.addCut((from, to, _) -> (sides >> from & 1) != (sides >> to & 1));
       List.copyOf(repairsByNode.keySet()).forEach(this::repairNode);
@@ -73,6 +85,20 @@ final class ReconfigurationSimulation implements SeededRun {
     }
     Simulation.checkConvergence(cluster, workload);
     return 0;
+  }
+
+  private long getFaultyNodeMask() {
+    return repairsByNode.keySet().stream().mapToLong(nodeId -> 1L << nodeId).sum();
+  }
+
+  private void startRemainingNodes() {
+    cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
+    while (cluster.getNodes().size() < MAX_NODE_COUNT) {
+      SimulatedNode node = cluster.addNode();
+      node.freezeCommandLine();
+      node.start();
+    }
+    cluster.runFor(200);
   }
 
   private void reconfigure() {
@@ -99,7 +125,9 @@ final class ReconfigurationSimulation implements SeededRun {
       return;
     }
     cluster.count("faults");
-    node.freezeCommandLine();
+    if (!startsNodesEarly) {
+      node.freezeCommandLine();
+    }
     if (random.nextBoolean()) {
       node.kill();
       repairsByNode.put(node.getId(), node::start);
@@ -165,18 +193,20 @@ final class ReconfigurationSimulation implements SeededRun {
             cluster.getNodes().stream()
                 .filter(node -> configuration.isVoter(node.getId()))
                 .toList());
-    Collections.shuffle(voters, random);
+    if (!startsNodesEarly) {
+      Collections.shuffle(voters, random);
+    }
     // The loss of a laggard's disk loses the least.
     voters.sort((a, b) ->
         Boolean.compare(
             repairsByNode.containsKey(a.getId()), repairsByNode.containsKey(b.getId())));
     for (SimulatedNode node : voters.subList(0, 2)) {
       cluster.count("faults");
-      if (repairsByNode.containsKey(node.getId()) || random.nextBoolean()) {
+      if (!startsNodesEarly && (repairsByNode.containsKey(node.getId()) || random.nextBoolean())) {
         node.cutPower();
         node.freezeCommandLine();
       }
-      if (random.nextInt(3) == 0) {
+      if (!startsNodesEarly && random.nextInt(3) == 0) {
         node.wipeDisk();
       } else {
         node.restoreDisk(pickElement(imagesByNode.get(node.getId())));

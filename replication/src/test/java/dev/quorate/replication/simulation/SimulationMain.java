@@ -41,8 +41,8 @@ public final class SimulationMain {
 
   private void runSeed(long seed, String mode, boolean traced) {
     SeededRun simulation =
-        mode.equals("reconfigure")
-            ? new ReconfigurationSimulation(seed)
+        mode.equals("reconfigure") || mode.equals("reconfigure-running")
+            ? new ReconfigurationSimulation(seed, mode.equals("reconfigure-running"))
             : new Simulation(seed, new ModelApplication(), mode.equals("grow"));
     try {
       Simulation.Result result = simulation.run();

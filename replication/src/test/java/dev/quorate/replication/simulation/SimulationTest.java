@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixed, quick subset of the seeds that scripts/simulate runs. */
 class SimulationTest {
@@ -43,12 +45,13 @@ class SimulationTest {
     assertThat(electionCount).isGreaterThan(2 * GROWTH_SEED_COUNT);
   }
 
-  @Test
-  void twoLostDisksElectNoLaggardOfAnEarlierConfiguration() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoLostDisksElectNoLaggardOfAnEarlierConfiguration(boolean startsNodesEarly) {
     long changeCount =
         LongStream.range(0, RECONFIGURATION_SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> new ReconfigurationSimulation(seed).run())
+            .mapToObj(seed -> new ReconfigurationSimulation(seed, startsNodesEarly).run())
             .mapToLong(result -> result.counters().get("membership changes"))
             .sum();
     assertThat(changeCount).isGreaterThan(4 * RECONFIGURATION_SEED_COUNT);

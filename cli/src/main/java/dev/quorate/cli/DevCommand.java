@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,8 +85,19 @@ final class DevCommand implements Callable<Integer> {
           if (!cluster.isClosed()) {
             System.out.printf(
                 "node %d exited with code %d. To restart it:%n  %s%n",
-                nodeId, process.exitValue(), String.join(" ", cluster.getServerCommand(nodeId)));
+                nodeId, process.exitValue(), formatShellCommand(cluster.getServerCommand(nodeId)));
           }
         });
+  }
+
+  /** Returns a line that a POSIX shell splits into {@code arguments}, with no expansion. */
+  static String formatShellCommand(List<String> arguments) {
+    return arguments.stream().map(DevCommand::quoteArgument).collect(Collectors.joining(" "));
+  }
+
+  private static String quoteArgument(String argument) {
+    return argument.matches("[\\w@%+=:,./-]+")
+        ? argument
+        : "'" + argument.replace("'", "'\\''") + "'";
   }
 }

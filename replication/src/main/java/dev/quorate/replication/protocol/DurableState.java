@@ -52,7 +52,6 @@ final class DurableState {
       replaceMetadata(mark.metadata());
     } else if (mark != null) {
       IncarnationVector marked = mark.metadata().incarnations();
-      recordUnknownNodes(marked);
       // Messages then carry the mark's peers to the other voters, whose own marks may lack them.
       long ownIncarnation = getIncarnations().getIncarnation(nodeId);
       setIncarnations(getIncarnations().merge(marked).withIncarnation(nodeId, ownIncarnation));
@@ -163,11 +162,16 @@ final class DurableState {
 
   /**
    * Adds to the evidence each node of which {@code vector} has a later incarnation than the own
-   * crash vector. That one keeps the IDs of removed nodes, which new voters may have reused.
+   * crash vector. That one keeps the IDs of removed nodes, which new voters may have reused. A
+   * known member of {@code configuration} has merely restarted.
    */
-  void recordUnknownNodes(IncarnationVector vector) {
+  void recordUnknownNodes(IncarnationVector vector, Configuration configuration) {
     List<Integer> unknownIds = new ArrayList<>(vector.incarnations().keySet());
-    unknownIds.removeIf(id -> vector.getIncarnation(id) <= getIncarnations().getIncarnation(id));
+    unknownIds.removeIf(id -> {
+      long knownIncarnation = getIncarnations().getIncarnation(id);
+      return vector.getIncarnation(id) <= knownIncarnation
+          || (knownIncarnation != 0 && configuration.findMember(id) != null);
+    });
     setEvidence(getEvidence().withNodeIds(unknownIds));
   }
 

@@ -84,7 +84,7 @@ final class Recovery {
   /** Takes a message of any term, before its crash vector is merged. */
   void recordEvidence(PeerMessage message) {
     DurableState state = node.state;
-    state.recordUnknownNodes(message.incarnations());
+    state.recordUnknownNodes(message.incarnations(), node.getConfiguration());
     state.setEvidence(state.getEvidence().withNodeIds(List.of(message.senderId())));
     switch (message.body()) {
       case Heartbeat heartbeat -> recordCommit(heartbeat.commitLsn(), node.log.getLastLsn());

@@ -10,6 +10,7 @@ import dev.quorate.replication.MessageBody.VoteRequest;
 import dev.quorate.replication.ReplicaStatus.Role;
 import dev.quorate.replication.Startup.Mode;
 import dev.quorate.replication.protocol.Scenario.Transaction;
+import dev.quorate.replication.simulation.Growth;
 import dev.quorate.replication.simulation.SimulatedDisk;
 import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
 import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
@@ -138,6 +139,19 @@ class RecoveryTest {
     scenario.getNode(3).start();
     assertThat(scenario.waitForCoordinator(ALL_NODES)).isEqualTo(3);
     scenario.waitForConvergence(ALL_NODES);
+  }
+
+  @Test
+  void fullPowerLossDoesNotNeedMemberThatRebootedBeforeItsRemoval() {
+    scenario.getNode(4).kill();
+    scenario.getNode(5).cutPower();
+    scenario.getNode(5).start();
+    scenario.waitForConvergence(1, 2, 3, 5);
+    new Growth(scenario.cluster).removeMember(5);
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    List.of(1, 2, 3, 4).forEach(id -> scenario.getNode(id).start());
+    int coordinatorId = scenario.waitForCoordinator(1, 2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
   }
 
   @Test

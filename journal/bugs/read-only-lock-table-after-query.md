@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** LOCK TABLE goes there too, in every mode but ACCESS SHARE, which still takes no lock.
 
-**Cost.** Such a transaction gets 40001 in a failover, since its lock is lost.
+**Cost.** Such a transaction gets 40001 in a failover, since its lock is lost. `read_only_lock_table_fails_in_failover.py`, by an
+independent tester (a model), showed that the manual's list of such failures lacked this case.
 
 **Test.** `ReadOnlyLockTest.tableCanBeLockedAfterAQuery`.

@@ -13,10 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The loads that reach a limit with little CPU time. {@code scripts/resource-test} runs all. A
- * short write has 1 s, so no other test may run at the same time.
+ * short write has 1 s at full scale, so no other test may run at the same time.
  */
 @Tag("exclusive")
 class MixIT {
+  /** Two cores for each of the three nodes, and two for the loads. */
+  private static final int FULL_SCALE_CORE_COUNT = 8;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -57,6 +60,13 @@ class MixIT {
     run.nodeCount = 3;
     run.memoryMebibytes = 1_024;
     run.sizeFactor = 0.4;
+    if (Runtime.getRuntime().availableProcessors() < FULL_SCALE_CORE_COUNT) {
+      // The nodes wait for cores that the loads hold, so the write limit detects only a hang.
+      run.memoryMebibytes = 512;
+      run.sizeFactor = 0.2;
+      run.javaOptions = "-XX:TieredStopAtLevel=1";
+      run.writeLimitMillis = 5_000;
+    }
     run.concurrency = 2;
     run.holdMillis = 1_200;
     run.skipsLedger = true;

@@ -12,5 +12,6 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `DrainTest`. Its transaction now reveals its ID, since on a follower the `INSERT` alone opens nothing on the coordinator, and a new transaction must wait. It also checks that the
+**Test.** `DrainTest`. Its transaction now reveals its ID, since a buffered `INSERT` alone opens nothing on the coordinator, and a new transaction must wait. It also checks that the
 drain ends only with the commit. Its timeout is 30 s in place of 2 s, for busy machines: the drain is never resumed, so the bug exceeds any timeout.
+`bulkLoadAfterABufferedWriteCompletesOnceTheDrainEnds` covers the buffered write: its load waits like a new transaction, and then commits.

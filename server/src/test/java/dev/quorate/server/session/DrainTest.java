@@ -25,6 +25,27 @@ class DrainTest extends WireSessionTest {
     assertCommitsDuringDrain("SELECT pg_advisory_lock(1), pg_advisory_unlock(1)");
   }
 
+  @Test
+  void bulkLoadAfterABufferedWriteCompletesOnceTheDrainEnds() throws Exception {
+    client.query("SET quorate.local_execution = always");
+    client.query("BEGIN; INSERT INTO item VALUES (2)");
+    Coordinator coordinator = cluster.database.getCoordinator();
+    Future<?> drained = coordinator.drain();
+    Future<String> reply = TestCluster.startInBackground(() -> client.query(BULK_LOAD));
+    try {
+      Thread.sleep(500);
+      // After an idle second on a busy machine, the write has its lock, and the drain waits for it.
+      assertThat(reply.isDone() && drained.isDone()).as("load ran on a drained coordinator").isFalse();
+    } finally {
+      coordinator.resume();
+    }
+
+    assertThat(reply).succeedsWithin(TIMEOUT).isEqualTo("C(SELECT 20000) Z(T)");
+    assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+    assertThat(queryInOtherSession("SELECT count(*) FROM item")).contains("D(2)");
+    assertThat(queryInOtherSession("SELECT count(*) FROM loaded")).contains("D(20000)");
+  }
+
   private void assertCommitsDuringDrain(String sql) throws Exception {
     client.query("BEGIN; INSERT INTO item VALUES (2); SELECT pg_current_xact_id()");
     Coordinator coordinator = cluster.database.getCoordinator();

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Temporary tables from before cluster version 3, which have no claims on what they use. */
 class TemporaryUpgradeTest {
@@ -33,6 +34,25 @@ class TemporaryUpgradeTest {
 
       other.execute("ALTER SEQUENCE renamed RENAME TO counter");
       assertThat(session.query(INSERT)).containsExactly("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a claim has no name, so any dropped object explains a missing sequence",
+      withExceptions = AssertionError.class)
+  void defaultIsKeptWhenAnotherSequenceOfItsSessionIsDropped(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V2);
+        TestSession session = database.connect();
+        TestSession other = database.connect()) {
+      other.execute("CREATE SEQUENCE counter; CREATE SEQUENCE dropped");
+      session.execute("CREATE TEMP TABLE scratch (id int DEFAULT nextval('counter'))");
+      database.raiseClusterVersion();
+      other.execute("ALTER SEQUENCE counter RENAME TO renamed");
+      session.execute("CREATE TEMP TABLE later (id int DEFAULT nextval('dropped'))");
+      other.execute("DROP SEQUENCE dropped CASCADE");
+
+      assertThat(session.getSqlState(INSERT)).isEqualTo("42P01");
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariConfig;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -604,6 +606,27 @@ class JdbcWrapperIT {
     }
     try (Connection observer = connect()) {
       assertThat(countItems(observer)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the pool's reset reconnects, and gets 08001",
+      withExceptions = AssertionError.class)
+  void outageAfterACommitDoesNotFailThePoolsReset() throws Exception {
+    try (HikariDataSource pool = new HikariDataSource()) {
+      Connection connection;
+      try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1))) {
+        pool.setJdbcUrl(
+            getUrl("127.0.0.1:" + proxy.getPort()) + "&socketTimeout=30&failoverTimeout=0");
+        pool.setMaximumPoolSize(1);
+        connection = pool.getConnection();
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        insert(connection, true);
+      }
+      breakSocket(connection);
+
+      assertThatCode(connection::close).doesNotThrowAnyException();
     }
   }
 

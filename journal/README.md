@@ -163,11 +163,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
+| [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close can throw an error of class 08 just after a commit | open |
 | [read-after-lock-wait-misses-commit](bugs/read-after-lock-wait-misses-commit.md) | A read after a lock wait missed the previous holder's commit | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [streamed-reader-fails-in-failover](bugs/streamed-reader-fails-in-failover.md) | A reader that runs on the coordinator can get 40001 in a failover | open |
+| [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade can lose its default when the sequence is renamed | open |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
@@ -367,7 +369,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
-| [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close threw 08003 if the node failed just after a commit | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |
@@ -449,7 +450,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
 | [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
-| [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade lost its default when the sequence was renamed | fixed |
 | [temporary-default-outlives-sequence](bugs/temporary-default-outlives-sequence.md) | A temporary table's default failed after another session dropped its sequence | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |
@@ -467,6 +467,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
 | [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |
 | [unchanged-alter-sequence-keeps-draws](bugs/unchanged-alter-sequence-keeps-draws.md) | A rollback kept the draws after an `ALTER SEQUENCE` that changed no value | fixed |
+| [uncommitted-restart-repeats-values](bugs/uncommitted-restart-repeats-values.md) | Values drawn after an uncommitted `ALTER SEQUENCE ... RESTART` can repeat after a failover | refuted |
 | [undo-procedure-rewinds-sequence](bugs/undo-procedure-rewinds-sequence.md) | The documented undo procedure set the live sequences back | fixed |
 | [undo-skips-qualified-table](bugs/undo-skips-qualified-table.md) | The documented undo command copied no row of a table outside public | fixed |
 | [unknown-outcome-never-resolves](bugs/unknown-outcome-never-resolves.md) | The ID of an 08007 stayed "in progress" until the next election | fixed |

@@ -35,7 +35,9 @@ class DrainTest extends WireSessionTest {
     try {
       Thread.sleep(500);
       // After an idle second on a busy machine, the write has its lock, and the drain waits for it.
-      assertThat(reply.isDone() && drained.isDone()).as("load ran on a drained coordinator").isFalse();
+      assertThat(reply.isDone() && drained.isDone())
+          .as("load ran on a drained coordinator")
+          .isFalse();
     } finally {
       coordinator.resume();
     }

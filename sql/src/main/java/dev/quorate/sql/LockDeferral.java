@@ -25,7 +25,7 @@ public final class LockDeferral {
   /** Long enough that the next local trial costs a few percent of the forwarded runs. */
   private static final int EXECUTIONS_PER_COSTLY_TRIAL = 2_000;
 
-  private record Traits(boolean isAllowed, boolean hasNestedWrite, boolean mayLockStoredRows) {}
+  private record Traits(boolean isAllowed, boolean hasLockingClause, boolean hasNestedWrite, boolean mayLockStoredRows) {}
 
   private final Statement tree;
   private int remainingExecutionCount;
@@ -47,6 +47,11 @@ public final class LockDeferral {
   /** Returns false if the statement's reply must always wait for its locks. */
   public boolean isAllowed() {
     return getTraits().isAllowed();
+  }
+
+  /** Returns whether the statement's text has FOR UPDATE or another locking clause. */
+  public boolean hasLockingClause() {
+    return getTraits().hasLockingClause();
   }
 
   /** Counts an execution, and returns whether the statement is frequent and predictable. */
@@ -93,9 +98,11 @@ public final class LockDeferral {
   private Traits getTraits() {
     Traits known = traits;
     if (known == null) {
+      boolean hasLockingClause = !Trees.findAll(tree, Query.Locking.class).isEmpty();
       known =
           new Traits(
-              !dependsOnLocks(tree),
+              !hasLockingClause && !revealsInsertionRace(tree),
+              hasLockingClause,
               Trees.findAll(tree, DataStatement.class).stream()
                   .anyMatch(node -> !(node instanceof Query) && !node.equals(tree)),
               hasLockingNode(tree));
@@ -104,10 +111,9 @@ public final class LockDeferral {
     return known;
   }
 
-  /** These clauses ask for a lock, or exist so that a race shows in the row count. */
-  private static boolean dependsOnLocks(Statement tree) {
-    return !Trees.findAll(tree, Query.Locking.class).isEmpty()
-        || Trees.findAll(tree, DataStatement.OnConflict.class).stream()
+  /** These clauses exist so that a race shows in the row count. */
+  private static boolean revealsInsertionRace(Statement tree) {
+    return Trees.findAll(tree, DataStatement.OnConflict.class).stream()
             .anyMatch(clause -> clause.assignments().isEmpty() || clause.where() != null);
   }
 }

@@ -102,6 +102,12 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   default void dependOnEarlierCommits() {}
 
   /**
+   * Makes each later row lock of the running attempt call {@link #dependOnEarlierCommits} if the
+   * commit of a previous holder may not be durable yet.
+   */
+  default void dependOnLockHolders() {}
+
+  /**
    * Scans [{@code from}, {@code to}) at the newest commit, for a constraint that holds a lock. Call
    * {@link #refreshSerializableSnapshot} between the lock and the scans.
    */

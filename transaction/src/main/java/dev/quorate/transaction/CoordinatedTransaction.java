@@ -28,6 +28,9 @@ public interface CoordinatedTransaction extends Transaction {
    */
   long getAbsentKeyStamp();
 
+  /** Returns whether {@link #dependOnLockHolders} has added a dependency in the running attempt. */
+  boolean hasPendingLockHolder();
+
   /** Gives the running attempt the {@link #getAbsentKeyLsn} of an earlier execution. */
   void watchAbsentKeys(long lsn);
 

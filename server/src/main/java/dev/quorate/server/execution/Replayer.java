@@ -169,12 +169,19 @@ final class Replayer {
     long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
     Predicate<LockContention> acceptsContention =
         hasOrderedValues ? contention -> acceptContention(step, contention) : null;
+    boolean isBarrierWaived = isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     return backend
         .startStatement(
             transaction,
             execute.source(),
-            isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS),
+            isBarrierWaived,
             statement -> {
+              // An access log does not tell a locking clause from the lock of a write.
+              if (accessLog != null
+                  && !isBarrierWaived
+                  && execute.source().resolve(engine).getLockDeferral().hasLockingClause()) {
+                transaction.dependOnLockHolders();
+              }
               if (accessLog != null
                   && !VolatileValues.hasRewoundValue(step.volatileValues(), transaction)
                   && transaction.repeatAccesses(accessLog, acceptsContention)) {
@@ -183,7 +190,9 @@ final class Replayer {
                   throw Reply.MISMATCH_ERROR;
                 }
                 // The reply is that of a durable snapshot, whichever pending commits survive.
-                statement.waiveReplyBarrier();
+                if (!transaction.hasPendingLockHolder()) {
+                  statement.waiveReplyBarrier();
+                }
                 return REPEATED;
               }
               if (isAnswered) {

@@ -2,10 +2,11 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session that has had a lock sees the commit of its previous holder, on any replica. */
 class LockFenceTest extends ScriptedClusterTest {
@@ -26,28 +27,89 @@ class LockFenceTest extends ScriptedClusterTest {
     assertCommitIsVisibleAfter(lockSql);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The grant of a row lock waits only for the commits whose values it returns",
-      withExceptions = AssertionError.class)
-  void otherSessionSeesTheCommitWhileARowLockIsHeld() {
-    assertCommitIsVisibleAfter(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM parent FOR SHARE");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM parent FOR SHARE",
+        "SELECT FROM parent FOR UPDATE SKIP LOCKED",
+        "SELECT FROM parent WHERE id = 1 FOR UPDATE",
+        "SELECT FROM parent WHERE id = 1 FOR KEY SHARE NOWAIT",
+        "TABLE locked_parent",
+        "UPDATE parent SET total = 1 WHERE id = 1; SELECT FROM parent WHERE id = 1 FOR UPDATE",
+        "INSERT INTO event SELECT 2 FROM parent WHERE id = 1 FOR SHARE"
+      })
+  void otherSessionSeesTheCommitWhileARowLockIsHeld(String lockSql) {
+    ClientConnection holder = connect(1);
+    createTables(holder);
+    ClientConnection reader = connect(FOLLOWER);
+    for (String mode : List.of("off", "always")) {
+      for (String isolation : List.of("READ COMMITTED", "SERIALIZABLE")) {
+        ClientConnection session = connect(FOLLOWER);
+        session.query("SET quorate.local_execution = " + mode);
+        holder.query("DELETE FROM event");
+        var _ = startStalledCommit(holder, "TABLE parent FOR UPDATE");
+
+        session.query("BEGIN ISOLATION LEVEL " + isolation);
+        assertThat(session.query(lockSql)).contains("C(").doesNotContain("E(");
+        assertThat(reader.query("TABLE event"))
+            .as("%s, local_execution = %s", isolation, mode)
+            .isEqualTo("D(1) C(SELECT 1)");
+        session.query("ROLLBACK");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "off, UPDATE parent SET total = 1 WHERE id = 1 RETURNING id",
+    "always, UPDATE parent SET total = 1 WHERE id = 1 RETURNING id",
+    "off, SELECT FROM parent WHERE id = 2 FOR UPDATE",
+    "always, SELECT FROM parent WHERE id = 2 FOR UPDATE"
+  })
+  void writeAndUncontendedLockDoNotWaitForTheCommit(String mode, String sql) {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    holder.query("INSERT INTO parent VALUES (2, 0)");
+    session.query("SET quorate.local_execution = " + mode);
+    var commit = startStalledCommit(holder, "SELECT FROM parent WHERE id = 1 FOR UPDATE");
+
+    session.query("BEGIN");
+    assertThat(session.query(sql)).contains("C(");
+    assertThat(commit).isNotDone();
   }
 
   private void assertCommitIsVisibleAfter(String lockSql) {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);
     ClientConnection reader = connect(FOLLOWER);
-    holder.query("CREATE TABLE parent AS SELECT 1 AS id; CREATE TABLE event (id int PRIMARY KEY)");
-    holder.query("BEGIN; LOCK event; SELECT pg_advisory_xact_lock(1); TABLE parent FOR UPDATE");
+    createTables(holder);
+    var _ =
+        startStalledCommit(
+            holder, "LOCK event; SELECT pg_advisory_xact_lock(1); TABLE parent FOR UPDATE");
+
+    assertThat(session.query(lockSql)).contains("C(");
+    assertThat(reader.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+  }
+
+  private static void createTables(ClientConnection session) {
+    session.query(
+        """
+        CREATE TABLE parent (id int PRIMARY KEY, total int);
+        INSERT INTO parent VALUES (1, 0);
+        CREATE VIEW locked_parent AS SELECT id FROM parent FOR SHARE;
+        CREATE TABLE event (id int PRIMARY KEY)
+        """);
+  }
+
+  /** Inserts an event under the locks of {@code lockSql}, and returns the pending commit. */
+  private CompletableFuture<?> startStalledCommit(ClientConnection holder, String lockSql) {
+    holder.query("BEGIN; " + lockSql);
     holder.query("INSERT INTO event VALUES (1)");
     cluster.getTermLog().stall(10 * REQUEST_MICROS);
     var commit = holder.sendQuery("COMMIT");
     cluster.loop.runFor(REQUEST_MICROS);
     assertThat(commit).isNotDone();
-
-    assertThat(session.query(lockSql)).contains("C(");
-    assertThat(reader.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+    return commit;
   }
 }

@@ -70,6 +70,7 @@ public final class DataPlan implements StatementPlan {
   public long run(ExecutionContext context, RowConsumer consumer) {
     if (locksRows) {
       context.requireWritable("SELECT FOR UPDATE");
+      context.getTransaction().dependOnLockHolders();
     }
     if (locksOnlyInViews) {
       if (context.getTransaction() instanceof LocalTransaction) {

@@ -172,6 +172,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   private byte @Nullable [] readLocked(
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
     getStatements().noteRevealedColumns(revealedMask);
+    getStatements().noteRowLock(entry.key);
     Version newest = entry.newest;
     if (newest != null && writes.isOwn(newest)) {
       // The write may be derived from undurable commits that no reply has revealed yet.

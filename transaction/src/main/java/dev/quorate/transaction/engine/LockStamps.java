@@ -52,6 +52,11 @@ final class LockStamps {
         getSlot(key), (sequence << FINGERPRINT_BITS) | computeFingerprint(key), Math::max);
   }
 
+  /** Returns false only if every commit that has held the lock of {@code key} is applied. */
+  boolean mayHavePendingHolder(Key key) {
+    return stamps.get(getSlot(key)) >> FINGERPRINT_BITS > appliedSequence;
+  }
+
   /** Returns false only if no commit after {@code lsn} has held the lock of {@code key}. */
   boolean mayBeLockedAfter(Key key, long lsn) {
     long sequence = stamps.get(getSlot(key)) >> FINGERPRINT_BITS;

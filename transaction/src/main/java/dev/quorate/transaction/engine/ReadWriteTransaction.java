@@ -168,6 +168,16 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void dependOnLockHolders() {
+    statements.dependsOnLockHolders = true;
+  }
+
+  @Override
+  public boolean hasPendingLockHolder() {
+    return statements.hasPendingLockHolder;
+  }
+
+  @Override
   public void requestRerun() {
     statements.getSnapshot().markStale();
   }

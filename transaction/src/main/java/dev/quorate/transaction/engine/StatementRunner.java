@@ -76,6 +76,11 @@ final class StatementRunner {
 
   boolean hasAbsentKeyRace;
 
+  /** Whether this attempt has called {@link ReadWriteTransaction#dependOnLockHolders}. */
+  boolean dependsOnLockHolders;
+
+  boolean hasPendingLockHolder;
+
   private int substatementStart;
   private int statementCount;
 
@@ -125,6 +130,8 @@ final class StatementRunner {
       locksAbsentKey = false;
       watchedLsn = 0;
       hasAbsentKeyRace = false;
+      dependsOnLockHolders = false;
+      hasPendingLockHolder = false;
       try {
         startAttempt();
         T result = attempt.get();
@@ -392,6 +399,14 @@ final class StatementRunner {
       getSnapshot().dependOn(coordinator.history.getLast());
     }
     return rerunInput;
+  }
+
+  /** Follows the grant of the row lock of {@code key}. */
+  void noteRowLock(Key key) {
+    if (dependsOnLockHolders && coordinator.lockStamps.mayHavePendingHolder(key)) {
+      hasPendingLockHolder = true;
+      dependOnEarlierCommits();
+    }
   }
 
   void dependOnEarlierCommits() {

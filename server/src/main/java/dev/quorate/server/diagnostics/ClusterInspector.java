@@ -74,9 +74,16 @@ final class ClusterInspector {
     return sessions.getNodeId(processId);
   }
 
+  /** Throws if this node's protocol thread does not answer in time, as during a pause. */
   List<Integer> listNodeIds(ExecutionContext context) {
     context.requireBlocking();
-    return node.getDiagnosticTransport().listNodeIds();
+    try {
+      return node.getDiagnosticTransport().listNodeIds();
+    } catch (RuntimeException failure) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the request for the cluster's members failed: " + failure.getMessage());
+    }
   }
 
   /** Returns the answers that arrive in time. The client gets a warning for each other member. */

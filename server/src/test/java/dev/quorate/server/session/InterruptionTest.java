@@ -89,6 +89,12 @@ class InterruptionTest {
   }
 
   @Test
+  void cancelBackendWithoutTheMemberListIsNoInternalError() {
+    cluster.getNode(nodeId).makeStatusUnavailable();
+    assertSqlState("55000", () -> execute(other, "SELECT pg_cancel_backend(" + getProcessId() + ")"));
+  }
+
+  @Test
   void cancelBackendSparesTheNextStatement() throws Exception {
     for (int attempt = 0; attempt < 100; attempt++) {
       queryValue(other, "SELECT pg_cancel_backend(" + getProcessId() + ")");

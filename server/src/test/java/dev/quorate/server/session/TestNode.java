@@ -53,6 +53,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   private volatile CoordinatorView view =
       new CoordinatorView(0, CoordinatorView.NO_COORDINATOR, null, false);
   private volatile boolean diskStalled;
+  private volatile boolean isStatusUnavailable;
   private volatile boolean isolated;
   private volatile ClusterVersion supportedVersion = ClusterVersion.NEWEST;
   private volatile ClusterVersion clusterVersion = ClusterVersion.NEWEST;
@@ -126,6 +127,9 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
 
   @Override
   public List<Integer> listNodeIds() {
+    if (isStatusUnavailable) {
+      throw new IllegalStateException("no result for the status");
+    }
     return List.of(TestCluster.COORDINATOR, TestCluster.FOLLOWER);
   }
 
@@ -137,6 +141,10 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   @Override
   public boolean isDiskStalled() {
     return diskStalled;
+  }
+
+  void makeStatusUnavailable() {
+    isStatusUnavailable = true;
   }
 
   void setDiskStalled(boolean stalled) {

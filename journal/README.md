@@ -164,7 +164,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close can throw an error of class 08 just after a commit | open |
-| [read-after-lock-wait-misses-commit](bugs/read-after-lock-wait-misses-commit.md) | A read after a lock wait missed the previous holder's commit | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
@@ -359,6 +358,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [parser-accepts-three-invalid-forms](bugs/parser-accepts-three-invalid-forms.md) | The parser accepted three forms that PostgreSQL's grammar refuses | fixed |
 | [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
 | [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
+| [paused-node-cancel-gives-internal-error](bugs/paused-node-cancel-gives-internal-error.md) | `pg_cancel_backend` gave XX000 on a node that was paused | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
 | [paused-portal-limit](bugs/paused-portal-limit.md) | A portal beyond 512 paused ones gets 53000 | refuted |
 | [paused-portal-locks-extra-row](bugs/paused-portal-locks-extra-row.md) | A paused portal locked one row more than it returned | fixed |
@@ -384,6 +384,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [query-succeeds-after-advisory-lock-loss](bugs/query-succeeds-after-advisory-lock-loss.md) | A query succeeded in a session that had lost its advisory lock | fixed |
 | [query-timeout-blocks-failover](bugs/query-timeout-blocks-failover.md) | A query timeout kept the wrapper on a paused node for 11 s | fixed |
 | [queued-ddl-causes-false-deadlock](bugs/queued-ddl-causes-false-deadlock.md) | A DDL statement that only waited made a writer fail with 40P01 | fixed |
+| [read-after-lock-wait-misses-commit](bugs/read-after-lock-wait-misses-commit.md) | A read after a lock wait missed the previous holder's commit | fixed |
 | [read-all-data-advances-sequences](bugs/read-all-data-advances-sequences.md) | A member of pg_read_all_data could advance every sequence | fixed |
 | [read-only-do-block-cannot-lock](bugs/read-only-do-block-cannot-lock.md) | A DO block could take no advisory lock in a READ ONLY transaction | fixed |
 | [read-only-lock-misses-holder-commit](bugs/read-only-lock-misses-holder-commit.md) | A READ ONLY transaction missed the commit of its lock's previous holder | fixed |
@@ -424,6 +425,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [returning-whole-row-without-select](bugs/returning-whole-row-without-select.md) | A role without SELECT read a table through a whole-row reference | fixed |
 | [revoked-role-keeps-writing](bugs/revoked-role-keeps-writing.md) | A dropped role's open transaction could go on writing a table that it had written | fixed |
 | [rewind-reverses-ids](bugs/rewind-reverses-ids.md) | A concurrent setval reversed a transaction's serial IDs | fixed |
+| [rolled-back-alter-sequence-moves-sequence](bugs/rolled-back-alter-sequence-moves-sequence.md) | A rolled-back `ALTER SEQUENCE` moved the stored sequence | fixed |
 | [rollup-nulls-parameter](bugs/rollup-nulls-parameter.md) | A parameter that was a ROLLUP key became NULL in other outputs | fixed |
 | [rollup-of-aliased-columns](bugs/rollup-of-aliased-columns.md) | ROLLUP treated two names of one column as one key | fixed |
 | [row-limit-discards-set-config](bugs/row-limit-discards-set-config.md) | set_config under a row limit reported success and set nothing | fixed |

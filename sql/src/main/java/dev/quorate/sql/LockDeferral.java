@@ -25,7 +25,11 @@ public final class LockDeferral {
   /** Long enough that the next local trial costs a few percent of the forwarded runs. */
   private static final int EXECUTIONS_PER_COSTLY_TRIAL = 2_000;
 
-  private record Traits(boolean isAllowed, boolean hasLockingClause, boolean hasNestedWrite, boolean mayLockStoredRows) {}
+  private record Traits(
+      boolean isAllowed,
+      boolean hasLockingClause,
+      boolean hasNestedWrite,
+      boolean mayLockStoredRows) {}
 
   private final Statement tree;
   private int remainingExecutionCount;
@@ -114,6 +118,6 @@ public final class LockDeferral {
   /** These clauses exist so that a race shows in the row count. */
   private static boolean revealsInsertionRace(Statement tree) {
     return Trees.findAll(tree, DataStatement.OnConflict.class).stream()
-            .anyMatch(clause -> clause.assignments().isEmpty() || clause.where() != null);
+        .anyMatch(clause -> clause.assignments().isEmpty() || clause.where() != null);
   }
 }

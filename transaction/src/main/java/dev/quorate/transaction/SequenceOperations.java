@@ -44,7 +44,8 @@ public interface SequenceOperations {
   /**
    * Declares that this transaction has replaced {@code oldId}, which has {@code oldRange}, by a
    * copy. Its draws from {@code newId} are then reserved under both IDs, because a failover aborts
-   * it and must not repeat them.
+   * it and must not repeat them. {@link #setSequenceState} of {@code newId} ends the link, since
+   * the position that its caller chooses could exhaust {@code oldId}.
    */
   void linkSequenceCopy(long newId, long oldId, SequenceRange oldRange);
 

@@ -91,7 +91,8 @@ class InterruptionTest {
   @Test
   void cancelBackendWithoutTheMemberListIsNoInternalError() {
     cluster.getNode(nodeId).makeStatusUnavailable();
-    assertSqlState("55000", () -> execute(other, "SELECT pg_cancel_backend(" + getProcessId() + ")"));
+    assertSqlState(
+        "55000", () -> execute(other, "SELECT pg_cancel_backend(" + getProcessId() + ")"));
   }
 
   @Test

@@ -65,6 +65,29 @@ class AlteredSequenceTest extends ScriptedClusterTest {
     assertThat(session.query("SELECT nextval('ids') BETWEEN 500 AND 600")).startsWith("D(t)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 1005, 1", "-10, -1005, -1"})
+  void failoverAfterARollbackKeepsTheOldSeries(int increment, int newIncrement, int remainder) {
+    session.query("CREATE SEQUENCE shard INCREMENT " + increment + "; SELECT nextval('shard')");
+    session.query("BEGIN; ALTER SEQUENCE shard INCREMENT " + newIncrement);
+    session.query("SELECT nextval('shard'); ROLLBACK");
+    failOver(false);
+    assertThat(session.query("SELECT nextval('shard') % 10")).startsWith("D(" + remainder + ")");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CACHE 1; SELECT setval('ids', 9223372036854775800), nextval('ids'); ROLLBACK",
+        "INCREMENT -1 CYCLE; SELECT nextval('ids'); ROLLBACK",
+        "INCREMENT 1000000; SELECT nextval('ids'); ROLLBACK; SELECT nextval('ids')"
+      })
+  void failoverAfterARollbackSkipsOnlyABlock(String script) {
+    assertThat(session.query("BEGIN; ALTER SEQUENCE ids " + script)).doesNotContain("E(");
+    failOver(false);
+    assertThat(session.query("SELECT nextval('ids') BETWEEN 2 AND 500")).startsWith("D(t)");
+  }
+
   @Test
   void commitKeepsThem() {
     session.query("BEGIN; ALTER SEQUENCE ids INCREMENT 1; " + DRAW_BATCH + "; COMMIT");

@@ -103,7 +103,10 @@ final class SequenceDdl {
       if (state != null) {
         context.transaction.setSequenceState(storageId, state);
       }
-      context.transaction.linkSequenceCopy(storageId, old.storageId(), old.toStorageRange());
+      // A reversed sequence gets ahead of the old position only by cycling to the old limit.
+      if ((range.increment() > 0) == (old.range().increment() > 0)) {
+        context.transaction.linkSequenceCopy(storageId, old.storageId(), old.toStorageRange());
+      }
     }
   }
 

@@ -331,6 +331,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   public void setSequenceState(long sequenceId, SequenceState state, long increment) {
     coordinator.sequences.cacheState(sequenceId, control);
     statements.draws.clear();
+    if (originalsByCopyId != null) {
+      originalsByCopyId.remove(sequenceId);
+    }
     dependOnReservation(
         coordinator.sequences.setState(sequenceId, state, increment, locks.getGroup()));
   }

@@ -194,10 +194,23 @@ public final class Sequences {
       if (value >= range.minimum()
           && value <= range.maximum()
           && stored.precedes(new SequenceState(value, true), range.increment())) {
-        var _ = reserveBlock(sequenceId, sequence, range, value, 0);
+        var _ = reserveBlock(sequenceId, sequence, range, roundToSeries(value, stored, range), 0);
+        // A draw after a rollback logs this term's position again.
+        sequence.remainingCount = 0;
       }
       return sequence.reservation;
     }
+  }
+
+  /**
+   * Returns the last value that steps of {@code range} from {@code origin} reach without passing
+   * {@code value}, which may come from another increment.
+   */
+  private static long roundToSeries(long value, SequenceState origin, SequenceRange range) {
+    // The distance and the step's magnitude are unsigned, as in countSteps.
+    return range.increment() > 0
+        ? value - Long.remainderUnsigned(value - origin.value(), range.increment())
+        : value + Long.remainderUnsigned(origin.value() - value, -range.increment());
   }
 
   /**

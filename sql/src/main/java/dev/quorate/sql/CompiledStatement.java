@@ -6,7 +6,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -19,7 +18,6 @@ import java.util.Set;
  *     view that locks rows or calls a function that writes
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
- * @param labelAnnotations see {@code EnumLiterals}
  * @param sizeBytes what planning allocated, which bounds what the plan retains
  */
 record CompiledStatement(
@@ -34,7 +32,6 @@ record CompiledStatement(
     boolean needsCoordinator,
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
-    Map<Integer, String> labelAnnotations,
     LengthPredictor lengthPredictor,
     StatementPlan plan,
     long sizeBytes) {}

@@ -18,7 +18,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.EngineEnvironment;
@@ -48,7 +47,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,26 +185,19 @@ public final class SqlEngine {
 
   /**
    * Returns the text of {@code statement} with the present values of the literals that depend on
-   * the time zone, the clock or the names of enum labels, or "" if it has none. A prepared
-   * statement keeps those values.
+   * the time zone or the clock, or "" if it has none. A prepared statement keeps those values.
    */
   public String resolveLiterals(
       SqlStatement statement, SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
-    CompiledStatement compiled = getPlan(statement, context);
-    Map<Integer, UnaryOperator<String>> replacersByOffset = new HashMap<>();
-    compiled
-        .labelAnnotations()
-        .forEach((offset, annotation) ->
-            replacersByOffset.put(offset - statement.getOffset(), annotation::concat));
-    for (TypedLiteral typed : compiled.sessionLiterals()) {
-      replacersByOffset.put(
-          typed.literal().position().offset() - statement.getOffset(),
-          _ -> Identifiers.quoteLiteral(typed.resolveText(context)));
+    Map<Integer, String> valuesByOffset = new HashMap<>();
+    for (TypedLiteral typed : getPlan(statement, context).sessionLiterals()) {
+      valuesByOffset.put(
+          typed.literal().position().offset() - statement.getOffset(), typed.resolveText(context));
     }
-    return replacersByOffset.isEmpty()
+    return valuesByOffset.isEmpty()
         ? ""
-        : Parser.replaceTokens(statement.getText(), replacersByOffset);
+        : Parser.replaceStrings(statement.getText(), valuesByOffset);
   }
 
   /**

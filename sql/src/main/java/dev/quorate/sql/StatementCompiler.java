@@ -60,7 +60,7 @@ final class StatementCompiler {
     NameResolver resolver = createResolver();
     List<DataType> declaredTypes =
         Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
-    Binder binder = createBinder(resolver, declaredTypes);
+    Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
     StatementPlan plan;
     try {
       plan = plan(statement.getSyntaxTree(), resolver, binder, store);
@@ -90,7 +90,6 @@ final class StatementCompiler {
         binder.findContextualLiterals(statement.getSyntaxTree()).stream()
             .filter(literal -> literal.dependsOnSession(context))
             .toList(),
-        binder.getEnumLiterals().createAnnotations(statement.getSyntaxTree()),
         new LengthPredictor(),
         plan,
         // The plan also retains the session's temporary definitions.
@@ -104,17 +103,9 @@ final class StatementCompiler {
    */
   StatementPlan compileCustom(List<DataType> parameterTypes) {
     NameResolver resolver = createResolver();
-    Binder binder = createBinder(resolver, parameterTypes);
+    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableCustomPlans();
     return plan(statement.getSyntaxTree(), resolver, binder, store);
-  }
-
-  private Binder createBinder(NameResolver resolver, List<DataType> parameterTypes) {
-    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
-    binder
-        .getEnumLiterals()
-        .readAnnotations(statement.getText(), statement.getOffset(), statement.getSyntaxTree());
-    return binder;
   }
 
   private NameResolver createResolver() {

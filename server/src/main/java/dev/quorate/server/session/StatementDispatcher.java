@@ -18,7 +18,6 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
-import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.Transaction;
@@ -129,23 +128,16 @@ final class StatementDispatcher {
     return parseStatement(source.sql(), description.parameterTypeOids())
         .thenCompose(parsed -> {
           SqlStatement original = Objects.requireNonNull(parsed.getStatement());
-          SqlStatement resolved = Objects.requireNonNull(prepared.getStatement());
-          // The client's text is invalid once one of its enum labels has been renamed.
-          boolean hasLabels = EnumLiterals.hasAnnotations(resolved.getText());
-          return analyzeStatement(hasLabels ? resolved : original)
-              .thenCompose(analysis -> {
-                if (source.isOutdated(analysis.tableDigest(), state)) {
-                  return (hasLabels ? analyzeStatement(original) : completedFuture(analysis))
-                      .thenCompose(current ->
-                          applyAnalysis(original, current, description, state.searchPath()));
-                }
-                return completedFuture(
-                    new PreparedStatement(
-                        resolved,
-                        description,
-                        analysis.isPureQuery(),
-                        new LiteralSource(source.sql(), analysis.tableDigest(), state)));
-              });
+          return analyzeStatement(original)
+              .thenCompose(analysis ->
+                  source.isOutdated(analysis.tableDigest(), state)
+                      ? applyAnalysis(original, analysis, description, state.searchPath())
+                      : completedFuture(
+                          new PreparedStatement(
+                              prepared.getStatement(),
+                              description,
+                              analysis.isPureQuery(),
+                              new LiteralSource(source.sql(), analysis.tableDigest(), state))));
         });
   }
 

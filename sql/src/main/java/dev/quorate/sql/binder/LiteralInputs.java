@@ -31,7 +31,6 @@ import java.util.function.Supplier;
 final class LiteralInputs {
   private record Input(String text, DataType type) {}
 
-  final EnumLiterals enumLiterals = new EnumLiterals();
   private final List<Input> inputs = new ArrayList<>();
   private ExecutionContext context;
   private boolean hasContextualInputs;
@@ -57,8 +56,7 @@ final class LiteralInputs {
    */
   Scalar bindLiteral(String text, DataType type, Cast cast, CastContext castContext) {
     InputContext input = new InputContext(context);
-    Object value = cast.function().call(input, enumLiterals.renameLabels(text, type, input));
-    enumLiterals.recordValue(text, type, value);
+    Object value = cast.function().call(input, text);
     inputs.add(new Input(text, type));
     hasContextualInputs |= TypedLiteral.hasContextualInput(type);
     if (!input.hasReadClock()) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** The parser's entry points. Each throws {@link SqlException} for text that it refuses. */
 public final class Parser {
@@ -86,17 +85,15 @@ public final class Parser {
     return count;
   }
 
-  /** Returns {@code sql} with new source for the tokens that start at the given offsets. */
-  public static String replaceTokens(
-      String sql, Map<Integer, UnaryOperator<String>> replacersByOffset) {
+  /** Returns {@code sql} with new values for the quoted strings that start at the given offsets. */
+  public static String replaceStrings(String sql, Map<Integer, String> valuesByOffset) {
     Lexer lexer = new Lexer(sql);
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
     while (lexer.advance() != Token.Kind.END) {
-      UnaryOperator<String> replacer = replacersByOffset.get(lexer.getStart());
-      if (replacer != null) {
-        result.append(sql, copiedEnd, lexer.getStart());
-        result.append(replacer.apply(sql.substring(lexer.getStart(), lexer.getEnd())));
+      String value = valuesByOffset.get(lexer.getStart());
+      if (value != null) {
+        result.append(sql, copiedEnd, lexer.getStart()).append(Identifiers.quoteLiteral(value));
         copiedEnd = lexer.getEnd();
       }
     }

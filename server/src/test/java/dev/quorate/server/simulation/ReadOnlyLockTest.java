@@ -171,6 +171,15 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     assertThat(writer.awaitLastReply(pending)).isEqualTo("C(DELETE 1)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"TABLE item", "COMMIT"})
+  void lossOfATableLockFailsTheTransaction(String sql) {
+    assertThat(session.query(BEGIN + "; LOCK item IN SHARE MODE")).isEqualTo("C(LOCK TABLE)");
+    failOver(false);
+    assertThat(queryInOtherSession("DELETE FROM item")).isEqualTo("C(DELETE 1)");
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+  }
+
   @Test
   void queryOfATableCanTakeTheId() {
     assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))

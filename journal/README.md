@@ -164,6 +164,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close can throw an error of class 08 just after a commit | open |
+| [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
+| [prepared-time-literal-misses-acknowledged-ddl](bugs/prepared-time-literal-misses-acknowledged-ddl.md) | A prepared statement's time literal keeps its value just after an acknowledged migration | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
@@ -373,7 +375,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
-| [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal followed the label's name | fixed |
+| [prepared-enum-literal-misses-acknowledged-ddl](bugs/prepared-enum-literal-misses-acknowledged-ddl.md) | A prepared statement kept an enum label after an acknowledged migration | fixed |
 | [prepared-statement-follows-temporary-table](bugs/prepared-statement-follows-temporary-table.md) | A prepared statement uses a later temporary table of the same name | refuted |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
@@ -389,6 +391,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [read-only-do-block-cannot-lock](bugs/read-only-do-block-cannot-lock.md) | A DO block could take no advisory lock in a READ ONLY transaction | fixed |
 | [read-only-lock-misses-holder-commit](bugs/read-only-lock-misses-holder-commit.md) | A READ ONLY transaction missed the commit of its lock's previous holder | fixed |
 | [read-only-lock-table-after-query](bugs/read-only-lock-table-after-query.md) | LOCK TABLE got 25006 after a query in a READ ONLY transaction | fixed |
+| [read-only-lock-table-fails-in-failover](bugs/read-only-lock-table-fails-in-failover.md) | The manual omitted a READ ONLY transaction's 40001 for a table lock | fixed |
 | [read-only-sequence-reader-fails-in-failover](bugs/read-only-sequence-reader-fails-in-failover.md) | A READ ONLY transaction without a lock or an ID failed in a failover | fixed |
 | [read-only-transaction-has-id](bugs/read-only-transaction-has-id.md) | A READ ONLY transaction was thought to have an ID that it had not asked for | refuted |
 | [read-only-unlock-keeps-lock](bugs/read-only-unlock-keeps-lock.md) | An unlock on a replica returned false and kept the lock | fixed |

@@ -15,7 +15,8 @@ begins the implicit transaction's clock. PostgreSQL also reads the literals agai
 which was not copied. Indexes and generated columns still ignore extra_float_digits: a stored value that depended on the writer's
 session could not be found or verified again.
 
-**Cost.** A read of the applied schema version at each Bind of such a statement; not measured.
+**Cost.** A read of the applied schema version at each Bind of such a statement; not measured. That version [can lag an
+acknowledged change](prepared-time-literal-misses-acknowledged-ddl.md).
 
 **Test.** `PreparedStatementChangeTest.literalIsReadAgainAfterItsTableOrTheSearchPathChanged` and
 `literalNowIsTheStartOfItsPipeline`.

@@ -13,4 +13,4 @@ Status: fixed
 **Cost.** Such a transaction gets 40001 in a failover, since its lock is lost. `read_only_lock_table_fails_in_failover.py`, by an
 independent tester (a model), showed that the manual's list of such failures lacked this case.
 
-**Test.** `ReadOnlyLockTest.tableCanBeLockedAfterAQuery`.
+**Test.** `ReadOnlyLockTest.tableCanBeLockedAfterAQuery`, and `lossOfATableLockFailsTheTransaction` for the cost.

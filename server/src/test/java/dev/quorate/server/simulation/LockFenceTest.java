@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,18 @@ class LockFenceTest extends ScriptedClusterTest {
     session.query("BEGIN");
     assertThat(session.query(sql)).contains("C(");
     assertThat(commit).isNotDone();
+  }
+
+  @Test
+  void parseUnderASessionLockSeesTheSchemaOfThePreviousHolder() {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    var _ = startStalledCommit(holder, "SELECT pg_advisory_xact_lock(1); CREATE TABLE note ()");
+
+    session.addExecution("SELECT pg_advisory_lock(1)", List.of(), false);
+    session.addExecution("TABLE note", List.of(), true);
+    assertThat(session.awaitLastReply(session.sendSync())).contains("C(SELECT 0)");
   }
 
   private void assertCommitIsVisibleAfter(String lockSql) {

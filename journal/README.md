@@ -139,6 +139,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | Entry | Bug | Status |
 |---|---|---|
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
+| [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | A node's resident size can pass `--memory` in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
@@ -360,6 +361,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [parser-accepts-three-invalid-forms](bugs/parser-accepts-three-invalid-forms.md) | The parser accepted three forms that PostgreSQL's grammar refuses | fixed |
 | [password-normalization-blocks-all-ddl](bugs/password-normalization-blocks-all-ddl.md) | A long password held the schema lock and could not be canceled | fixed |
 | [password-redaction-after-truncation](bugs/password-redaction-after-truncation.md) | Constants were shown if the word "password" came after the 1,024th character | fixed |
+| [paused-node-answers-a-request](bugs/paused-node-answers-a-request.md) | A node that a test had paused still answered a request | fixed |
 | [paused-node-cancel-gives-internal-error](bugs/paused-node-cancel-gives-internal-error.md) | `pg_cancel_backend` gave XX000 on a node that was paused | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
 | [paused-portal-limit](bugs/paused-portal-limit.md) | A portal beyond 512 paused ones gets 53000 | refuted |

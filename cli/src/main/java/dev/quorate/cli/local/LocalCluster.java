@@ -291,6 +291,15 @@ public final class LocalCluster implements AutoCloseable {
   public void pause(int nodeId) throws IOException, InterruptedException {
     pausedNodeIds.add(nodeId);
     sendSignal(nodeId, "STOP");
+    // The other threads go on serving requests until the main thread is scheduled to stop them.
+    Path statusFile = Path.of("/proc", Long.toString(getProcess(nodeId).pid()), "status");
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    while (!Files.readString(statusFile).contains("State:\tT")) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("node " + nodeId + " did not stop within " + STOP_TIMEOUT);
+      }
+      Thread.sleep(1);
+    }
   }
 
   public void resume(int nodeId) throws IOException, InterruptedException {

@@ -35,6 +35,14 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return value == null ? null : new LockedRow(key, value);
   }
 
+  /**
+   * Is {@link #tryLock} for the snapshot's row of {@code key}. At READ COMMITTED, the lock of a
+   * deleted row ends with the statement, unless another request needs it.
+   */
+  default boolean tryLockRow(byte[] key, LockMode mode) {
+    return tryLock(key, mode);
+  }
+
   /** Returns whether {@link #lockRow} follows the snapshot's row of {@code key} to another key. */
   default boolean followsMove(byte[] key) {
     return false;
@@ -102,8 +110,8 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   default void dependOnEarlierCommits() {}
 
   /**
-   * Makes each later row lock of the running attempt call {@link #dependOnEarlierCommits} if the
-   * commit of a previous holder may not be durable yet.
+   * Makes each later row or intent lock of the running attempt call {@link #dependOnEarlierCommits}
+   * if the commit of a previous holder may not be durable yet.
    */
   default void dependOnLockHolders() {}
 

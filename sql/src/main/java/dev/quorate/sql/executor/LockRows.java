@@ -106,7 +106,7 @@ public record LockRows(
     // The old key of a moved row may be another row's by now.
     boolean mayBeAvailable =
         transaction.followsMove(key)
-            || (transaction.tryLock(key, lock.mode)
+            || (transaction.tryLockRow(key, lock.mode)
                 && !transaction.isRemovedAfterSnapshot(key, scan::mayPassFilter));
     if (!mayBeAvailable || !lockRow(frame, context)) {
       scan.addSkippedRow(key);
@@ -139,7 +139,7 @@ public record LockRows(
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {
-    if (lock.waitPolicy == Query.WaitPolicy.WAIT || transaction.tryLock(key, lock.mode)) {
+    if (lock.waitPolicy == Query.WaitPolicy.WAIT || transaction.tryLockRow(key, lock.mode)) {
       return true;
     }
     if (lock.waitPolicy == Query.WaitPolicy.NOWAIT) {

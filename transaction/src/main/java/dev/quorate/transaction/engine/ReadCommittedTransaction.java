@@ -87,6 +87,15 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public boolean tryLockRow(byte[] key, LockMode mode) {
+    boolean isLocked = tryLock(key, mode);
+    if (isLocked && LaterVersions.isDeletedWithoutMove(statements.getSnapshot(), key)) {
+      locks.held.discardLastRequest();
+    }
+    return isLocked;
+  }
+
+  @Override
   public boolean followsMove(byte[] key) {
     return LaterVersions.followMoves(statements.getSnapshot(), key) != null;
   }

@@ -174,6 +174,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade can lose its default when the sequence is renamed | open |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
+| [write-after-lock-wait-misses-commit](bugs/write-after-lock-wait-misses-commit.md) | A read after a write's lock wait misses the previous holder's commit | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
 | [alter-types-use-converted-values](bugs/alter-types-use-converted-values.md) | Several type changes in one ALTER TABLE stored wrong values | fixed |
@@ -442,6 +443,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
+| [skip-locked-keeps-lock-of-deleted-row](bugs/skip-locked-keeps-lock-of-deleted-row.md) | SKIP LOCKED and NOWAIT kept the lock of a deleted row's key | fixed |
 | [skip-locked-omits-moved-row](bugs/skip-locked-omits-moved-row.md) | SKIP LOCKED omitted a row whose key had changed | fixed |
 | [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |

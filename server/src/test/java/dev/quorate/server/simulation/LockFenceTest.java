@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session that has had a lock sees the commit of its previous holder, on any replica. */
 class LockFenceTest extends ScriptedClusterTest {
@@ -40,6 +41,38 @@ class LockFenceTest extends ScriptedClusterTest {
         "INSERT INTO event SELECT 2 FROM parent WHERE id = 1 FOR SHARE"
       })
   void otherSessionSeesTheCommitWhileARowLockIsHeld(String lockSql) {
+    assertCommitIsVisibleDuring("TABLE parent FOR UPDATE", lockSql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM parent FOR SHARE",
+        "SELECT FROM parent WHERE id = 1 FOR UPDATE",
+        "SELECT FROM parent WHERE id = 3 FOR UPDATE"
+      })
+  void lockingReadWaitsForTheCommitOfATableLockHolder(String lockSql) {
+    assertCommitIsVisibleDuring("LOCK parent IN EXCLUSIVE MODE", lockSql);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither a write nor its rollback waits for the commit of the row's previous holder",
+      withExceptions = AssertionError.class)
+  void readAfterARolledBackWriteSeesTheCommit() {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    session.query("SET quorate.local_execution = off");
+    var _ = startStalledCommit(holder, "TABLE parent FOR UPDATE");
+
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    session.query("UPDATE parent SET total = 1 WHERE id = 1");
+    session.query("ROLLBACK");
+    assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+  }
+
+  private void assertCommitIsVisibleDuring(String holderSql, String lockSql) {
     ClientConnection holder = connect(1);
     createTables(holder);
     ClientConnection reader = connect(FOLLOWER);
@@ -48,7 +81,7 @@ class LockFenceTest extends ScriptedClusterTest {
         ClientConnection session = connect(FOLLOWER);
         session.query("SET quorate.local_execution = " + mode);
         holder.query("DELETE FROM event");
-        var _ = startStalledCommit(holder, "TABLE parent FOR UPDATE");
+        var _ = startStalledCommit(holder, holderSql);
 
         session.query("BEGIN ISOLATION LEVEL " + isolation);
         assertThat(session.query(lockSql)).contains("C(").doesNotContain("E(");

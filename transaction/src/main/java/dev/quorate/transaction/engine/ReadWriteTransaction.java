@@ -232,6 +232,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     if (schema.lockTable(statements.getSnapshot(), tableId, mode)) {
       statements.checkNotStale();
     }
+    if (mode == TableLockMode.WRITE) {
+      statements.noteIntentLock(tableId);
+    }
   }
 
   @Override

@@ -409,6 +409,13 @@ final class StatementRunner {
     }
   }
 
+  /** The holder of a table lock has excluded the lockers of all rows, but stamps none of them. */
+  void noteIntentLock(long tableId) {
+    if (dependsOnLockHolders) {
+      noteRowLock(LockOwner.getTableKey(tableId));
+    }
+  }
+
   void dependOnEarlierCommits() {
     if (snapshot != null) {
       snapshot.dependOn(coordinator.history.getLast());

@@ -415,7 +415,7 @@ public final class LockOwner {
     return false;
   }
 
-  private static Key getTableKey(long tableId) {
+  public static Key getTableKey(long tableId) {
     return new Key(ReservedKeys.forTableLock(tableId));
   }
 }

@@ -218,6 +218,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [cursor-hides-advisory-lock-loss](bugs/cursor-hides-advisory-lock-loss.md) | A cursor was thought to hide the loss of an advisory lock | refuted |
 | [cursor-uses-settings-of-declare](bugs/cursor-uses-settings-of-declare.md) | An unread cursor used the settings of its DECLARE | fixed |
 | [damaged-current-file-never-rebuilt](bugs/damaged-current-file-never-rebuilt.md) | A row store without its manifest was never quarantined | fixed |
+| [damaged-log-after-reboot-forgets-voters](bugs/damaged-log-after-reboot-forgets-voters.md) | A log that was cut at startup forgot the voters that it had promoted | fixed |
 | [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
 | [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |
 | [deferred-lock-wait-ignores-cancel](bugs/deferred-lock-wait-ignores-cancel.md) | A statement behind a deferred lock wait had no timeout, cancel or keep-alive | fixed |
@@ -352,6 +353,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |
+| [old-disk-at-other-path-ignores-mark](bugs/old-disk-at-other-path-ignores-mark.md) | An old disk at another path discarded its high-water mark | fixed |
 | [old-disk-ignores-reused-node-id](bugs/old-disk-ignores-reused-node-id.md) | Old disks ignored new voters that reused the IDs of removed nodes | fixed |
 | [old-disk-knows-new-voter-incarnation](bugs/old-disk-knows-new-voter-incarnation.md) | Old disks ignored new voters whose incarnations they already had | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |

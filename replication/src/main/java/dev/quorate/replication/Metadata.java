@@ -2,6 +2,7 @@ package dev.quorate.replication;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The protocol state that a node keeps on disk beside its log.
@@ -38,6 +39,11 @@ public record Metadata(
 
   public Metadata withEvidence(PeerEvidence changed) {
     return new Metadata(clusterId, term, votedFor, incarnations, bootstrapVoter, changed);
+  }
+
+  /** Returns a copy that records that the log of its node, {@code nodeId}, has lost events. */
+  public Metadata withLostEvents(int nodeId) {
+    return withEvidence(evidence.withNodeIds(List.of(nodeId)));
   }
 
   /**

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param mode what the operator asked for
  * @param metadata {@link Metadata#EMPTY} if there is none
  * @param highWaterMark null if there is none or it is damaged
+ * @param foreignMark a mark of this cluster and node that names another directory or is a copy. It
+ *     can show that the log has lost events, but proves nothing
  * @param wallClockMillis makes a new incarnation likely to be the highest; safety does not need it
  * @param randomSeed from a secure source; seeds the cluster ID, incarnations and timeout jitter
  */
@@ -18,6 +20,7 @@ public record Startup(
     Mode mode,
     Metadata metadata,
     @Nullable HighWaterMark highWaterMark,
+    @Nullable HighWaterMark foreignMark,
     long wallClockMillis,
     long randomSeed) {
 

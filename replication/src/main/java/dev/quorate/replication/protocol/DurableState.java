@@ -51,14 +51,22 @@ final class DurableState {
       proven = true;
       replaceMetadata(mark.metadata());
     } else if (mark != null) {
-      IncarnationVector marked = mark.metadata().incarnations();
-      // Messages then carry the mark's peers to the other voters, whose own marks may lack them.
-      long ownIncarnation = getIncarnations().getIncarnation(nodeId);
-      setIncarnations(getIncarnations().merge(marked).withIncarnation(nodeId, ownIncarnation));
+      mergePeerIncarnations(mark);
       recordLostEvents(isSameCluster(mark.metadata()) ? mark.durableEnd() : UNKNOWN_END);
     } else if (getEvidence().nodeIds().contains(nodeId)) {
       lostEnd = UNKNOWN_END;
     }
+    HighWaterMark foreignMark = startup.foreignMark();
+    if (!proven && foreignMark != null && !terms.covers(foreignMark.durableEnd())) {
+      mergePeerIncarnations(foreignMark);
+      recordLostEvents(foreignMark.durableEnd());
+    }
+  }
+
+  /** Messages then carry the mark's peers to the other voters, whose own marks may lack them. */
+  private void mergePeerIncarnations(HighWaterMark mark) {
+    IncarnationVector merged = getIncarnations().merge(mark.metadata().incarnations());
+    setIncarnations(merged.withIncarnation(nodeId, getIncarnations().getIncarnation(nodeId)));
   }
 
   private boolean isSameCluster(Metadata marked) {
@@ -180,7 +188,7 @@ final class DurableState {
     if (formerEnd.compareTo(lostEnd) > 0) {
       lostEnd = formerEnd;
     }
-    setEvidence(getEvidence().withNodeIds(List.of(nodeId)));
+    replaceMetadata(metadata.withLostEvents(nodeId));
   }
 
   /** Returns true if this node might have refused {@code logEnd} before it lost events. */

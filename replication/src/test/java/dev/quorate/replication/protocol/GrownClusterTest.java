@@ -247,6 +247,71 @@ class GrownClusterTest {
     assertNoElectionWithout(4, 5);
   }
 
+  @Test
+  void logsCutAtStartupWaitForTheVotersThatTheyPromoted() {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    long threeVoterLsn = scenario.getStatus(1).lastLsn();
+    scenario.getNode(3).kill();
+    addVoters(newNodes);
+    scenario.commitTransaction(1);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      scenario.getNode(nodeId).cutPower();
+      scenario.getNode(nodeId).getDisk().damage(threeVoterLsn + 1);
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
+  void oldDisksAtOtherPathsWaitForTheVotersInTheirMarks() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).moveDisk());
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
+  @ExpectedToFail("A start erases the mark before it first writes the metadata")
+  void oldDisksElectNoLaggardAfterAKillDuringStartup() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      scenario.getNode(nodeId).start();
+      scenario.getNode(nodeId).kill();
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
+  @ExpectedToFail("An unproven node has no mark, and its evidence is on the replaced disk")
+  void oldDisksElectNoLaggardAfterASecondRestore() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      SimulatedNode node = scenario.getNode(nodeId);
+      SimulatedDisk image = node.getDisk().copy();
+      node.start();
+      scenario.runFor(100);
+      node.restoreDisk(image);
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  /** Leaves nodes 1 to 3 stopped and cut off, and the growth only in the marks of 1 and 2. */
+  private void restoreTwoDisksFromThreeVoterPeriod() {
+    growth.growTo(3);
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
+    SimulatedDisk firstImage = firstNode.getDisk().copy();
+    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
+    scenario.getNode(3).kill();
+    for (int nodeId = 4; nodeId <= 5; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    scenario.commitTransaction(1);
+    firstNode.restoreDisk(firstImage);
+    scenario.getNode(2).restoreDisk(secondImage);
+    scenario.network.partition(4, 5);
+    scenario.runFor(100);
+  }
+
   /** The voters learn the incarnations of the returned nodes, which their --cluster lacks. */
   private List<SimulatedNode> startTwoNodesBesideThreeVoters() {
     growth.growTo(3);
@@ -326,20 +391,8 @@ class GrownClusterTest {
   @Test
   @ExpectedToFail("Their inputs are those of a cluster of three after a power loss")
   void oldDisksElectNoLaggardWithoutEvidence() {
-    growth.growTo(3);
-    scenario.waitForConvergence(1, 2, 3);
-    scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
-    SimulatedDisk firstImage = firstNode.getDisk().copy();
-    SimulatedDisk secondImage = scenario.getNode(2).getDisk().copy();
-    scenario.getNode(3).kill();
-    for (int nodeId = 4; nodeId <= 5; nodeId++) {
-      growth.addLearner();
-      growth.promoteLearner(nodeId);
-    }
-    scenario.commitTransaction(1);
+    restoreTwoDisksFromThreeVoterPeriod();
     List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
-    firstNode.restoreDisk(firstImage);
-    scenario.getNode(2).restoreDisk(secondImage);
     assertNoElectionWithout(4, 5);
   }
 

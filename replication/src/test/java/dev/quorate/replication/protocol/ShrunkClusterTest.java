@@ -79,6 +79,20 @@ class ShrunkClusterTest {
   }
 
   @Test
+  void movedDisksAreUnprovenAndNeedNoRemovedNodes() {
+    scenario.commitTransaction(1);
+    scenario.waitForConvergence(1, 2, 3);
+    List.of(4, 5).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).moveDisk());
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      scenario.getNode(nodeId).start();
+      assertThat(scenario.getNode(nodeId).isProven()).isFalse();
+    }
+    int coordinatorId = scenario.waitForCoordinator(1, 2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  @Test
   void oldDiskElectsALogWithItsLostEventsWithoutTheRemovedNodes() {
     SimulatedDisk image = scenario.getNode(1).getDisk().copy();
     scenario.commitTransaction(1);

@@ -71,10 +71,11 @@ public final class SimulatedDisk {
   }
 
   /** Does what opening the real log does: removes what is damaged, and syncs the rest. */
-  void open() {
+  void open(int nodeId) {
     long replayLsn = flushedStore.getDescriptor().replayLsn();
     Long damagedTailLsn = damagedLsns.ceiling(replayLsn);
     if (damagedTailLsn != null) {
+      metadata = metadata.withLostEvents(nodeId);
       truncateAfter(damagedTailLsn - 1);
     }
     if (!damagedLsns.isEmpty()) {

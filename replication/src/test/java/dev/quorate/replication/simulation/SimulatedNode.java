@@ -15,6 +15,7 @@ public final class SimulatedNode {
 
   SimulatedDisk disk;
   HighWaterMark highWaterMark;
+  HighWaterMark foreignMark;
   boolean diskStalled;
   boolean applierStalled;
   int maxDiskLatencyMillis = 2;
@@ -90,6 +91,7 @@ public final class SimulatedNode {
   public void cutPower() {
     stopProcess("loses power");
     highWaterMark = null;
+    foreignMark = null;
     disk.loseUnsyncedWrites(cluster.random);
   }
 
@@ -98,6 +100,13 @@ public final class SimulatedNode {
     kill();
     cluster.trace(id, "gets a disk image that ends at LSN " + image.syncedLsn);
     disk = image.copy();
+  }
+
+  /** Kills the process and mounts the disk at a path that the high-water mark does not name. */
+  public void moveDisk() {
+    kill();
+    foreignMark = highWaterMark;
+    highWaterMark = null;
   }
 
   public void wipeDisk() {

@@ -80,7 +80,7 @@ public final class SimulatedProcess implements Effects {
     applyThread =
         new WorkQueue(
             cluster.scheduler, () -> random.nextInt(3), () -> paused || node.applierStalled);
-    disk.open();
+    disk.open(node.getId());
     checker.recordSync(node.getId(), disk);
     issuedLog = disk.log.copy();
     applier = disk.flushedStore.openApplier();
@@ -105,6 +105,7 @@ public final class SimulatedProcess implements Effects {
             mode,
             disk.metadata,
             node.highWaterMark,
+            node.foreignMark,
             EPOCH_MILLIS + cluster.scheduler.getNowMillis() + node.wallClockOffsetMillis,
             random.nextLong());
     replica = new ReplicaStateMachine(startup, log, this);
@@ -331,6 +332,7 @@ public final class SimulatedProcess implements Effects {
     beginEffect();
     boolean becomesProven = node.highWaterMark == null && mark != null;
     node.highWaterMark = mark;
+    node.foreignMark = null;
     if (becomesProven) {
       checker.checkPromises();
     }

@@ -3,6 +3,7 @@ package dev.quorate.server.replica;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import dev.quorate.replication.Member;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -133,13 +134,23 @@ public final class DataDirectory implements Closeable {
 
   /** Refuses another node's directory, whose votes and log this node would take for its own. */
   public void claimForNode(int nodeId) throws IOException {
-    Path file = root.resolve(NODE_FILE);
-    String owner = Files.exists(file) ? readText(file).strip() : "";
+    String owner = readNodeFile();
     if (!owner.matches("[0-9]+")) {
-      DurableFiles.replaceText(file, nodeId + "\n");
+      DurableFiles.replaceText(root.resolve(NODE_FILE), nodeId + "\n");
     } else if (!owner.equals(Integer.toString(nodeId))) {
       throw new IOException(root + " belongs to node " + owner + ", but --node-id is " + nodeId);
     }
+  }
+
+  /** Returns the ID of the directory's node, or {@link Member#NO_NODE} if it is unreadable. */
+  int readNodeId() throws IOException {
+    String owner = readNodeFile();
+    return owner.matches("[0-9]{1,9}") ? Integer.parseInt(owner) : Member.NO_NODE;
+  }
+
+  private String readNodeFile() throws IOException {
+    Path file = root.resolve(NODE_FILE);
+    return Files.exists(file) ? readText(file).strip() : "";
   }
 
   private static String readText(Path file) throws IOException {

@@ -72,7 +72,14 @@ public final class ElectionWarmUp {
       replica =
           new ReplicaStateMachine(
               new Startup(
-                  nodeId, configuration, Startup.Mode.BOOTSTRAP, Metadata.EMPTY, null, 1, nodeId),
+                  nodeId,
+                  configuration,
+                  Startup.Mode.BOOTSTRAP,
+                  Metadata.EMPTY,
+                  null,
+                  null,
+                  1,
+                  nodeId),
               new RecoveredLog(SnapshotDescriptor.EMPTY, ReplicaSettings.DEFAULTS),
               this);
     }

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -67,20 +68,47 @@ final class HighWaterMarkFile {
 
   /** Returns the mark that the previous process left, and deletes one of another directory. */
   byte @Nullable [] loadMark() throws IOException {
-    if (!Files.isRegularFile(file, NOFOLLOW_LINKS) || !isOwnFile()) {
+    ByteBuffer contents = readContents();
+    if (contents == null) {
       return null;
     }
-    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (contents.capacity() != FILE_BYTES
-        || contents.getInt(0) != FORMAT_VERSION
-        || !Arrays.equals(readBytes(contents, PATH_OFFSET), identity)
-        || isCopy(contents)) {
+    if (!hasKnownFormat(contents) || isForeign(contents)) {
       deleteFile();
       return null;
     }
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       mapping = mapFile(channel);
     }
+    return readCurrentSlot(contents);
+  }
+
+  /** Returns the mark of another directory or from a copy, and leaves the file unchanged. */
+  byte @Nullable [] readForeignMark() throws IOException {
+    ByteBuffer contents = readContents();
+    return contents != null && hasKnownFormat(contents) && isForeign(contents)
+        ? readCurrentSlot(contents)
+        : null;
+  }
+
+  private @Nullable ByteBuffer readContents() throws IOException {
+    try {
+      return Files.isRegularFile(file, NOFOLLOW_LINKS) && isOwnFile()
+          ? ByteBuffer.wrap(Files.readAllBytes(file))
+          : null;
+    } catch (NoSuchFileException _) {
+      return null; // Another node has deleted it as an orphan.
+    }
+  }
+
+  private static boolean hasKnownFormat(ByteBuffer contents) {
+    return contents.capacity() == FILE_BYTES && contents.getInt(0) == FORMAT_VERSION;
+  }
+
+  private boolean isForeign(ByteBuffer contents) throws IOException {
+    return !Arrays.equals(readBytes(contents, PATH_OFFSET), identity) || isCopy(contents);
+  }
+
+  private static byte @Nullable [] readCurrentSlot(ByteBuffer contents) {
     int slotOffset = contents.getInt(CURRENT_SLOT_OFFSET);
     byte[] mark = slotOffset == 0 ? new byte[0] : readBytes(contents, slotOffset);
     return mark.length == 0 ? null : mark;
@@ -110,8 +138,14 @@ final class HighWaterMarkFile {
   }
 
   void deleteFile() throws IOException {
-    if (Files.exists(file, NOFOLLOW_LINKS) && isOwnFile()) {
-      Files.delete(file);
+    try {
+      if (Files.exists(file, NOFOLLOW_LINKS) && isOwnFile()) {
+        Files.delete(file);
+      }
+    } catch (NoSuchFileException e) {
+      if (Files.exists(file, NOFOLLOW_LINKS)) {
+        throw e; // Otherwise another node has deleted it as an orphan.
+      }
     }
   }
 

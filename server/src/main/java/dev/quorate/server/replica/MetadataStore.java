@@ -23,8 +23,10 @@ final class MetadataStore implements Closeable {
   private final Path memoryDirectory;
   private final Path dataDirectory;
   private final int nodeId;
-  private final Metadata initialMetadata;
+  private Metadata initialMetadata;
   private @Nullable HighWaterMark initialMark;
+  private @Nullable HighWaterMark foreignMark;
+  private boolean hasForeignMarkFile;
   private @Nullable HighWaterMarkFile markFile;
   private volatile long clusterId;
 
@@ -32,13 +34,21 @@ final class MetadataStore implements Closeable {
     this.memoryDirectory = memoryDirectory;
     this.nodeId = nodeId;
     dataDirectory = directory.getRoot().toRealPath();
-    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
     file = RecordFile.open(directory.getMetadataFile());
     initialMetadata = readMetadata(file);
     clusterId = initialMetadata.clusterId();
     if (clusterId != Configuration.NO_CLUSTER) {
       markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, clusterId, nodeId);
-      initialMark = decodeMark(markFile.loadMark());
+      // A restored node that has never run has lost nothing, even if its cluster ID is reused.
+      if (initialMetadata.incarnations().getIncarnation(nodeId) != 0) {
+        foreignMark = decodeMark(markFile.readForeignMark());
+      }
+    }
+    // The file stays until the state machine erases the mark, so that a failed start keeps it.
+    hasForeignMarkFile = foreignMark != null;
+    if (!hasForeignMarkFile) {
+      HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
+      initialMark = markFile == null ? null : decodeMark(markFile.loadMark());
     }
   }
 
@@ -66,12 +76,32 @@ final class MetadataStore implements Closeable {
     }
   }
 
+  /** Records durably, before the state machine starts, that the log is about to lose events. */
+  void recordLostEvents() {
+    initialMetadata = recordLostEvents(file, nodeId);
+  }
+
+  /** Like {@link #recordLostEvents()}, and returns the new contents of {@code file}. */
+  static Metadata recordLostEvents(RecordFile file, int nodeId) {
+    try {
+      Metadata metadata = readMetadata(file).withLostEvents(nodeId);
+      file.writeRecord(metadata.encode());
+      return metadata;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   Metadata getInitialMetadata() {
     return initialMetadata;
   }
 
   @Nullable HighWaterMark getInitialMark() {
     return initialMark;
+  }
+
+  @Nullable HighWaterMark getForeignMark() {
+    return foreignMark;
   }
 
   long getClusterId() {
@@ -88,12 +118,17 @@ final class MetadataStore implements Closeable {
     }
     clusterId = joinedClusterId;
     markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, joinedClusterId, nodeId);
+    deleteMarkFile(markFile);
+    return true;
+  }
+
+  private void deleteMarkFile(HighWaterMarkFile obsoleteFile) {
     try {
-      markFile.deleteFile();
+      obsoleteFile.deleteFile();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return true;
+    hasForeignMarkFile = false;
   }
 
   /** Blocks until {@code metadata} is durable. */
@@ -108,6 +143,9 @@ final class MetadataStore implements Closeable {
   /** Stores or erases the mark, on the protocol thread. A node without a cluster keeps none. */
   void storeMark(@Nullable HighWaterMark mark) {
     if (markFile != null) {
+      if (hasForeignMarkFile) {
+        deleteMarkFile(markFile);
+      }
       markFile.storeMark(mark == null ? new byte[0] : mark.encode());
     }
   }

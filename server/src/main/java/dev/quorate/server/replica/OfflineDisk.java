@@ -30,9 +30,18 @@ public final class OfflineDisk {
 
   /** Opens the storage as a start would, and reads its positions. */
   public static Summary readSummary(DataDirectory directory) throws IOException {
+    int nodeId = directory.readNodeId();
     try (RecordFile file = RecordFile.open(directory.getMetadataFile());
         Database database = openDatabase(directory);
-        SegmentedLog log = ReplicaStorage.openLog(directory, database.getAppliedState())) {
+        SegmentedLog log =
+            ReplicaStorage.openLog(
+                directory,
+                database.getAppliedState(),
+                () -> {
+                  if (nodeId != Member.NO_NODE) {
+                    MetadataStore.recordLostEvents(file, nodeId);
+                  }
+                })) {
       Metadata metadata = MetadataStore.readMetadata(file);
       return new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition());
     }

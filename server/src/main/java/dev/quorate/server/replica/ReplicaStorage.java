@@ -36,18 +36,24 @@ record ReplicaStorage(
     Database database =
         resources.add(
             Database.open(directory.getRowsDirectory(), config.offHeapBytes(), readIndex));
-    SegmentedLog log = resources.add(openLog(directory, database.getAppliedState()));
+    SegmentedLog log =
+        resources.add(openLog(directory, database.getAppliedState(), metadata::recordLostEvents));
     return new ReplicaStorage(directory, database, log, metadata);
   }
 
-  static SegmentedLog openLog(DataDirectory directory, AppliedState state) throws IOException {
+  /** Runs {@code lossRecorder} before it cuts a damaged log, and not for a torn tail. */
+  static SegmentedLog openLog(DataDirectory directory, AppliedState state, Runnable lossRecorder)
+      throws IOException {
     return SegmentedLog.open(
         directory.getLogDirectory(),
         directory.getQuarantineDirectory(),
         SEGMENT_BYTES,
         state.replayLsn() - 1,
         state.termBeforeReplay(),
-        damage -> LOGGER.error("the log is damaged and will be repaired from peers: {}", damage));
+        damage -> {
+          LOGGER.error("the log is damaged and will be repaired from peers: {}", damage);
+          lossRecorder.run();
+        });
   }
 
   void deleteQuarantine() {
@@ -87,6 +93,7 @@ record ReplicaStorage(
         directory.takeTrustMark() ? Startup.Mode.TRUST_DISK : mode,
         metadata.getInitialMetadata(),
         metadata.getInitialMark(),
+        metadata.getForeignMark(),
         System.currentTimeMillis(),
         new SecureRandom().nextLong());
   }

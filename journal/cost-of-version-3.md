@@ -28,6 +28,13 @@ A third trial had `QUORATE_CLIENTS=384`. Its median is 5.8% lower, and the mean 
 | d28f5e9 | 13,289 (17.5%) | 21,038 (0.1%) | 20,719 (0.1%) | 20,719 |
 | 09e65ab1 | 19,866 (0.1%) | 19,511 (0.3%) | 17,789 (2.9%) | 19,511 |
 
+A fourth trial, with the same clients, had steal in every run. Its medians differ by 0.9%, which shows no cost but does not refute the third.
+
+| Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| d28f5e9 | 17,847 (1.7%) | 17,658 (5.5%) | 18,129 (6.3%) | 17,847 |
+| d26067fc | 14,397 (14.0%) | 18,004 (3.6%) | 18,953 (1.0%) | 18,004 |
+
 ## Failover
 
 `DRIVER=jdbc benchmarks/connections.sh 6800 10000 7 kill` ran alternately on the same kind of machine. The ranges overlap, so no cost is shown.

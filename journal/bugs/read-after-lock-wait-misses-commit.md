@@ -20,7 +20,7 @@ which is [still open](write-after-lock-wait-misses-commit.md).
 
 **Cost.** Those replies wait for up to one log sync, so a contended advisory lock, or a row that locking reads contend for, passes on at most
 once for each sync, as in PostgreSQL. The foreign key check of a pending commit counts as a holder, and so does one with a table lock in any mode.
-Not measured. A coordinator of an earlier
+With e6e71cdd, two pgbench workloads that take `FOR UPDATE` on hot rows were about 25% slower, and three others within 5%, in one 4 s run each on a busy host. A coordinator of an earlier
 release does not wait.
 
 **Test.** `LockFenceTest`.

@@ -272,6 +272,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
+| [implicit-block-simulation-needs-quorum](bugs/implicit-block-simulation-needs-quorum.md) | A simulation demanded a commit from a cluster without a quorum | fixed |
 | [implicit-cast-differences](bugs/implicit-cast-differences.md) | NULLIF, CASE, VARIADIC and interval input resolved types differently | fixed |
 | [index-if-not-exists-skips-privilege](bugs/index-if-not-exists-skips-privilege.md) | CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema | fixed |
 | [infinite-range-offset](bugs/infinite-range-offset.md) | An infinite RANGE offset gave wrong frames | fixed |

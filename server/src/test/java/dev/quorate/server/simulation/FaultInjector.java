@@ -9,6 +9,7 @@ final class FaultInjector {
   private final SimulatedEventLoop loop;
   private final List<String> trace;
   private boolean isEnabled = true;
+  private boolean isQuorumLost;
 
   FaultInjector(SimulatedCluster cluster, double probability, List<String> trace) {
     this.cluster = cluster;
@@ -24,6 +25,11 @@ final class FaultInjector {
 
   void stop() {
     isEnabled = false;
+  }
+
+  /** Returns whether a failover is under way that leaves the cluster without a quorum. */
+  boolean isQuorumLost() {
+    return isQuorumLost;
   }
 
   private void injectFault() {
@@ -104,6 +110,7 @@ final class FaultInjector {
       cluster.crashCoordinator();
     }
     boolean losesQuorum = loop.drawBoolean(0.1);
+    isQuorumLost = losesQuorum;
     for (SimulatedNode node : cluster.nodes) {
       loop.runAfter(drawDetectionMicros(), () -> node.endTerm(term, losesQuorum));
     }
@@ -111,6 +118,7 @@ final class FaultInjector {
   }
 
   private void electSuccessor() {
+    isQuorumLost = false;
     int tailLength = cluster.getTermLog().getTailLength();
     int keptEventCount = loop.random.nextInt(tailLength + 1);
     SimulatedNode successor = cluster.drawNode();

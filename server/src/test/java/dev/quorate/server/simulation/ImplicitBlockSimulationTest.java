@@ -23,12 +23,19 @@ class ImplicitBlockSimulationTest {
   private static final double FAULT_PROBABILITY = 0.02;
   private static final long SETTLING_MICROS = 15_000_000;
   private static final Pattern ROW = Pattern.compile("D\\(([0-9]+),([0-9]+)\\)");
+  private static final List<String> STATEMENTS =
+      List.of(
+          "DISCARD SEQUENCES",
+          "INSERT INTO audit_log SELECT current_setting('app.tag')::int"
+              + " FROM generate_series(1, 2) RETURNING tag, id");
 
   private final Map<Integer, Long> acknowledgedIdsByTag = new HashMap<>();
   private final List<Integer> abortedTags = new ArrayList<>();
+  private final List<ClientConnection> finishedSessions = new ArrayList<>();
   private SimulatedCluster cluster;
+  private FaultInjector injector;
   private int lastTag;
-  private int finishedClientCount;
+  private boolean hasEndedBlockWithQuorum;
 
   @ParameterizedTest
   @MethodSource("dev.quorate.server.simulation.RoutingSimulationTest#listSeeds")
@@ -41,17 +48,32 @@ class ImplicitBlockSimulationTest {
           .query(
               "CREATE SEQUENCE ids CACHE 4096;"
                   + " CREATE TABLE audit_log (tag int, id bigint DEFAULT nextval('ids'))");
-      FaultInjector injector = new FaultInjector(cluster, FAULT_PROBABILITY, new ArrayList<>());
+      injector = new FaultInjector(cluster, FAULT_PROBABILITY, new ArrayList<>());
       for (int index = 0; index < CLIENT_COUNT; index++) {
         runBlock(connect());
       }
-      cluster.loop.runUntil("all clients have finished", () -> finishedClientCount == CLIENT_COUNT);
+      cluster.loop.runUntil(
+          "all clients have finished", () -> finishedSessions.size() == CLIENT_COUNT);
       injector.stop();
       cluster.loop.runFor(SETTLING_MICROS);
 
       cluster.assertIdle();
+      // Refusals are immediate, so one loss of the quorum can outlast the whole workload.
+      if (hasEndedBlockWithQuorum) {
+        assertThat(acknowledgedIdsByTag).isNotEmpty();
+      }
+      finishedSessions.forEach(this::assertBlockCommits);
       assertStoredRows();
     }
+  }
+
+  private void assertBlockCommits(ClientConnection finishedSession) {
+    ClientConnection session = finishedSession.isOpen() ? finishedSession : connect();
+    int tag = ++lastTag;
+    assertThat(session.query("SET app.tag = " + tag)).isEqualTo("C(SET)");
+    String reply = session.awaitLastReply(sendBlock(session));
+    assertThat(reply).startsWith("D(" + tag + ",");
+    recordOutcome(tag, reply);
   }
 
   private void assertStoredRows() {
@@ -78,39 +100,44 @@ class ImplicitBlockSimulationTest {
 
   private void runBlock(ClientConnection session) {
     if (lastTag == TRANSACTION_COUNT) {
-      finishedClientCount++;
+      finishedSessions.add(session);
       return;
     }
     int tag = ++lastTag;
-    List<String> statements =
-        List.of(
-            "DISCARD SEQUENCES",
-            "INSERT INTO audit_log SELECT current_setting('app.tag')::int"
-                + " FROM generate_series(1, 2) RETURNING tag, id");
     session.addExecution("SELECT set_config('app.tag', $1, false)", List.of("" + tag), false, 1);
     awaitLastReply(
         session,
         session.sendSync(),
         settingReply -> {
           if (settingReply.startsWith("E(")) {
-            runBlock(session);
+            runNextBlock(session);
           } else {
             awaitLastReply(
-                session, sendBlock(session, statements), reply -> finishBlock(session, tag, reply));
+                session,
+                sendBlock(session),
+                reply -> {
+                  recordOutcome(tag, reply);
+                  runNextBlock(session);
+                });
           }
         });
   }
 
-  private CompletableFuture<Response> sendBlock(ClientConnection session, List<String> statements) {
+  private void runNextBlock(ClientConnection session) {
+    hasEndedBlockWithQuorum |= !injector.isQuorumLost();
+    runBlock(session);
+  }
+
+  private CompletableFuture<Response> sendBlock(ClientConnection session) {
     if (cluster.loop.random.nextBoolean()) {
-      return session.sendQuery(String.join("; ", statements));
+      return session.sendQuery(String.join("; ", STATEMENTS));
     }
-    statements.forEach(
+    STATEMENTS.forEach(
         sql -> session.addExecution(sql, List.of(), false, cluster.loop.random.nextInt(2)));
     return session.sendSync();
   }
 
-  private void finishBlock(ClientConnection session, int tag, String reply) {
+  private void recordOutcome(int tag, String reply) {
     if (!reply.startsWith("E(")) {
       acknowledgedIdsByTag.put(
           tag, Long.valueOf(ROW.matcher(reply).results().findFirst().orElseThrow().group(2)));
@@ -118,7 +145,6 @@ class ImplicitBlockSimulationTest {
       assertThat(reply).isIn("E(40001)", "E(57P03)");
       abortedTags.add(tag);
     }
-    runBlock(session);
   }
 
   /** Passes the reply to {@code handler} in a task, or reconnects if the session has ended. */
@@ -129,7 +155,7 @@ class ImplicitBlockSimulationTest {
             cluster.loop.execute(() -> {
               if (response.status() == ClientConnection.CLOSED) {
                 session.close();
-                runBlock(connect());
+                runNextBlock(connect());
               } else {
                 handler.accept(response.replies().getLast().text());
               }

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * read when the portal starts, so they get explicit offsets if the zone has changed by then.
  */
 final class BoundTimeZone {
-  private static final String TIME_ZONE = "TimeZone";
+  static final String TIME_ZONE = "TimeZone";
 
   private final Session session;
   private final StatementDispatcher dispatcher;

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,15 @@ final class DataStatements {
   private final Session session;
   private final Supplier<Pipeline> lookahead;
 
-  DataStatements(Session session) {
+  DataStatements(Session session, Predicate<PreparedStatement> hasVerifiedLiterals) {
     this.session = session;
     lookahead =
         () ->
             PipelineLookahead.findRequests(
-                session.input, session.statements, session.services.execution().engine());
+                session.input,
+                session.statements,
+                session.services.execution().engine(),
+                hasVerifiedLiterals);
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.transaction.Transaction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableDigest see {@link dev.quorate.sql.SqlEngine#digestTables}
  * @param verifiedState the state in which the values were last known to hold
+ * @param timeZone the zone in which {@code sql} gives the same values again, or null if they came
+ *     from the clock
  */
-record LiteralSource(String sql, long tableDigest, SchemaState verifiedState) {
+record LiteralSource(
+    String sql, long tableDigest, SchemaState verifiedState, @Nullable String timeZone) {
+  private static final Pattern CLOCK_WORD =
+      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
   /** What this node knows, with no request, of whether a statement's tables may have changed. */
   record SchemaState(String searchPath, @Nullable Long appliedVersion, int ownChangeCount) {
     static SchemaState read(Session session, String searchPath, int ownChangeCount) {
@@ -19,6 +26,20 @@ record LiteralSource(String sql, long tableDigest, SchemaState verifiedState) {
           session.services.execution().tryReadAppliedData(Transaction::getSchemaVersion),
           ownChangeCount);
     }
+  }
+
+  /** Returns whether {@code resolvedSql} has replaced a literal such as {@code 'now'}. */
+  static boolean hasClockLiteral(String sql, String resolvedSql) {
+    return CLOCK_WORD.matcher(sql).results().count()
+        != CLOCK_WORD.matcher(resolvedSql).results().count();
+  }
+
+  /**
+   * Returns whether the values can be used without an analysis. The applied version lags
+   * acknowledged changes, so it suffices only while a missed change would give the same values.
+   */
+  boolean isVerified(SchemaState current, String currentTimeZone) {
+    return current.equals(verifiedState) && currentTimeZone.equals(timeZone);
   }
 
   /** A coordinator of an earlier release gives the digest 0, which shows no change. */

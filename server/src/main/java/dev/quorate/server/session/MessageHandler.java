@@ -210,11 +210,19 @@ final class MessageHandler {
     PreparedStatement prepared = session.statements.get(bind.statementName());
     session.block.checkAllowed(prepared.getStatement());
     if (prepared.needsAnalysis(bind) || prepared.getLiteralSource() != null) {
-      return dispatcher
-          .getCurrent(bind.statementName())
-          .thenCompose(current -> addPortal(bind, current));
+      // An analysis would first run the replaced portal to its end.
+      return Steps.runAfter(
+          closeReplacedPortal(bind),
+          () ->
+              dispatcher
+                  .getCurrent(bind.statementName())
+                  .thenCompose(current -> addPortal(bind, current)));
     }
     return addPortal(bind, prepared);
+  }
+
+  private CompletableFuture<?> closeReplacedPortal(FrontendMessage.Bind bind) {
+    return bind.portalName().isEmpty() ? session.portals.close("") : Steps.DONE;
   }
 
   private CompletableFuture<?> addPortal(FrontendMessage.Bind bind, PreparedStatement prepared) {
@@ -233,7 +241,7 @@ final class MessageHandler {
               .formatted(valueCount, bind.statementName(), prepared.getParameterCount()));
     }
     return Steps.runAfter(
-        bind.portalName().isEmpty() ? session.portals.close("") : Steps.DONE,
+        closeReplacedPortal(bind),
         () -> {
           Portal portal = new Portal(prepared, parameters, bind.resultFormats());
           portal.boundSettings = session.state.getSettings();

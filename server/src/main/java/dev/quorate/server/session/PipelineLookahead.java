@@ -12,6 +12,7 @@ import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,11 @@ final class PipelineLookahead {
 
   private PipelineLookahead() {}
 
-  static Pipeline findRequests(ClientInput input, PreparedStatements statements, SqlEngine engine) {
+  static Pipeline findRequests(
+      ClientInput input,
+      PreparedStatements statements,
+      SqlEngine engine,
+      Predicate<PreparedStatement> hasVerifiedLiterals) {
     List<Request.Execute> requests = new ArrayList<>();
     int index = 0;
     PreparedStatement unnamed = statements.find("");
@@ -49,6 +54,7 @@ final class PipelineLookahead {
               bind,
               bind.statementName().isEmpty() ? unnamed : statements.find(bind.statementName()));
       if (portal == null
+          || !hasVerifiedLiterals.test(portal.prepared)
           || !(input.peek(index++) instanceof FrontendMessage.Execute execute)
           || !execute.portalName().isEmpty()) {
         break;

@@ -20,6 +20,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +49,7 @@ final class StatementDispatcher {
   StatementDispatcher(Session session) {
     this.session = session;
     engine = session.services.execution().engine();
-    dataStatements = new DataStatements(session);
+    dataStatements = new DataStatements(session, this::hasVerifiedLiterals);
     sessionCommands = new SessionCommands(session, this, dataStatements);
     boundQueries = new BoundQueries(session, this, dataStatements);
     boundTimeZone = new BoundTimeZone(session, this);
@@ -89,7 +90,8 @@ final class StatementDispatcher {
     }
     return analyzeStatement(statement)
         .thenCompose(analysis ->
-            applyAnalysis(statement, analysis, analysis.description(), getSearchPath()));
+            applyAnalysis(
+                statement, analysis, analysis.description(), session.state.getSettings()));
   }
 
   /** Returns the session's statement {@code name}, after analyzing it if that is still due. */
@@ -110,15 +112,21 @@ final class StatementDispatcher {
     if (source == null || session.transaction.hasPrefetched()) {
       return getAnalyzed(name);
     }
-    SchemaState state = SchemaState.read(session, getSearchPath(), schemaChangeCount);
-    if (state.equals(source.verifiedState())) {
+    if (hasVerifiedLiterals(prepared)) {
       return completedFuture(prepared);
     }
-    return refreshLiterals(prepared, source, state)
+    return refreshLiterals(prepared, source, readSchemaState())
         .thenApply(current -> {
           session.statements.replace(name, prepared, current);
           return current;
         });
+  }
+
+  private boolean hasVerifiedLiterals(PreparedStatement prepared) {
+    LiteralSource source = prepared.getLiteralSource();
+    return source == null
+        || source.isVerified(
+            readSchemaState(), session.state.getSettings().get(BoundTimeZone.TIME_ZONE));
   }
 
   /** The description stays the one that the client knows. */
@@ -131,18 +139,26 @@ final class StatementDispatcher {
           return analyzeStatement(original)
               .thenCompose(analysis ->
                   source.isOutdated(analysis.tableDigest(), state)
-                      ? applyAnalysis(original, analysis, description, state.searchPath())
+                      ? applyAnalysis(original, analysis, description, session.state.getSettings())
                       : completedFuture(
                           new PreparedStatement(
                               prepared.getStatement(),
                               description,
                               analysis.isPureQuery(),
-                              new LiteralSource(source.sql(), analysis.tableDigest(), state))));
+                              new LiteralSource(
+                                  source.sql(),
+                                  analysis.tableDigest(),
+                                  state,
+                                  source.timeZone()))));
         });
   }
 
-  private String getSearchPath() {
-    return session.state.getSettings().get(DataStatements.SEARCH_PATH);
+  private SchemaState readSchemaState() {
+    return readSchemaState(session.state.getSettings());
+  }
+
+  private SchemaState readSchemaState(Settings settings) {
+    return SchemaState.read(session, settings.get(DataStatements.SEARCH_PATH), schemaChangeCount);
   }
 
   /**
@@ -168,7 +184,7 @@ final class StatementDispatcher {
     if (analysis == null) {
       return false;
     }
-    String searchPath = getSearchPath();
+    Settings settings = session.state.getSettings();
     // The statement is stored by the current step, so the confirmation must be a later task.
     var _ =
         services
@@ -177,10 +193,7 @@ final class StatementDispatcher {
                 version ->
                     version == analysis.schemaVersion()
                         ? applyAnalysis(
-                            statement,
-                            analysis.result(),
-                            analysis.result().description(),
-                            searchPath)
+                            statement, analysis.result(), analysis.result().description(), settings)
                         : completedFuture(parsed),
                 session.eventLoop)
             .thenAccept(analyzed -> session.statements.replace(name, parsed, analyzed));
@@ -188,7 +201,7 @@ final class StatementDispatcher {
   }
 
   private CompletableFuture<PreparedStatement> applyAnalysis(
-      SqlStatement statement, Analysis analysis, Description description, String searchPath) {
+      SqlStatement statement, Analysis analysis, Description description, Settings settings) {
     boolean keepsText = analysis.resolvedSql().isEmpty();
     if (keepsText
         && Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
@@ -198,17 +211,25 @@ final class StatementDispatcher {
     // The padding keeps error positions relative to the client's text.
     String padding = " ".repeat(statement.getOffset());
     String sql = padding + (keepsText ? statement.getText() : analysis.resolvedSql());
-    LiteralSource source =
-        keepsText
-            ? null
-            : new LiteralSource(
-                padding + statement.getText(),
-                analysis.tableDigest(),
-                SchemaState.read(session, searchPath, schemaChangeCount));
-    return parseStatement(sql, description.parameterTypeOids())
-        .thenApply(typed ->
-            new PreparedStatement(
-                typed.getStatement(), description, analysis.isPureQuery(), source));
+    SchemaState state = keepsText ? null : readSchemaState(settings);
+    String timeZone = settings.get(BoundTimeZone.TIME_ZONE);
+    return parse(
+        sql,
+        () -> {
+          LiteralSource source =
+              state == null
+                  ? null
+                  : new LiteralSource(
+                      padding + statement.getText(),
+                      analysis.tableDigest(),
+                      state,
+                      LiteralSource.hasClockLiteral(statement.getText(), sql) ? null : timeZone);
+          return new PreparedStatement(
+              engine.prepare(sql, description.parameterTypeOids()),
+              description,
+              analysis.isPureQuery(),
+              source);
+        });
   }
 
   /** Writes the RowDescription or NoData of {@code portal}. */

@@ -2,8 +2,8 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A prepared statement's literals on a node that has not yet applied an acknowledged migration. */
 class PreparedLiteralLagTest extends ScriptedClusterTest {
@@ -21,7 +21,6 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("The session detects a schema change by the version that its node has applied")
   void timeLiteralIsReadAgainAfterItsTableChanged() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id; SET TIME ZONE 'UTC'");
@@ -31,6 +30,61 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
 
     alterItemWhileFollowerLags("");
     assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 00:00:00+09)");
+  }
+
+  @Test
+  void clockLiteralIsReadAgainAfterItsTableChanged() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id");
+    session.query("PREPARE s AS SELECT 'Now'::timestamptz = now() FROM item");
+    assertThat(session.query("EXECUTE s")).startsWith("D(f)");
+
+    alterItemWhileFollowerLags("");
+    assertThat(session.query("EXECUTE s")).startsWith("D(t)");
+    assertThat(session.query("EXECUTE s")).startsWith("D(f)");
+  }
+
+  @Test
+  void timeLiteralIsReadAgainInAForwardedPipeline() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    alterItemWhileFollowerLags("");
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET id = 2");
+    session.addExecution("UPDATE item SET id = 3", List.of(), false);
+    assertThat(executeWithBind(session)).startsWith("D(2026-06-01 00:00:00+09)");
+  }
+
+  @Test
+  void olderSnapshotDoesNotHideTheChangeFromLaterTransactions() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_class");
+    queryInOtherSession("ALTER TABLE item ADD note text");
+    cluster.loop.runFor(REQUEST_MICROS);
+    session.query("EXECUTE s; COMMIT");
+    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 00:00:00+09)");
+  }
+
+  @Test
+  void checkOfLiteralsDoesNotRunTheReplacedPortal() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("CREATE SEQUENCE ids");
+    session.query("BEGIN");
+    session.addExecution("SELECT nextval('ids') FROM generate_series(1, 9)", List.of(), false, 1);
+    assertThat(executeWithBind(session)).startsWith("D(2026-06-01 09:00:00+09)");
+    assertThat(session.query("SELECT currval('ids')")).startsWith("D(1)");
+  }
+
+  private ClientConnection prepareInEarlierTimeZone() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id; SET TIME ZONE 'UTC'");
+    session.query("PREPARE s AS SELECT '2026-06-01'::timestamptz FROM item");
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+    return session;
+  }
+
+  private static String executeWithBind(ClientConnection session) {
+    session.addMessage('B', "", "s", (short) 0, (short) 0, (short) 0);
+    session.addMessage('E', "", 0);
+    return session.awaitLastReply(session.sendSync());
   }
 
   private void alterItemWhileFollowerLags(String precedingSql) {

@@ -85,14 +85,16 @@ final class BoundQueries {
           session.block.startBoundQuery();
           return dataStatements.start(portal, 0, 0, false);
         })
-        .thenAccept(reply -> {
+        .thenCompose(reply -> {
           SqlException error = reply.error();
           // Cardinality violations and data exceptions come from rows, which only Execute asks for.
           if (error != null && error.getState().getCode().matches("2[12]...")) {
             portal.startError = error;
-          } else {
-            dataStatements.attachResult(portal, reply, false);
+            return CompletableFuture.completedFuture(null);
           }
+          return dataStatements.attachResult(portal, reply, false);
+        })
+        .thenRun(() -> {
           portal.snapshotRequestNumber = session.transaction.getRequestCount();
           session.portals.addPending(portal);
         });

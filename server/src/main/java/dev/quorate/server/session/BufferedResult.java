@@ -11,13 +11,22 @@ import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * The rows of a statement that the client reads in parts. The statement runs only as far ahead as
  * the client reads, unless it is drained, and all of its rows come from one snapshot.
  */
 final class BufferedResult implements AutoCloseable {
+  /** Receives the DataRow messages that a read moves over. */
+  interface RowSink {
+    void accept(ByteBuffer row);
+
+    /** Follows each batch of a long read, which continues when the result has completed. */
+    default CompletableFuture<?> flushRows() {
+      return Steps.DONE;
+    }
+  }
+
   private static final int ROW_BYTES_PER_FLUSH = 256 << 10;
 
   private final RoutedTransaction transaction;
@@ -92,7 +101,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   /** Buffers the rows of {@code reply} and passes on its other messages, or throws its error. */
-  void accept(Reply reply) {
+  CompletableFuture<Void> accept(Reply reply) {
     isRunning = reply.isIntermediate();
     byte[] messages = reply.requireSuccess().output();
     ByteArrayOutputStream rows = new ByteArrayOutputStream(messages.length);
@@ -111,12 +120,13 @@ final class BufferedResult implements AutoCloseable {
       }
     }
     reformatter.recordSettings();
-    if (rows.size() > 0) {
-      spool.append(rows.toByteArray(), reply.countRows());
-    }
-    tag = reply.tag();
-    isPausing |= tag.equals(Reply.PAUSED_TAG);
-    isComplete = !isRunning && !tag.equals(Reply.SUSPENDED_TAG);
+    String replyTag = reply.tag();
+    return (rows.size() > 0 ? spool.append(rows.toByteArray(), reply.countRows()) : Steps.DONE)
+        .thenRun(() -> {
+          tag = replyTag;
+          isPausing |= tag.equals(Reply.PAUSED_TAG);
+          isComplete = !isRunning && !tag.equals(Reply.SUSPENDED_TAG);
+        });
   }
 
   /** Runs the statement until it has produced {@code rowCount} rows in all, or has ended. */
@@ -138,7 +148,7 @@ final class BufferedResult implements AutoCloseable {
     }
     return transaction
         .submit(Step.CONTINUE)
-        .thenAccept(this::accept)
+        .thenCompose(this::accept)
         .thenCompose(_ -> drainNotices())
         .exceptionallyCompose(this::stopAndFail)
         .thenCompose(_ -> fill(rowCount));
@@ -159,7 +169,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   /** Moves over up to {@code count} following rows, and returns how many went to {@code sink}. */
-  CompletableFuture<Long> readForward(long count, Consumer<ByteBuffer> sink) {
+  CompletableFuture<Long> readForward(long count, RowSink sink) {
     long start = position;
     long target = start + Math.min(count, Long.MAX_VALUE - start - 1);
     return advanceTo(target, sink)
@@ -167,7 +177,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   /** Moves over up to {@code count} preceding rows, and returns how many went to {@code sink}. */
-  CompletableFuture<Long> readBackward(long count, Consumer<ByteBuffer> sink) {
+  CompletableFuture<Long> readBackward(long count, RowSink sink) {
     requireScrollable();
     long start = position;
     return retreatTo(Math.max(0, start - count), sink)
@@ -175,7 +185,7 @@ final class BufferedResult implements AutoCloseable {
   }
 
   /** Moves to the row numbered {@code target}, and returns 1 if it exists and went to the sink. */
-  CompletableFuture<Long> readAt(long target, Consumer<ByteBuffer> sink) {
+  CompletableFuture<Long> readAt(long target, RowSink sink) {
     if (target <= position && position > 0) {
       requireScrollable();
     }
@@ -202,7 +212,7 @@ final class BufferedResult implements AutoCloseable {
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<?> advanceTo(long target, Consumer<ByteBuffer> sink) {
+  private CompletableFuture<?> advanceTo(long target, RowSink sink) {
     transaction.checkNotInterrupted();
     for (int byteCount = 0;
         position < Math.min(target, getRowCount())
@@ -223,12 +233,13 @@ final class BufferedResult implements AutoCloseable {
     }
     return output
         .drain()
+        .thenCompose(_ -> sink.flushRows())
         .thenCompose(_ -> fill(position + 1))
         .thenCompose(_ -> spool.loadRow(position))
         .thenCompose(_ -> advanceTo(target, sink));
   }
 
-  private CompletableFuture<?> retreatTo(long target, Consumer<ByteBuffer> sink) {
+  private CompletableFuture<?> retreatTo(long target, RowSink sink) {
     transaction.checkNotInterrupted();
     for (int byteCount = 0;
         position > target && byteCount < ROW_BYTES_PER_FLUSH && !spool.isSpilled(position - 2); ) {
@@ -239,11 +250,12 @@ final class BufferedResult implements AutoCloseable {
         ? Steps.DONE
         : output
             .drain()
+            .thenCompose(_ -> sink.flushRows())
             .thenCompose(_ -> spool.loadRow(position - 2))
             .thenCompose(_ -> retreatTo(target, sink));
   }
 
-  private int sendRow(long rowNumber, Consumer<ByteBuffer> sink) {
+  private int sendRow(long rowNumber, RowSink sink) {
     ByteBuffer row = spool.readRow(rowNumber - 1);
     int size = row.remaining();
     sink.accept(row);

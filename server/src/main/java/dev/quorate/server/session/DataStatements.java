@@ -12,6 +12,7 @@ import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.session.BufferedResult.RowSink;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.Statement;
@@ -21,11 +22,9 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +140,9 @@ final class DataStatements {
       if (isWhole) {
         return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
       }
-      return resume(attachResult(portal, reply, false), rowLimit).thenAccept(_ -> {});
+      return attachResult(portal, reply, false)
+          .thenCompose(result -> resume(result, rowLimit))
+          .thenAccept(_ -> {});
     });
   }
 
@@ -193,8 +194,7 @@ final class DataStatements {
         result, rowLimit, row -> session.output.getBuffer().writeBytes(result.reformat(row)));
   }
 
-  private CompletableFuture<?> sendRows(
-      BufferedResult result, int rowLimit, Consumer<ByteBuffer> sink) {
+  private CompletableFuture<?> sendRows(BufferedResult result, int rowLimit, RowSink sink) {
     return result
         .readForward(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, sink)
         .thenAccept(rowCount -> {
@@ -252,13 +252,13 @@ final class DataStatements {
   }
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
-  BufferedResult attachResult(Portal portal, Reply firstReply, boolean isScrollable) {
+  CompletableFuture<BufferedResult> attachResult(
+      Portal portal, Reply firstReply, boolean isScrollable) {
     Description description = portal.prepared.getDescription();
     BufferedResult result =
         createResult(portal, description == null ? null : description.columns(), isScrollable);
     session.portals.attachResult(portal, result);
-    result.accept(firstReply);
-    return result;
+    return result.accept(firstReply).thenApply(_ -> result);
   }
 
   /**

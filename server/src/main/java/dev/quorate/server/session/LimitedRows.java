@@ -22,21 +22,22 @@ final class LimitedRows implements RowDestination {
 
   @Override
   public ByteBuf getBuffer() {
-    if (chunk.readableBytes() >= CHUNK_BYTES) {
-      storeChunk("");
-    }
     return chunk;
   }
 
   @Override
-  public CompletableFuture<?> complete(String tag) {
-    storeChunk(tag);
-    return sendFirstRows.get();
+  public CompletableFuture<?> flushRows() {
+    return chunk.readableBytes() >= CHUNK_BYTES ? storeChunk("") : Steps.DONE;
   }
 
-  private void storeChunk(String tag) {
-    result.accept(
-        new Reply(Reply.Status.COMPLETE, ByteBufUtil.getBytes(chunk), tag, 0, null, null));
+  @Override
+  public CompletableFuture<?> complete(String tag) {
+    return Steps.runAfter(storeChunk(tag), sendFirstRows);
+  }
+
+  private CompletableFuture<?> storeChunk(String tag) {
+    byte[] messages = ByteBufUtil.getBytes(chunk);
     chunk.clear();
+    return result.accept(new Reply(Reply.Status.COMPLETE, messages, tag, 0, null, null));
   }
 }

@@ -8,6 +8,11 @@ interface RowDestination {
   /** Returns the buffer to append whole messages to. */
   ByteBuf getBuffer();
 
+  /** Takes the messages so far out of the buffer, if they would otherwise accumulate there. */
+  default CompletableFuture<?> flushRows() {
+    return Steps.DONE;
+  }
+
   /** Ends the statement with the command tag {@code tag}, and returns the rest of its step. */
   CompletableFuture<?> complete(String tag);
 }

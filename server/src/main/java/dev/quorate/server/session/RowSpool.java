@@ -34,6 +34,9 @@ final class RowSpool implements AutoCloseable {
   private @Nullable TemporaryFile file;
   private boolean isClosed;
 
+  /** A worker owns {@link #file} until this has completed. */
+  private CompletableFuture<?> lastWrite = Steps.DONE;
+
   private long loadedFirstRow;
   private byte[] loadedBytes = {};
 
@@ -52,19 +55,33 @@ final class RowSpool implements AutoCloseable {
     return rowCount;
   }
 
-  /** Appends {@code rows}, which holds exactly {@code count} DataRow messages. */
-  void append(byte[] rows, int count) {
+  /**
+   * Appends {@code rows}, which holds exactly {@code count} DataRow messages. Until the result has
+   * completed, only {@link #close} may be called.
+   */
+  CompletableFuture<?> append(byte[] rows, int count) {
     if (isClosed) {
-      return;
+      return Steps.DONE;
     }
-    if (memoryBytes + rows.length <= MAX_MEMORY_BYTES
-        && services.memory().tryReserveRows(rows.length)) {
-      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, rows, 0));
-      memoryBytes += rows.length;
-    } else {
-      chunksByFirstRow.put(rowCount, new Chunk(count, rows.length, null, writeToFile(rows)));
+    int length = rows.length;
+    if (!services.memory().tryReserveRows(length)) {
+      // Rows without a reservation must not accumulate while they wait for workers.
+      addChunk(new Chunk(count, length, null, writeToFile(rows)));
+      return Steps.DONE;
     }
-    rowCount += count;
+    if (memoryBytes + length <= MAX_MEMORY_BYTES) {
+      addChunk(new Chunk(count, length, rows, 0));
+      memoryBytes += length;
+      return Steps.DONE;
+    }
+    lastWrite =
+        runOnWorker(() -> writeToFile(rows))
+            .whenComplete((_, _) -> services.memory().releaseRows(length))
+            .thenAccept(offset -> {
+              checkOpen();
+              addChunk(new Chunk(count, length, null, offset));
+            });
+    return lastWrite;
   }
 
   /** Returns whether the row at the zero-based {@code rowIndex} needs {@link #loadRow}. */
@@ -85,11 +102,9 @@ final class RowSpool implements AutoCloseable {
     Chunk chunk = entry.getValue();
     TemporaryFile source = Objects.requireNonNull(file);
     reserveLoadedBytes(chunk.length());
-    return readOnWorker(() -> source.readBytes(chunk.fileOffset(), chunk.length()))
+    return runOnWorker(() -> source.readBytes(chunk.fileOffset(), chunk.length()))
         .thenAccept(bytes -> {
-          if (isClosed) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "the session ended");
-          }
+          checkOpen();
           setLoadedChunk(entry, bytes);
         });
   }
@@ -108,6 +123,13 @@ final class RowSpool implements AutoCloseable {
 
   /** Frees the chunks that end before {@code rowIndex}; they must not be read again. */
   void discardBefore(long rowIndex) {
+    releaseChunksBefore(rowIndex);
+    if (!isClosed && chunksByFirstRow.isEmpty() && file != null && file.getSizeBytes() > 0) {
+      file.clear();
+    }
+  }
+
+  private void releaseChunksBefore(long rowIndex) {
     for (var first = chunksByFirstRow.firstEntry();
         first != null && first.getKey() + first.getValue().rowCount() <= rowIndex;
         first = chunksByFirstRow.firstEntry()) {
@@ -117,9 +139,6 @@ final class RowSpool implements AutoCloseable {
         services.memory().releaseRows(first.getValue().length());
       }
     }
-    if (chunksByFirstRow.isEmpty() && file != null && file.getSizeBytes() > 0) {
-      file.clear();
-    }
   }
 
   @Override
@@ -128,13 +147,25 @@ final class RowSpool implements AutoCloseable {
       return;
     }
     isClosed = true;
-    TemporaryFile closedFile = file;
-    file = null;
-    discardBefore(rowCount);
+    releaseChunksBefore(rowCount);
     services.memory().resizeLoadedRows(reservedLoadedBytes, 0);
-    if (closedFile != null) {
-      closedFile.close();
+    var _ =
+        lastWrite.whenComplete((_, _) -> {
+          if (file != null) {
+            file.close();
+          }
+        });
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the session ended");
     }
+  }
+
+  private void addChunk(Chunk chunk) {
+    chunksByFirstRow.put(rowCount, chunk);
+    rowCount += chunk.rowCount();
   }
 
   /** Returns the offset of {@code rows} in the file. */
@@ -160,12 +191,12 @@ final class RowSpool implements AutoCloseable {
     return Objects.requireNonNull(chunksByFirstRow.floorEntry(rowIndex));
   }
 
-  private CompletableFuture<byte[]> readOnWorker(Supplier<byte[]> reader) {
+  private <T> CompletableFuture<T> runOnWorker(Supplier<T> fileAccess) {
     try {
-      return services.execution().workers().supply(reader, eventLoop);
+      return services.execution().workers().supply(fileAccess, eventLoop);
     } catch (SqlException _) {
       // The limit on long statements must not fail a fetch.
-      return CompletableFuture.completedFuture(reader.get());
+      return Steps.DONE.thenApply(_ -> fileAccess.get());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.server.session.BufferedResult.RowSink;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,7 @@ final class SessionCommands {
           Portal portal = new Portal(query, Parameters.NONE, formats);
           return dataStatements
               .start(portal, 0, 0, false)
-              .thenApply(reply -> dataStatements.attachResult(portal, reply, false));
+              .thenCompose(reply -> dataStatements.attachResult(portal, reply, false));
         })
         .thenCompose(result -> {
           Parameters[] parameters = {Parameters.NONE};
@@ -305,7 +305,8 @@ final class SessionCommands {
       Portal cursor, SessionStatement.DeclareCursor declare, boolean isAlone) {
     return dataStatements
         .start(cursor, Request.Execute.BOTH_FORMATS, 0, isAlone)
-        .thenAccept(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
+        .thenCompose(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()))
+        .thenAccept(_ -> {});
   }
 
   /** Runs the {@link Portal#postponedStart} of {@code cursor}. */
@@ -335,10 +336,12 @@ final class SessionCommands {
     dispatcher.writeDescription(formatSource, columns, options.describeFlags());
     RowDestination destination =
         dataStatements.openDestination(portal, columns, options.rowLimit());
-    Consumer<ByteBuffer> sink =
+    RowSink sink =
         columns == null
             ? _ -> {}
-            : row ->
+            : new RowSink() {
+              @Override
+              public void accept(ByteBuffer row) {
                 DataRows.writeConverted(
                     destination.getBuffer(),
                     result.reformat(row, formatSource.resultFormats),
@@ -346,6 +349,13 @@ final class SessionCommands {
                     cursor.resultFormats,
                     formatSource.resultFormats,
                     session.state);
+              }
+
+              @Override
+              public CompletableFuture<?> flushRows() {
+                return destination.flushRows();
+              }
+            };
     return moveCursor(result, fetch.direction(), fetch.count(), sink)
         .thenCompose(rowCount -> {
           session.meter.setRowCount(rowCount);
@@ -354,10 +364,7 @@ final class SessionCommands {
   }
 
   private static CompletableFuture<Long> moveCursor(
-      BufferedResult result,
-      SessionStatement.FetchDirection direction,
-      long count,
-      Consumer<ByteBuffer> sink) {
+      BufferedResult result, SessionStatement.FetchDirection direction, long count, RowSink sink) {
     long position = result.getPosition();
     return switch (direction) {
       case FORWARD, BACKWARD -> {

@@ -11,7 +11,6 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowSpoolTest extends WireSessionTest {
   private static final String DECLARE =
@@ -25,9 +24,6 @@ class RowSpoolTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an event loop writes a cursor's spilled rows",
-      withExceptions = AssertionError.class)
   void writesSpilledRowsOnAWorker(@TempDir Path directory) throws IOException {
     assertAccessOnWorkers("jdk.FileWrite", DECLARE, directory);
   }
@@ -42,17 +38,35 @@ class RowSpoolTest extends WireSessionTest {
         .isEqualTo("T " + String.join(" ", rows.reversed()) + " C(FETCH 3000) Z(I)");
   }
 
+  @Test
+  void fetchWithARowLimitKeepsItsSpilledRows() throws IOException {
+    client.query(DECLARE);
+    List<String> rows = IntStream.rangeClosed(2, 3000).mapToObj(n -> "D(" + n + ",)").toList();
+    assertThat(
+            client
+                .parse("", "FETCH ALL c")
+                .bind("", "")
+                .execute("", 1)
+                .execute("", 0)
+                .sync()
+                .replace("x", ""))
+        .isEqualTo("1 2 D(1,) s " + String.join(" ", rows) + " C(FETCH 2999) Z(I)");
+  }
+
   private void assertAccessOnWorkers(String eventName, String sql, Path directory)
       throws IOException {
     Path file = directory.resolve("accesses.jfr");
     try (Recording recording = new Recording()) {
-      recording.enable(eventName).withoutThreshold().withStackTrace();
+      // JDK 25 records a positional write only if the read event is enabled too.
+      recording.enable("jdk.FileRead");
+      recording.enable(eventName).withoutThreshold().withStackTrace().with("throttle", "off");
       recording.start();
       client.query(sql);
       recording.dump(file);
     }
 
     assertThat(RecordingFile.readAllEvents(file))
+        .filteredOn(event -> event.getEventType().getName().equals(eventName))
         .filteredOn(RowSpoolTest::isAccessOfSpool)
         .isNotEmpty()
         .extracting(event -> event.getThread().getJavaName())

@@ -144,7 +144,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
-| [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop can wait for the disk | open |
 | [kd5-earlier-holes](bugs/kd5-earlier-holes.md) | An upgrade from 0.1.0 does not close its privilege holes by itself | open |
 | [ke10-read-committed-gets-40001](bugs/ke10-read-committed-gets-40001.md) | READ COMMITTED can get 40001 with no failover | open |
 | [ke13-resource-mix-latency](bugs/ke13-resource-mix-latency.md) | Short writes are slow beside several memory-hungry loads | open |
@@ -166,7 +165,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close can throw an error of class 08 just after a commit | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
-| [prepared-time-literal-misses-acknowledged-ddl](bugs/prepared-time-literal-misses-acknowledged-ddl.md) | A prepared statement's time literal keeps its value just after an acknowledged migration | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
@@ -290,6 +288,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kc4-busy-coordinator-row-store-hang](bugs/kc4-busy-coordinator-row-store-hang.md) | A hung row store caused no failover, even while other sessions committed | fixed |
 | [kc5-failover-in-overload](bugs/kc5-failover-in-overload.md) | An overloaded node's queue timed out many times too late | fixed |
 | [kc6-savepoint-rollback-on-event-loop](bugs/kc6-savepoint-rollback-on-event-loop.md) | ROLLBACK TO SAVEPOINT undid any number of writes on an event loop | fixed |
+| [kc7-event-loop-reads-disk](bugs/kc7-event-loop-reads-disk.md) | An event loop waited for the disk | fixed |
 | [kc9-rebuild-never-converges](bugs/kc9-rebuild-never-converges.md) | A rebuild never ended if the rows changed faster than the snapshot rate | fixed |
 | [ke1-two-hung-disks](bugs/ke1-two-hung-disks.md) | A batch waited over three seconds when two coordinators' disks hung in a row | fixed |
 | [ke11-whole-table-write-beside-inserts](bugs/ke11-whole-table-write-beside-inserts.md) | An autocommit UPDATE or DELETE of a whole table never succeeded beside inserts | fixed |
@@ -384,6 +383,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [prepared-enum-literal-misses-acknowledged-ddl](bugs/prepared-enum-literal-misses-acknowledged-ddl.md) | A prepared statement kept an enum label after an acknowledged migration | fixed |
 | [prepared-statement-follows-temporary-table](bugs/prepared-statement-follows-temporary-table.md) | A prepared statement uses a later temporary table of the same name | refuted |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
+| [prepared-time-literal-misses-acknowledged-ddl](bugs/prepared-time-literal-misses-acknowledged-ddl.md) | A prepared statement's time literal kept its value just after an acknowledged migration | fixed |
 | [privilege-list-ends-node](bugs/privilege-list-ends-node.md) | A long privilege list ended the node | fixed |
 | [privilege-rules-differ](bugs/privilege-rules-differ.md) | Seven privilege rules differed from PostgreSQL | fixed |
 | [promises-narrowed-in-the-manual](bugs/promises-narrowed-in-the-manual.md) | The manual promised less than before, in places that the known issues omitted | fixed |

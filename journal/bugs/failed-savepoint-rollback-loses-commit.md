@@ -11,7 +11,7 @@ or a conflict on a deferred write.
 PostgreSQL. COMMIT of the failed block then got the tag ROLLBACK, which they return as success.
 
 **Fix.** `TransactionBlock` keeps the error of a ROLLBACK TO of an existing savepoint. COMMIT repeats it and ends the block. An
-unknown savepoint still behaves as in PostgreSQL.
+unknown savepoint still behaves as in PostgreSQL. [Django needed more](failed-savepoint-rollback-is-silent-in-django.md).
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.TransactionStatement.Modes;
 import dev.quorate.sql.error.SqlException;
@@ -15,6 +16,7 @@ import dev.quorate.sql.type.DateTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +62,9 @@ final class TransactionBlock {
   private boolean areTemporaryObjectsInDoubt;
 
   /**
-   * The error of the last ROLLBACK TO SAVEPOINT, which COMMIT repeats. Drivers ignore it, since
-   * that command cannot fail in PostgreSQL, and they take COMMIT's tag ROLLBACK for success.
+   * Why the last ROLLBACK TO SAVEPOINT did not take effect. Drivers ignore errors of that command
+   * and of the RELEASE after it, since neither can fail in PostgreSQL, so the next other statement
+   * and COMMIT report it.
    */
   private @Nullable SqlException savepointRollbackError;
 
@@ -90,17 +93,25 @@ final class TransactionBlock {
     return state == State.IMPLICIT;
   }
 
-  /** Throws 25P02 if the transaction has failed and {@code statement} does not end it. */
+  /**
+   * Throws 25P02 or {@link #savepointRollbackError} if the transaction cannot run {@code
+   * statement}.
+   */
   void checkAllowed(@Nullable SqlStatement statement) {
-    if (state == State.FAILED && statement != null) {
+    if ((state == State.FAILED || savepointRollbackError != null) && statement != null) {
       switch (statement.getSyntaxTree()) {
         case TransactionStatement.Commit _,
             TransactionStatement.Rollback _,
             TransactionStatement.RollbackToSavepoint _ -> {}
+        // psycopg sends DEALLOCATE as part of its rollback.
+        case TransactionStatement.ReleaseSavepoint _, SessionStatement.Deallocate _
+            when state != State.FAILED -> {}
         default ->
-            throw new SqlException(
-                SqlState.IN_FAILED_SQL_TRANSACTION,
-                "current transaction is aborted, commands ignored until end of transaction block");
+            throw state == State.FAILED
+                ? new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block")
+                : Objects.requireNonNull(savepointRollbackError);
       }
     }
   }
@@ -329,7 +340,10 @@ final class TransactionBlock {
         .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
           savepointRollbackError = reply.error();
-          reply.requireSuccess();
+          if (savepointRollbackError != null
+              && savepointRollbackError.getState() == SqlState.ADMIN_SHUTDOWN) {
+            throw savepointRollbackError;
+          }
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
           session.setSessionSettings(session.getSessionSettings().rollBackTo(savepoint.settings()));

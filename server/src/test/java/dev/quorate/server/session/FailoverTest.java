@@ -96,7 +96,8 @@ class FailoverTest {
     cluster.failOverTo(COORDINATOR);
 
     assertSqlState("40001", () -> execute(connection, INCREMENT));
-    assertSqlState("40001", () -> execute(connection, "ROLLBACK TO a"));
+    execute(connection, "ROLLBACK TO a");
+    assertSqlState("40001", () -> execute(connection, INCREMENT));
     assertSqlState("40001", () -> execute(connection, "COMMIT"));
     assertCounter(0);
   }

@@ -71,7 +71,7 @@ class MemoryPressureTest {
     assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);
     assertThat(other.query("INSERT INTO t VALUES (1)")).isEqualTo("C(INSERT 0 1) Z(I)");
     assertThat(client.query("INSERT INTO t VALUES (0)")).isEqualTo("E(53200) Z(E)");
-    assertThat(client.query("ROLLBACK TO s")).isEqualTo("E(53200) Z(E)");
+    assertThat(client.query("ROLLBACK TO s; TABLE t")).isEqualTo("C(ROLLBACK) E(53200) Z(E)");
     assertThat(client.query("COMMIT")).isEqualTo("E(53200) Z(I)");
     assertThat(client.query("UPDATE t SET note = ''")).isEqualTo("C(UPDATE 1) Z(I)");
   }

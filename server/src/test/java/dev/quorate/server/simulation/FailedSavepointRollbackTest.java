@@ -2,12 +2,13 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Drivers ignore an error of ROLLBACK TO SAVEPOINT, so COMMIT must report it again. */
+/** Drivers ignore an error of ROLLBACK TO SAVEPOINT, so the next statement must report it. */
 class FailedSavepointRollbackTest extends ScriptedClusterTest {
   private ClientConnection session;
 
@@ -33,7 +34,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.query("BEGIN; SELECT balance FROM account WHERE id = 1");
     session.query("UPDATE account SET balance = 9 WHERE id = 1; SAVEPOINT inner_block");
     queryInOtherSession("UPDATE account SET balance = 15 WHERE id = 1");
-    assertThat(session.query("ROLLBACK TO inner_block")).isEqualTo("E(40001)");
+    assertThat(session.query("ROLLBACK TO inner_block")).isEqualTo("C(ROLLBACK)");
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
@@ -45,10 +46,54 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("C(ROLLBACK)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE account",
+        "INSERT INTO account VALUES (2, 0)",
+        "SAVEPOINT later",
+        "SHOW TimeZone"
+      })
+  void statementAfterReleaseGetsTheError(String sql) {
+    loseTransactionInSavepoint();
+    session.addExecution("RELEASE inner_block", List.of(), true);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(RELEASE)");
+    assertThat(session.query("DEALLOCATE ALL")).isEqualTo("C(DEALLOCATE ALL)");
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+    assertThat(session.query(sql)).isEqualTo("E(25P02)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void secondRollbackKeepsTheError() {
+    loseTransactionInSavepoint();
+    assertThat(session.query("TABLE account")).isEqualTo("E(40001)");
+    assertThat(session.query("ROLLBACK TO inner_block; RELEASE inner_block"))
+        .isEqualTo("C(RELEASE)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void commitGetsTheTimeoutOfADeferredLock() {
+    session.query("SET quorate.local_execution = always; SET statement_timeout = 100");
+    ClientConnection holder = connect(1);
+    holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
+    session.query("BEGIN; UPDATE account SET balance = 9 WHERE id = 1; SAVEPOINT inner_block");
+    assertThat(session.query("INSERT INTO account VALUES (2, 0)")).isEqualTo("C(INSERT 0 1)");
+    assertThat(session.query("ROLLBACK TO inner_block; RELEASE inner_block"))
+        .isEqualTo("C(RELEASE)");
+    holder.query("COMMIT");
+    assertThat(session.query("COMMIT")).isEqualTo("E(57014)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
   private void loseTransactionInSavepoint() {
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE account SET balance = 9");
     session.query("SELECT txid_current(); SAVEPOINT inner_block");
     failOver(false);
-    assertThat(session.query("ROLLBACK TO inner_block")).isEqualTo("E(40001)");
+    assertThat(session.query("ROLLBACK TO inner_block")).isEqualTo("C(ROLLBACK)");
   }
 }

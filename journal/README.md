@@ -244,6 +244,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [failed-batch-runs-twice](bugs/failed-batch-runs-twice.md) | A batch that got 40001 stayed queued, and committed twice | fixed |
 | [failed-concurrent-index-blocks-row](bugs/failed-concurrent-index-blocks-row.md) | A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted | fixed |
 | [failed-loads-accumulate-on-disk](bugs/failed-loads-accumulate-on-disk.md) | The rows of failed bulk loads accumulated on disk | fixed |
+| [failed-savepoint-commit-reports-success](bugs/failed-savepoint-commit-reports-success.md) | A driver reported a commit of a transaction that was lost at SAVEPOINT | fixed |
 | [failed-savepoint-rollback-is-silent-in-django](bugs/failed-savepoint-rollback-is-silent-in-django.md) | Django's `atomic()` returned normally after a transaction was lost at ROLLBACK TO SAVEPOINT | fixed |
 | [failed-savepoint-rollback-loses-commit](bugs/failed-savepoint-rollback-loses-commit.md) | A driver reported a commit of a transaction that was lost at ROLLBACK TO SAVEPOINT | fixed |
 | [failover-backlog-holds-row-waiters](bugs/failover-backlog-holds-row-waiters.md) | A write in a failover's backlog waited over 3 s for a row lock | fixed |

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
+import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.routing.RoutedTransaction;
@@ -62,11 +63,12 @@ final class TransactionBlock {
   private boolean areTemporaryObjectsInDoubt;
 
   /**
-   * Why the last ROLLBACK TO SAVEPOINT did not take effect. Drivers ignore errors of that command
-   * and of the RELEASE after it, since neither can fail in PostgreSQL, so the next other statement
-   * and COMMIT report it.
+   * Why the last SAVEPOINT or ROLLBACK TO did not take effect. Drivers assume that neither fails,
+   * as in PostgreSQL, and take COMMIT's tag ROLLBACK for success, so COMMIT reports it. They ignore
+   * errors of ROLLBACK TO and of the RELEASE after it, so those report success, and the next other
+   * statement fails instead.
    */
-  private @Nullable SqlException savepointRollbackError;
+  private @Nullable SqlException savepointError;
 
   TransactionBlock(
       SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
@@ -93,12 +95,9 @@ final class TransactionBlock {
     return state == State.IMPLICIT;
   }
 
-  /**
-   * Throws 25P02 or {@link #savepointRollbackError} if the transaction cannot run {@code
-   * statement}.
-   */
+  /** Throws 25P02 or {@link #savepointError} if the transaction cannot run {@code statement}. */
   void checkAllowed(@Nullable SqlStatement statement) {
-    if ((state == State.FAILED || savepointRollbackError != null) && statement != null) {
+    if ((state == State.FAILED || savepointError != null) && statement != null) {
       switch (statement.getSyntaxTree()) {
         case TransactionStatement.Commit _,
             TransactionStatement.Rollback _,
@@ -111,7 +110,7 @@ final class TransactionBlock {
                 ? new SqlException(
                     SqlState.IN_FAILED_SQL_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block")
-                : Objects.requireNonNull(savepointRollbackError);
+                : Objects.requireNonNull(savepointError);
       }
     }
   }
@@ -242,14 +241,20 @@ final class TransactionBlock {
         yield output.complete("SET");
       }
       case TransactionStatement.Commit commit -> {
-        if (savepointRollbackError != null) {
+        if (savepointError != null) {
           state = State.IMPLICIT;
-          throw savepointRollbackError;
+          throw savepointError;
         }
         yield end(state != State.FAILED, commit.chain());
       }
       case TransactionStatement.Rollback rollback -> end(false, rollback.chain());
-      case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
+      case TransactionStatement.Savepoint savepoint ->
+          Steps.DONE
+              .thenCompose(_ -> createSavepoint(savepoint.name()))
+              .exceptionally(failure -> {
+                savepointError = Errors.toSqlException(failure);
+                throw savepointError;
+              });
       case TransactionStatement.ReleaseSavepoint release -> {
         requireExplicit("RELEASE SAVEPOINT");
         int index = findSavepoint(release.name());
@@ -339,10 +344,9 @@ final class TransactionBlock {
         .stopRunning()
         .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
-          savepointRollbackError = reply.error();
-          if (savepointRollbackError != null
-              && savepointRollbackError.getState() == SqlState.ADMIN_SHUTDOWN) {
-            throw savepointRollbackError;
+          savepointError = reply.error();
+          if (savepointError != null && savepointError.getState() == SqlState.ADMIN_SHUTDOWN) {
+            throw savepointError;
           }
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
@@ -417,7 +421,7 @@ final class TransactionBlock {
     state = State.NONE;
     analysisTimestamp = 0;
     hasOnlyBoundQueries = false;
-    savepointRollbackError = null;
+    savepointError = null;
     savepoints.clear();
     portals.endTransaction(isCommitted);
   }

@@ -90,6 +90,27 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @Test
+  void commitRepeatsTheErrorOfSavepoint() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SELECT txid_current(), pg_sleep(0)");
+    failOver(false);
+    assertThat(session.query("SAVEPOINT first_row")).isEqualTo("E(40001)");
+    assertThat(session.query("SAVEPOINT second_row")).isEqualTo("E(25P02)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void rollbackToAnEarlierSavepointClearsTheErrorOfSavepoint() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT outer_block");
+    session.query(
+        "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
+    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("E(22012)");
+    assertThat(session.query("ROLLBACK TO outer_block; COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,9) C(SELECT 1)");
+  }
+
   private void loseTransactionInSavepoint() {
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE account SET balance = 9");
     session.query("SELECT txid_current(); SAVEPOINT inner_block");

@@ -1,7 +1,6 @@
 package dev.quorate.replication;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The outputs of a {@link Replica}. They are called on its thread, must not block, and must not
@@ -42,10 +41,10 @@ public interface Effects {
   void writeMetadata(Metadata metadata);
 
   /**
-   * Stores the mark, or erases it if null, before returning. It is called once per sync. After a
-   * process crash inside the call, the previous mark, the new one or none may be found.
+   * Stores the mark before returning. It is called once per sync. After a process crash inside the
+   * call, the previous mark or the new one is found.
    */
-  void writeHighWaterMark(@Nullable HighWaterMark mark);
+  void writeHighWaterMark(HighWaterMark mark);
 
   /**
    * Passes committed, locally durable events to the applier, in order from the store's replay LSN.

@@ -8,6 +8,10 @@ public record LogPosition(long term, long lsn) implements Comparable<LogPosition
   /** The position before the first event. */
   public static final LogPosition ORIGIN = new LogPosition(0, 0);
 
+  /** The highest position that can be encoded. */
+  public static final LogPosition MAX =
+      new LogPosition(TransactionIds.MAX_TERM, Long.MAX_VALUE - 1);
+
   @Override
   public int compareTo(LogPosition other) {
     return term != other.term ? Long.compare(term, other.term) : Long.compare(lsn, other.lsn);

@@ -41,6 +41,10 @@ public record Metadata(
     return new Metadata(clusterId, term, votedFor, incarnations, bootstrapVoter, changed);
   }
 
+  public Metadata withIncarnations(IncarnationVector changed) {
+    return new Metadata(clusterId, term, votedFor, changed, bootstrapVoter, evidence);
+  }
+
   /** Returns a copy that records that the log of its node, {@code nodeId}, has lost events. */
   public Metadata withLostEvents(int nodeId) {
     return withEvidence(evidence.withNodeIds(List.of(nodeId)));

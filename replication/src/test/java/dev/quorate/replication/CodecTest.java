@@ -63,10 +63,12 @@ class CodecTest {
 
   static Stream<Sample> listRecords() {
     HighWaterMark mark = new HighWaterMark(METADATA, POSITION);
+    HighWaterMark unprovenMark = new HighWaterMark(METADATA, LogPosition.MAX, false);
     TakeoverDecision decision = new TakeoverDecision(2, List.of(ENTRY), 1, 2, 3, 4);
     return Stream.of(
         new Sample(METADATA, METADATA.encode(), Metadata::decode),
         new Sample(mark, mark.encode(), HighWaterMark::decode),
+        new Sample(unprovenMark, unprovenMark.encode(), HighWaterMark::decode),
         new Sample(CONFIGURATION, CONFIGURATION.encode(), Configuration::decode),
         new Sample(decision, decision.encode(), TakeoverDecision::decode));
   }
@@ -115,8 +117,8 @@ class CodecTest {
   @MethodSource("listVersionedSamples")
   void rejectsUnknownVersion(Sample sample) {
     byte[] bytes = sample.bytes().clone();
-    bytes[0] = 2;
-    assertThatThrownBy(() -> sample.decode(bytes)).hasMessageContaining("has format version 2");
+    bytes[0] = 3;
+    assertThatThrownBy(() -> sample.decode(bytes)).hasMessageContaining("has format version 3");
   }
 
   @ParameterizedTest

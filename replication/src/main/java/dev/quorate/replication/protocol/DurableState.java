@@ -12,6 +12,7 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Startup;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's promises: its term, vote, crash vector and durable log end. Each change reaches the
@@ -21,7 +22,7 @@ final class DurableState {
   private record HeldMessage(long version, int recipientId, PeerMessage message) {}
 
   /** Outranks every log. */
-  private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final LogPosition UNKNOWN_END = LogPosition.MAX;
 
   private final int nodeId;
   private final Effects effects;
@@ -35,6 +36,11 @@ final class DurableState {
   /** The log end before a known loss of events. Only the fact of the loss survives a restart. */
   private LogPosition lostEnd = LogPosition.ORIGIN;
 
+  /**
+   * The lower bound of every mark until the node is proven, since its disk may be replaced again.
+   */
+  private @Nullable HighWaterMark evidenceMark;
+
   /** Counts metadata changes: durable ≤ writing ≤ current. */
   private long version;
 
@@ -47,19 +53,27 @@ final class DurableState {
     metadata = startup.metadata();
     durableEnd = terms.getEnd();
     HighWaterMark mark = startup.highWaterMark();
-    if (mark != null && isSameCluster(mark.metadata()) && terms.covers(mark.durableEnd())) {
+    if (mark == null || !mark.proven()) {
+      adoptEvidenceMark(mark != null ? mark : startup.foreignMark());
+    } else if (isSameCluster(mark.metadata()) && terms.covers(mark.durableEnd())) {
       proven = true;
       replaceMetadata(mark.metadata());
-    } else if (mark != null) {
+    } else {
+      evidenceMark = mark;
       mergePeerIncarnations(mark);
       recordLostEvents(isSameCluster(mark.metadata()) ? mark.durableEnd() : UNKNOWN_END);
-    } else if (getEvidence().nodeIds().contains(nodeId)) {
+    }
+  }
+
+  /** Takes a mark that cannot prove the disk, but may show that its log has lost events. */
+  private void adoptEvidenceMark(@Nullable HighWaterMark mark) {
+    if (getEvidence().nodeIds().contains(nodeId)) {
       lostEnd = UNKNOWN_END;
     }
-    HighWaterMark foreignMark = startup.foreignMark();
-    if (!proven && foreignMark != null && !terms.covers(foreignMark.durableEnd())) {
-      mergePeerIncarnations(foreignMark);
-      recordLostEvents(foreignMark.durableEnd());
+    evidenceMark = mark != null ? mark : new HighWaterMark(metadata, lostEnd, false);
+    if (mark != null && durableEnd.compareTo(mark.durableEnd()) < 0) {
+      mergePeerIncarnations(mark);
+      recordLostEvents(mark.durableEnd());
     }
   }
 
@@ -103,13 +117,15 @@ final class DurableState {
     if (proven) {
       setEvidence(PeerEvidence.NONE);
       lostEnd = LogPosition.ORIGIN;
+      evidenceMark = null;
     }
     this.proven = proven;
     if (proven) {
       writeMark();
     } else {
       heldMessages.clear();
-      effects.writeHighWaterMark(null);
+      evidenceMark = new HighWaterMark(metadata, durableEnd).toUnproven(evidenceMark);
+      effects.writeHighWaterMark(evidenceMark);
     }
   }
 
@@ -145,8 +161,7 @@ final class DurableState {
   }
 
   void setIncarnations(IncarnationVector incarnations) {
-    update(
-        new Metadata(getClusterId(), getTerm(), getVotedFor(), incarnations, isBootstrapVoter()));
+    replaceMetadata(metadata.withIncarnations(incarnations));
   }
 
   /** Must precede the acknowledgment of a higher end, and the cut to a lower one. */

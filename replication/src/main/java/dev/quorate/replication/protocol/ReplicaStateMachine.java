@@ -4,6 +4,7 @@ import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
@@ -27,6 +28,7 @@ import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.TransactionEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Fences each input by term and incarnation, and routes it to the role or a collaborator. */
 public final class ReplicaStateMachine implements Replica {
@@ -44,13 +46,19 @@ public final class ReplicaStateMachine implements Replica {
     voter = new Voter(node);
     node.adoptClusterId();
     if (!node.state.isProven()) {
-      node.startIncarnation(
-          startup.highWaterMark() == null
-              ? "there is no high-water mark"
-              : "the disk is older than the high-water mark");
+      node.startIncarnation(describeMissingProof(startup.highWaterMark()));
     }
     publishedConfiguration = node.getConfiguration();
     effects.onConfigurationChanged(publishedConfiguration);
+  }
+
+  private static String describeMissingProof(@Nullable HighWaterMark mark) {
+    if (mark == null) {
+      return "there is no high-water mark";
+    }
+    return mark.proven()
+        ? "the disk is older than the high-water mark"
+        : "the previous process ended before its disk was proven";
   }
 
   @Override

@@ -269,7 +269,6 @@ class GrownClusterTest {
   }
 
   @Test
-  @ExpectedToFail("A start erases the mark before it first writes the metadata")
   void oldDisksElectNoLaggardAfterAKillDuringStartup() {
     restoreTwoDisksFromThreeVoterPeriod();
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
@@ -280,7 +279,6 @@ class GrownClusterTest {
   }
 
   @Test
-  @ExpectedToFail("An unproven node has no mark, and its evidence is on the replaced disk")
   void oldDisksElectNoLaggardAfterASecondRestore() {
     restoreTwoDisksFromThreeVoterPeriod();
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
@@ -289,6 +287,42 @@ class GrownClusterTest {
       node.start();
       scenario.runFor(100);
       node.restoreDisk(image);
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
+  void oldDisksAtOtherPathsElectNoLaggardAfterAKillDuringStartup() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      scenario.getNode(nodeId).moveDisk();
+      scenario.getNode(nodeId).start();
+      scenario.getNode(nodeId).kill();
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disksRestoredBetweenARebootAndTheProofElectNoLaggard(boolean isLogDamaged) {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    long threeVoterLsn = scenario.getStatus(1).lastLsn();
+    List<SimulatedDisk> images =
+        List.of(firstNode.getDisk().copy(), scenario.getNode(2).getDisk().copy());
+    scenario.getNode(3).kill();
+    addVoters(newNodes);
+    scenario.commitTransaction(1);
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    scenario.network.partition(4, 5);
+    scenario.runFor(100);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      SimulatedNode node = scenario.getNode(nodeId);
+      if (isLogDamaged) {
+        node.getDisk().damage(threeVoterLsn + 1);
+      }
+      node.start();
+      scenario.runFor(100);
+      node.restoreDisk(images.get(nodeId - 1));
     }
     assertNoElectionWithout(4, 5);
   }

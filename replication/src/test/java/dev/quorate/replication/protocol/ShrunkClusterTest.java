@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.ReplicaStatus.Role;
 import dev.quorate.replication.simulation.Growth;
 import dev.quorate.replication.simulation.SimulatedDisk;
 import dev.quorate.replication.simulation.SimulatedNode;
@@ -26,6 +27,21 @@ class ShrunkClusterTest {
   @Test
   void votersResumeAfterPowerLossWithoutTheRemovedNodes() {
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
+    int coordinatorId = scenario.waitForCoordinator(1, 2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  @Test
+  void restartsAfterPowerLossProveNothingAndNeedNoRemovedNodes() {
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    for (int startCount = 0; startCount < 9; startCount++) {
+      SimulatedNode node = scenario.getNode(startCount % 3 + 1);
+      node.start();
+      scenario.runFor(100);
+      assertThat(node.getStatus().role()).isEqualTo(Role.RECOVERING);
+      node.kill();
+    }
     List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
     int coordinatorId = scenario.waitForCoordinator(1, 2, 3);
     assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();

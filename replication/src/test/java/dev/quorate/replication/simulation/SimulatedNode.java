@@ -58,7 +58,7 @@ public final class SimulatedNode {
   }
 
   public boolean isProven() {
-    return highWaterMark != null && isRunning();
+    return highWaterMark != null && highWaterMark.proven() && isRunning();
   }
 
   /** Keeps the current members in --cluster, as an operator does who never updates it. */

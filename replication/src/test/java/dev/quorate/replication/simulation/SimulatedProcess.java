@@ -330,7 +330,7 @@ public final class SimulatedProcess implements Effects {
   @Override
   public void writeHighWaterMark(HighWaterMark mark) {
     beginEffect();
-    boolean becomesProven = node.highWaterMark == null && mark != null;
+    boolean becomesProven = !node.isProven() && mark.proven();
     node.highWaterMark = mark;
     node.foreignMark = null;
     if (becomesProven) {

@@ -25,7 +25,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs elections and takeovers among three state machines in memory. A follower would otherwise
@@ -151,7 +150,7 @@ public final class ElectionWarmUp {
     public void readLog(long readId, long firstLsn, long lastLsn, int maxBytes) {}
 
     @Override
-    public void writeHighWaterMark(@Nullable HighWaterMark mark) {}
+    public void writeHighWaterMark(HighWaterMark mark) {}
 
     @Override
     public void sendSnapshot(int followerId) {}

@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -19,7 +20,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +93,12 @@ final class HighWaterMarkFile {
         : null;
   }
 
+  /** Returns the mark, whichever directory it names, and leaves the file unchanged. */
+  byte @Nullable [] readAnyMark() throws IOException {
+    ByteBuffer contents = readContents();
+    return contents != null && hasKnownFormat(contents) ? readCurrentSlot(contents) : null;
+  }
+
   private @Nullable ByteBuffer readContents() throws IOException {
     try {
       return Files.isRegularFile(file, NOFOLLOW_LINKS) && isOwnFile()
@@ -149,8 +158,9 @@ final class HighWaterMarkFile {
     }
   }
 
-  /** Frees the memory of the marks whose data directories have been deleted. */
-  static void deleteOrphanedFiles(Path memoryDirectory) {
+  /** Deletes the marks whose data directories are gone, if they exceed {@code maxOrphanCount}. */
+  static void deleteOrphanedFiles(Path memoryDirectory, int maxOrphanCount) {
+    List<Path> orphanedFiles = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(memoryDirectory, "quorate-*-*")) {
       for (Path file : files) {
         if (Files.isRegularFile(file, NOFOLLOW_LINKS)
@@ -158,8 +168,13 @@ final class HighWaterMarkFile {
             && Files.size(file) == FILE_BYTES) {
           byte[] path = readBytes(ByteBuffer.wrap(Files.readAllBytes(file)), PATH_OFFSET);
           if (Files.notExists(Path.of(new String(path, UTF_8)))) {
-            Files.deleteIfExists(file);
+            orphanedFiles.add(file);
           }
+        }
+      }
+      if (orphanedFiles.size() > maxOrphanCount) {
+        for (Path file : orphanedFiles) {
+          Files.deleteIfExists(file);
         }
       }
     } catch (IOException | InvalidPathException e) {
@@ -178,12 +193,7 @@ final class HighWaterMarkFile {
     if (mapping == null) {
       mapping = createMapping();
     }
-    int slotOffset =
-        mapping.getInt(CURRENT_SLOT_OFFSET) == SLOT_BYTES ? 2 * SLOT_BYTES : SLOT_BYTES;
-    int size = mark.length <= SLOT_BYTES - Integer.BYTES ? mark.length : 0; // No mark is safe too.
-    mapping.putInt(slotOffset, size).put(slotOffset + Integer.BYTES, mark, 0, size);
-    VarHandle.releaseFence();
-    mapping.putInt(CURRENT_SLOT_OFFSET, slotOffset);
+    writeNextSlot(mapping, mark);
     // Only now is the file known to have the newest mark, whatever has been copied over it.
     if (System.nanoTime() - stampNanos >= STAMP_INTERVAL.toNanos()) {
       try {
@@ -194,13 +204,49 @@ final class HighWaterMarkFile {
     }
   }
 
-  private ByteBuffer createMapping() {
+  private static void writeNextSlot(ByteBuffer contents, byte[] mark) {
+    int slotOffset =
+        contents.getInt(CURRENT_SLOT_OFFSET) == SLOT_BYTES ? 2 * SLOT_BYTES : SLOT_BYTES;
+    int size = mark.length <= SLOT_BYTES - Integer.BYTES ? mark.length : 0; // No mark is safe too.
+    contents.putInt(slotOffset, size).put(slotOffset + Integer.BYTES, mark, 0, size);
+    VarHandle.releaseFence();
+    contents.putInt(CURRENT_SLOT_OFFSET, slotOffset);
+  }
+
+  /** Like {@link #storeMark}, but in a new file, which no other process has mapped. */
+  void replaceFile(byte[] mark) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+    ByteBuffer contents = createContents();
+    writeNextSlot(contents, mark);
+    try {
+      Files.deleteIfExists(temporaryFile);
+      try (FileChannel channel = createFile(temporaryFile)) {
+        DurableFiles.writeFully(channel, contents, 0);
+        Files.move(temporaryFile, file, ATOMIC_MOVE);
+        mapping = mapFile(channel);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot replace {} atomically: {}", file, e.toString());
+      deleteFile();
+      mapping = null;
+      storeMark(mark);
+    }
+  }
+
+  private ByteBuffer createContents() {
     ByteBuffer contents = ByteBuffer.allocate(FILE_BYTES).putInt(0, FORMAT_VERSION);
-    contents.putInt(PATH_OFFSET, identity.length).put(PATH_OFFSET + Integer.BYTES, identity);
+    return contents.putInt(PATH_OFFSET, identity.length).put(PATH_OFFSET + Integer.BYTES, identity);
+  }
+
+  private static FileChannel createFile(Path path) throws IOException {
     var permissions =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    try (FileChannel channel =
-        FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), permissions)) {
+    return FileChannel.open(path, Set.of(CREATE_NEW, READ, WRITE), permissions);
+  }
+
+  private ByteBuffer createMapping() {
+    ByteBuffer contents = createContents();
+    try (FileChannel channel = createFile(file)) {
       // Written first, since a store into an unallocated page of a full file system raises SIGBUS.
       DurableFiles.writeFully(channel, contents, 0);
       return mapFile(channel);

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class MetadataStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStore.class);
 
+  /** Another node's directory may be missing only because it is being restored. */
+  private static final int MAX_ORPHANED_MARK_COUNT = 64;
+
   private final RecordFile file;
   private final Path memoryDirectory;
   private final Path dataDirectory;
@@ -26,6 +29,10 @@ final class MetadataStore implements Closeable {
   private Metadata initialMetadata;
   private @Nullable HighWaterMark initialMark;
   private @Nullable HighWaterMark foreignMark;
+
+  /** Found when an empty disk learned its cluster ID, and thus unknown to the state machine. */
+  private @Nullable HighWaterMark earlierDiskMark;
+
   private boolean hasForeignMarkFile;
   private @Nullable HighWaterMarkFile markFile;
   private volatile long clusterId;
@@ -44,10 +51,10 @@ final class MetadataStore implements Closeable {
         foreignMark = decodeMark(markFile.readForeignMark());
       }
     }
-    // The file stays until the state machine erases the mark, so that a failed start keeps it.
+    // The file stays until the state machine replaces the mark, so that a failed start keeps it.
     hasForeignMarkFile = foreignMark != null;
     if (!hasForeignMarkFile) {
-      HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
+      HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory, MAX_ORPHANED_MARK_COUNT);
       initialMark = markFile == null ? null : decodeMark(markFile.loadMark());
     }
   }
@@ -110,7 +117,7 @@ final class MetadataStore implements Closeable {
 
   /**
    * Notes, on the protocol thread, the cluster that this node belongs to. Returns true if it is
-   * new; then any mark that an earlier disk of this node left is erased.
+   * new; then any mark that an earlier disk of this node left becomes an unproven one.
    */
   boolean joinCluster(long joinedClusterId) {
     if (joinedClusterId == clusterId || joinedClusterId == Configuration.NO_CLUSTER) {
@@ -118,17 +125,18 @@ final class MetadataStore implements Closeable {
     }
     clusterId = joinedClusterId;
     markFile = new HighWaterMarkFile(memoryDirectory, dataDirectory, joinedClusterId, nodeId);
-    deleteMarkFile(markFile);
-    return true;
-  }
-
-  private void deleteMarkFile(HighWaterMarkFile obsoleteFile) {
     try {
-      obsoleteFile.deleteFile();
+      earlierDiskMark = decodeMark(markFile.readAnyMark());
+      if (earlierDiskMark == null) {
+        markFile.deleteFile();
+      } else {
+        markFile.replaceFile(earlierDiskMark.toUnproven(null).encode());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     hasForeignMarkFile = false;
+    return true;
   }
 
   /** Blocks until {@code metadata} is durable. */
@@ -140,14 +148,25 @@ final class MetadataStore implements Closeable {
     file.raiseFormatVersion(version);
   }
 
-  /** Stores or erases the mark, on the protocol thread. A node without a cluster keeps none. */
-  void storeMark(@Nullable HighWaterMark mark) {
-    if (markFile != null) {
-      if (hasForeignMarkFile) {
-        deleteMarkFile(markFile);
-      }
-      markFile.storeMark(mark == null ? new byte[0] : mark.encode());
+  /** Stores the mark, on the protocol thread. A node without a cluster keeps none. */
+  void storeMark(HighWaterMark mark) {
+    if (markFile == null) {
+      return;
     }
+    if (mark.proven()) {
+      earlierDiskMark = null;
+    }
+    byte[] record = (earlierDiskMark == null ? mark : mark.toUnproven(earlierDiskMark)).encode();
+    if (!hasForeignMarkFile) {
+      markFile.storeMark(record);
+      return;
+    }
+    try {
+      markFile.replaceFile(record);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    hasForeignMarkFile = false;
   }
 
   @Override

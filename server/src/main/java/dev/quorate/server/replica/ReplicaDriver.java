@@ -280,7 +280,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   }
 
   @Override
-  public void writeHighWaterMark(@Nullable HighWaterMark mark) {
+  public void writeHighWaterMark(HighWaterMark mark) {
     storage.metadata().storeMark(mark);
   }
 

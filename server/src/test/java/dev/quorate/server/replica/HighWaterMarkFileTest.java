@@ -88,11 +88,11 @@ class HighWaterMarkFileTest {
   @Test
   void deletesOnlyTheMarksOfDeletedDirectories() throws IOException {
     openFile("data").storeMark(new byte[] {1});
-    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
+    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory, 0);
     assertThat(memoryDirectory).isNotEmptyDirectory();
 
     DurableFiles.deleteRecursively(parentDirectory.resolve("data"));
-    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory);
+    HighWaterMarkFile.deleteOrphanedFiles(memoryDirectory, 0);
     assertThat(memoryDirectory).isEmptyDirectory();
   }
 

@@ -55,7 +55,7 @@ class MetadataStoreTest {
   void firstWriteReplacesTheMarkOfAnotherDirectory() throws IOException {
     writeMetadata("copy", MARK.metadata());
     try (MetadataStore store = openStore("copy")) {
-      store.storeMark(null);
+      store.storeMark(MARK.toUnproven(null));
       try (MetadataStore original = openStore("original")) {
         assertThat(original.getInitialMark()).isNull();
       }
@@ -66,13 +66,48 @@ class MetadataStoreTest {
   void movedDirectoryIsProvenByItsOwnLaterMark() throws IOException {
     writeMetadata("copy", MARK.metadata());
     try (MetadataStore store = openStore("copy")) {
-      store.storeMark(null);
+      store.storeMark(MARK.toUnproven(null));
       store.storeMark(MARK);
     }
     try (MetadataStore store = openStore("copy")) {
       assertThat(store.getInitialMark()).isEqualTo(MARK);
       assertThat(store.getForeignMark()).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"original", "other"})
+  void emptyDiskKeepsTheEarlierMarkAsEvidenceUntilItIsProven(String name) throws IOException {
+    DurableFiles.deleteRecursively(parentDirectory.resolve("original"));
+    HighWaterMark lowerMark =
+        new HighWaterMark(createMetadata(CLUSTER_ID, 4), new LogPosition(1, 3));
+    try (MetadataStore store = openStore(name)) {
+      store.joinCluster(CLUSTER_ID);
+      store.writeMetadata(MARK.metadata());
+      store.storeMark(lowerMark.toUnproven(null));
+      assertInitialMark(name, MARK.toUnproven(null));
+      store.storeMark(lowerMark);
+      assertInitialMark(name, lowerMark);
+    }
+  }
+
+  @Test
+  void earlierMarkIsNoProofOnceAnEmptyDiskHasJoined() throws IOException {
+    try (MetadataStore store = openStore("other")) {
+      store.joinCluster(CLUSTER_ID);
+    }
+    try (MetadataStore store = openStore("original")) {
+      assertThat(store.getInitialMark()).isNull();
+      assertThat(store.getForeignMark()).isEqualTo(MARK.toUnproven(null));
+    }
+  }
+
+  @Test
+  void markOutlivesTheStartOfAnotherNodeWhileItsDirectoryIsRestored() throws IOException {
+    DurableFiles.deleteRecursively(parentDirectory.resolve("original"));
+    openStore("other").close();
+    writeMetadata("original", MARK.metadata());
+    assertInitialMark("original", MARK);
   }
 
   /** A new node, a node of another cluster, and a second restore with the same cluster ID. */
@@ -83,6 +118,12 @@ class MetadataStoreTest {
     try (MetadataStore store = openStore("other")) {
       assertThat(store.getInitialMark()).isNull();
       assertThat(store.getForeignMark()).isNull();
+    }
+  }
+
+  private void assertInitialMark(String name, HighWaterMark expected) throws IOException {
+    try (MetadataStore store = openStore(name)) {
+      assertThat(store.getInitialMark()).isEqualTo(expected);
     }
   }
 

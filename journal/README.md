@@ -356,6 +356,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |
 | [old-disk-at-other-path-ignores-mark](bugs/old-disk-at-other-path-ignores-mark.md) | An old disk at another path discarded its high-water mark | fixed |
+| [old-disk-erases-high-water-mark](bugs/old-disk-erases-high-water-mark.md) | A start erased the high-water mark before the disk was proven | fixed |
 | [old-disk-ignores-reused-node-id](bugs/old-disk-ignores-reused-node-id.md) | Old disks ignored new voters that reused the IDs of removed nodes | fixed |
 | [old-disk-knows-new-voter-incarnation](bugs/old-disk-knows-new-voter-incarnation.md) | Old disks ignored new voters whose incarnations they already had | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |

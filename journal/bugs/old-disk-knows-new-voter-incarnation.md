@@ -22,8 +22,7 @@ An outright refusal of logs below the mark was considered. The mark's end may be
 in memory only, so after a further restart of the unproven node that holds for any candidate. Three voters may still miss one node. `/health` names the nodes, and
 `quorate recover --trust-disk` ends the wait. No format changes: the node's own ID in its evidence records the loss, and earlier releases ignore it.
 
-A start erases the mark before the first write of the metadata. A node that is killed between the two, or gets another old disk before it is proven, has the
-[limit of a rebooted one](old-disks-without-evidence.md).
+A start still erased the mark before the first write of the metadata, which [was fixed later](old-disk-erases-high-water-mark.md).
 
 **Test.** `GrownClusterTest.oldDisksWaitForVotersThatStartedBeforeTheImages` and `logCutAtADamagedEventWaitsForTheVotersThatItPromoted`, and
 `ShrunkClusterTest.oldDisksWaitForReaddedVotersThatKeptTheirIncarnations`. `SimulationTest.twoLostDisksElectNoLaggardOfAnEarlierConfiguration` also runs 500 seeds of

@@ -9,21 +9,28 @@ An independent reviewer (a model) found that it had no test and no known issue. 
 second, and it becomes a second coordinator. Or two nodes reboot with disks from the period of three voters, reach only a node that has been down since then, and elect
 it without the later commits. Both break the promise that commits survive the rollback of two disks.
 
-A node that has lost its high-water mark and its evidence in another way is in the same state as a rebooted one:
-
-- It is killed during a start, after the erasure of the mark and before the first write of the metadata.
-- It gets a second old disk before it is proven. It has no mark until then, and its evidence was on the replaced disk.
-- The directory that its mark names is gone, and another node on the same machine starts first and deletes the mark as an orphan.
+A node whose high-water mark has been deleted is in the same state as a rebooted one. A kill during startup or a second restore
+[no longer loses the mark](old-disk-erases-high-water-mark.md).
 
 After a reboot, damage that cannot be told from a torn tail, or the deletion of the newest log segments, also makes a disk an old one with no sign of the loss.
 
 **Cause.** Their disks, command lines and messages are exactly those of a cluster of one, or of three, after a power loss, which must elect a coordinator.
 
-**Fix.** None is possible from those inputs, short of making every small cluster wait for the operator after each reboot. `Witnesses` uses every other sign of the
-growth, so an updated `--cluster` prevents both cases. A cluster that has always had five voters is not affected.
-The three other ways to lose the mark could be closed by keeping it as evidence until the node is proven. That needs a second kind of mark, and was not attempted.
+**Why no fix is possible.** Take a cluster of three at the moment when the images are copied, and two continuations.
 
-**Cost.** None.
+- A: all three lose power and return. They must elect a coordinator, since every voter is back.
+- B: node 3 stops, and nodes 4 and 5 join and commit. Nodes 1 and 2 reboot with the images, and node 3 returns, all cut off from 4 and 5. They must not elect one.
 
-**Test.** `GrownClusterTest.oldDiskOfOnlyVoterElectsNoOneWithoutEvidence`, `oldDisksElectNoLaggardWithoutEvidence`, `oldDisksElectNoLaggardAfterAKillDuringStartup` and
-`oldDisksElectNoLaggardAfterASecondRestore` are expected to fail. A deleted mark gives the inputs of the second test.
+In B, everything that nodes 1 and 2 wrote after the copy is gone, and node 3 received nothing. Whatever the protocol records during the growth, the three have the same
+disks, command lines and messages in A and B. Their clocks agree too if the outage in A is as long, and the partition can outlast any timeout. So they decide alike, and
+one of the two promises breaks. The same holds for a cluster of one. Each way out changes a premise:
+
+| Option | Result |
+|---|---|
+| Fewer than five unproven voters always wait for the operator | Tried in `Witnesses.permit`. Both tests below pass, but `ShrunkClusterTest.votersResumeAfterPowerLossWithoutTheRemovedNodes` and others fail: no small cluster resumes after a power loss |
+| A promotion needs every voter, so that node 3 knows of it | Not tried. A dead voter could not be replaced, and the case of one voter remains |
+| A durable copy of the members outside the data directory | Not tried. It needs a second configured volume or an outside service, and an image of the machine rolls a volume back too |
+
+`--cluster` already is such an outside record, and `Witnesses` uses it, so updating it prevents both cases. A cluster that has always had five voters is not affected.
+
+**Test.** `GrownClusterTest.oldDiskOfOnlyVoterElectsNoOneWithoutEvidence` and `oldDisksElectNoLaggardWithoutEvidence` are expected to fail.

@@ -163,7 +163,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
-| [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close can throw an error of class 08 just after a commit | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
@@ -379,6 +378,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-checks-deferred-constraint-early](bugs/pipeline-checks-deferred-constraint-early.md) | A pipeline's first statement checked deferred constraints at once | fixed |
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
+| [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close threw an error of class 08 just after a commit | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |

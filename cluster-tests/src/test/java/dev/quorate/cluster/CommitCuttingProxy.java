@@ -27,12 +27,17 @@ final class CommitCuttingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicReference<Cut> nextCut = new AtomicReference<>();
   private final AtomicBoolean simulatesOverload = new AtomicBoolean();
+  private volatile boolean refusesConnections;
 
   CommitCuttingProxy(int nodePort) throws IOException {
     Thread.startVirtualThread(() -> {
       try {
         while (true) {
           Socket client = listener.accept();
+          if (refusesConnections) {
+            client.close();
+            continue;
+          }
           Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort);
           Thread.startVirtualThread(() -> copy(client, node, Cut.REQUEST));
           Thread.startVirtualThread(() -> copy(node, client, Cut.REPLY));
@@ -45,6 +50,10 @@ final class CommitCuttingProxy implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  void setRefusesConnections(boolean refusesConnections) {
+    this.refusesConnections = refusesConnections;
   }
 
   void cutNextCommit(Cut cut) {

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -610,9 +609,54 @@ class JdbcWrapperIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the pool's reset reconnects, and gets 08001",
-      withExceptions = AssertionError.class)
+  void validSettersDuringAnOutageApplyOnTheNextNode() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection =
+            DriverManager.getConnection(
+                getUrl("127.0.0.1:" + proxy.getPort()) + "&socketTimeout=30&failoverTimeout=0")) {
+      proxy.setRefusesConnections(true);
+      breakSocket(connection);
+
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      connection.setSchema("pg_catalog");
+      connection.setReadOnly(true);
+      connection.setNetworkTimeout(Runnable::run, 0);
+      connection.setAutoCommit(false);
+      assertThat(connection.isValid(1)).isFalse();
+      assertSqlState(
+          "08001", () -> connection.setTransactionIsolation(Connection.TRANSACTION_NONE));
+      assertSqlState("08001", () -> connection.setNetworkTimeout(Runnable::run, -1));
+      assertSqlState("08001", () -> connection.setSchema("a\0"));
+      assertSqlState("08001", connection::createStatement);
+      proxy.setRefusesConnections(false);
+
+      assertThat(connection.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+      assertThat(connection.isReadOnly()).isTrue();
+      assertThat(connection.getNetworkTimeout()).isEqualTo(30_000);
+      assertThat(connection.getAutoCommit()).isFalse();
+      assertThat(connection.isValid(30)).isTrue();
+    }
+  }
+
+  @Test
+  void outageDoesNotHideTheLossOfATransaction() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection =
+            DriverManager.getConnection(
+                getUrl("127.0.0.1:" + proxy.getPort()) + "&socketTimeout=30&failoverTimeout=0")) {
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(INSERT);
+      proxy.setRefusesConnections(true);
+      breakSocket(connection);
+
+      assertSqlState("08001", connection::clearWarnings);
+      assertSqlState("40001", () -> connection.setAutoCommit(true));
+    }
+  }
+
+  @Test
   void outageAfterACommitDoesNotFailThePoolsReset() throws Exception {
     try (HikariDataSource pool = new HikariDataSource()) {
       Connection connection;

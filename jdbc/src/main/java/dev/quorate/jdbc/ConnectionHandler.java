@@ -40,6 +40,13 @@ final class ConnectionHandler implements Invocation.Handler {
           "setNetworkTimeout",
           "endRequest");
 
+  private static final Set<Integer> ISOLATION_LEVELS =
+      Set.of(
+          Connection.TRANSACTION_READ_UNCOMMITTED,
+          Connection.TRANSACTION_READ_COMMITTED,
+          Connection.TRANSACTION_REPEATABLE_READ,
+          Connection.TRANSACTION_SERIALIZABLE);
+
   private interface PhysicalCall {
     @Nullable Object invoke() throws SQLException;
   }
@@ -82,6 +89,9 @@ final class ConnectionHandler implements Invocation.Handler {
   /** A node's failure closed the connection during a call that succeeded, so no pool knows it. */
   private boolean isClosureUnreported;
 
+  /** A reset call reached no node and was deferred. No connection has been attempted since. */
+  private boolean isOutageUnreported;
+
   private boolean hasHoldableCursor;
 
   /** A statement with a fetch size has run since the last commit. */
@@ -112,17 +122,28 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /**
    * The borrower would take an error of the pool's reset for that of its last transaction. So if a
-   * node's failure closes the connection between transactions, only new work reports it.
+   * node's failure closes the connection between transactions, or no node is reachable, only new
+   * work reports it.
    */
   private @Nullable Object handleResetCall(Invocation call) throws SQLException {
+    if (isOutageUnreported && !closed && tryDeferResetCall(call)) {
+      return null;
+    }
     if (!isClosureUnreported) {
       boolean isBetweenTransactions = !closed && !hasTransaction();
       try {
         return dispatch(call);
       } catch (SQLException e) {
         // The application's own close or abort leaves the node set.
-        if (!isBetweenTransactions || !closed || node != null || !SqlErrors.isNodeFailure(e)) {
+        if (!isBetweenTransactions || node != null || !SqlErrors.isNodeFailure(e)) {
           throw e;
+        }
+        if (!closed) {
+          if (!tryDeferResetCall(call)) {
+            throw e;
+          }
+          isOutageUnreported = true;
+          return null;
         }
         isClosureUnreported = true;
       }
@@ -131,6 +152,31 @@ final class ConnectionHandler implements Invocation.Handler {
       autoCommit = Boolean.TRUE.equals(call.getFirstArgument());
     }
     return null;
+  }
+
+  /**
+   * Records {@code call} for the next physical connection. Returns false if it would be part of a
+   * transaction, or if pgjdbc would refuse its value, which would then fail every reconnection.
+   */
+  private boolean tryDeferResetCall(Invocation call) {
+    boolean isDeferrable =
+        switch (call.getName()) {
+          case "rollback" -> false;
+          case "setTransactionIsolation" -> ISOLATION_LEVELS.contains(call.getFirstArgument());
+          case "setNetworkTimeout" -> (int) Objects.requireNonNull(call.arguments()[1]) >= 0;
+          case "setSchema" ->
+              (autoCommit || settings.replacesCommittedSchema(call))
+                  && String.valueOf(call.getFirstArgument()).indexOf('\0') < 0;
+          default -> true;
+        };
+    if (isDeferrable && call.getName().startsWith("set")) {
+      switch (call.getName()) {
+        case "setAutoCommit" -> autoCommit = Boolean.TRUE.equals(call.getFirstArgument());
+        case "setNetworkTimeout" -> settings.record(limitNetworkTimeout(call), false);
+        default -> settings.record(call, false);
+      }
+    }
+    return isDeferrable;
   }
 
   private boolean hasTransaction() {
@@ -153,7 +199,7 @@ final class ConnectionHandler implements Invocation.Handler {
       case "commit" -> commit();
       case "rollback" -> rollback(call);
       case "setAutoCommit" -> setAutoCommit(call);
-      case "setNetworkTimeout" -> setNetworkTimeout(call);
+      case "setNetworkTimeout" -> applySetting(limitNetworkTimeout(call));
       case "setClientInfo" -> setClientInfo(call);
       case "getMetaData" -> {
         return MetaDataHandler.open(this);
@@ -190,6 +236,7 @@ final class ConnectionHandler implements Invocation.Handler {
       if (current != null) {
         return current.connection();
       }
+      isOutageUnreported = false;
       current = connector.connect();
       try {
         settings.applyTo(current.connection());
@@ -227,6 +274,10 @@ final class ConnectionHandler implements Invocation.Handler {
   }
 
   private boolean isValid(int timeoutSeconds) throws SQLException {
+    if (isOutageUnreported) {
+      isOutageUnreported = false;
+      return false;
+    }
     leaveFailedNodeIfIdle();
     NodeConnection current = node;
     if (closed || current == null) {
@@ -335,13 +386,13 @@ final class ConnectionHandler implements Invocation.Handler {
   }
 
   /** Pools raise the network timeout, which must not delay the detection of a silent node. */
-  private void setNetworkTimeout(Invocation call) throws SQLException {
+  private Invocation limitNetworkTimeout(Invocation call) {
     int millis = (int) Objects.requireNonNull(call.arguments()[1]);
     int limitMillis = connector.getSilenceTimeoutMillis();
     if (limitMillis > 0 && (millis == 0 || millis > limitMillis)) {
       millis = limitMillis;
     }
-    applySetting(new Invocation(call.method(), new Object[] {null, millis}));
+    return new Invocation(call.method(), new Object[] {null, millis});
   }
 
   /** A pool whose reset stops at a failed commit would lend the connection with autocommit off. */

@@ -506,6 +506,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [view-expansion-ends-node](bugs/view-expansion-ends-node.md) | A short query that named a large view many times ended its node | fixed |
 | [view-lock-checks-base-table](bugs/view-lock-checks-base-table.md) | Locking through a view checked the caller's privilege on the table | fixed |
 | [volatile-calls-merged](bugs/volatile-calls-merged.md) | Equal volatile calls shared one value | fixed |
+| [warm-up-fails-on-starved-host](bugs/warm-up-fails-on-starved-host.md) | The warm-up failed on a host that was short of CPU | fixed |
 | [wide-copy-ends-node](bugs/wide-copy-ends-node.md) | One COPY field of 120 MiB ended the node | fixed |
 | [wide-row-write-never-ends](bugs/wide-row-write-never-ends.md) | A write of one wide row and an index entry could run forever and fill the log | fixed |
 | [wide-table-insert-ends-two-nodes](bugs/wide-table-insert-ends-two-nodes.md) | A multi-row INSERT into a wide table ended two nodes | fixed |

@@ -41,7 +41,8 @@ final class ScratchSession {
 
   /**
    * Runs {@code statements} in one transaction, with {@code key} as the parameter of each that has
-   * one. The result is false after 40001, and fails after any other error.
+   * one. The result is false after 40001 or the 53000 of a starved loop, and fails after any other
+   * error.
    */
   CompletableFuture<Boolean> runTransaction(
       List<String> statements, int key, boolean isSerializable) {
@@ -61,7 +62,9 @@ final class ScratchSession {
                 : transaction.rollback().thenApply(_ -> reply))
         .thenApply(reply -> {
           SqlException error = reply.error();
-          if (error != null && error.getState() != SqlState.SERIALIZATION_FAILURE) {
+          if (error != null
+              && error.getState() != SqlState.SERIALIZATION_FAILURE
+              && error.getState() != SqlState.INSUFFICIENT_RESOURCES) {
             throw error;
           }
           return error == null;

@@ -6,6 +6,8 @@ import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,23 @@ class WriteWarmUpTest {
     assertThat(runWarmUp(Integer.MAX_VALUE, () -> checkCount.incrementAndGet() > 10))
         .isBetween(1, 40);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void continuesAfterItsStarvedLoopRefusesTransactions() throws IOException {
+    AtomicInteger checkCount = new AtomicInteger();
+    // The check runs on the event loop, once for each of the 32 first sessions and for each later
+    // one.
+    BooleanSupplier blockEventLoop =
+        () -> {
+          int count = checkCount.incrementAndGet();
+          if (count == 40 || count == 50) {
+            new CompletableFuture<Boolean>().completeOnTimeout(true, 3, TimeUnit.SECONDS).join();
+          }
+          return false;
+        };
+
+    assertThat(runWarmUp(1_000, blockEventLoop)).isBetween(800, 1_000);
   }
 
   private int runWarmUp(int transactionCount, BooleanSupplier isCancelled) throws IOException {

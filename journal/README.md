@@ -261,6 +261,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [foreign-key-check-precedes-removal](bugs/foreign-key-check-precedes-removal.md) | A child was accepted although its own statement then removed the parent | fixed |
 | [foreign-key-misses-moved-child](bugs/foreign-key-misses-moved-child.md) | A parent was deleted while a child with a new primary key referenced it | fixed |
 | [foreign-key-to-a-narrower-type](bugs/foreign-key-to-a-narrower-type.md) | A foreign key to a narrower, comparable type got 42804 | fixed |
+| [full-disk-gives-internal-error](bugs/full-disk-gives-internal-error.md) | A reader got an internal error when its node's disk filled | fixed |
 | [full-disk-large-commit-halts](bugs/full-disk-large-commit-halts.md) | A node with a full disk halted at a large commit | fixed |
 | [full-followers-count-as-healthy](bugs/full-followers-count-as-healthy.md) | Followers with full disks counted as having space | fixed |
 | [full-join-update-lost](bugs/full-join-update-lost.md) | An UPDATE from a FULL JOIN skipped a row that had changed | fixed |

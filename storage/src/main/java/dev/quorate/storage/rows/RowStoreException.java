@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.io.IOException;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -22,6 +23,13 @@ public final class RowStoreException extends RuntimeException {
     Status status = cause.getStatus();
     outOfSpace = status != null && status.getSubCode() == Status.SubCode.NoSpace;
     corruption = isDamage(cause);
+  }
+
+  /** For a file operation outside RocksDB. Only the text of {@code cause} shows a full disk. */
+  RowStoreException(IOException cause) {
+    super("row store: " + cause, cause);
+    outOfSpace = false;
+    corruption = false;
   }
 
   /** Returns whether {@code failure} is a checksum mismatch, a missing file or a failed read. */

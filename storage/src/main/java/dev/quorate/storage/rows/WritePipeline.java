@@ -156,6 +156,7 @@ final class WritePipeline implements AutoCloseable {
     switch (failure) {
       case null -> {}
       case RocksDBException e -> throw new RowStoreException(e);
+      case IOException e -> throw new RowStoreException(e);
       case Throwable e -> throw new IllegalStateException("cannot drain the write buffer", e);
     }
   }

@@ -1,9 +1,12 @@
 package dev.quorate.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -446,6 +449,29 @@ class WriteBufferTest {
           .as("a row that bypassed the memtable")
           .isNotNull();
       assertThat(scanKeys(store)).containsExactly(new byte[] {2});
+    }
+  }
+
+  @Test
+  void scanReportsAFailedIngestionAsAStoreFailure() throws Exception {
+    try (RowStore store = RowStore.open(directory, 0)) {
+      // As on a full disk, the ingestion cannot create its directory.
+      Path movedDirectory = Files.move(directory, Path.of(directory + "-moved"));
+      try {
+        StagedWrites staged = new StagedWrites();
+        RowBatch rows = new RowBatch();
+        rows.put(new byte[] {2}, new byte[8 << 20]);
+        staged.add(rows);
+        RowBatch batch = new RowBatch(staged, false);
+        batch.deleteRange(new byte[] {1}, new byte[] {2});
+        store.write(batch);
+
+        assertThatThrownBy(() -> scanKeys(store))
+            .isInstanceOf(RowStoreException.class)
+            .hasCauseInstanceOf(IOException.class);
+      } finally {
+        Files.move(movedDirectory, directory);
+      }
     }
   }
 

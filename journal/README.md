@@ -270,6 +270,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [getter-between-transactions-gets-40001](bugs/getter-between-transactions-gets-40001.md) | A getter between transactions got 40001, and failed the next transaction | fixed |
 | [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
 | [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
+| [health-omits-awaited-former-members](bugs/health-omits-awaited-former-members.md) | A voter that could not stand did not name the nodes that it awaited | fixed |
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
 | [implicit-block-simulation-needs-quorum](bugs/implicit-block-simulation-needs-quorum.md) | A simulation demanded a commit from a cluster without a quorum | fixed |

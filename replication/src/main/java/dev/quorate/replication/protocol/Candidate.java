@@ -237,14 +237,8 @@ final class Candidate implements ReplicaRole {
     node.transitionTo(coordinator);
   }
 
-  /** Returns a sentence to append to the reason for a recovery's wait, or an empty string. */
-  String describeMissingWitnesses() {
-    List<Integer> missingIds = preVoters.listMissingWitnessIds();
-    return missingIds.isEmpty()
-        ? ""
-        : (". Nodes %s, which --cluster, the log or a peer names, may have become voters and have"
-                + " not confirmed this log")
-            .formatted(missingIds);
+  List<Integer> listMissingWitnessIds() {
+    return preVoters.listMissingWitnessIds();
   }
 
   String describeWait() {

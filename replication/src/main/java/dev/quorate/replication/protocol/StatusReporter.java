@@ -47,6 +47,19 @@ final class StatusReporter {
     };
   }
 
+  /** Returns a sentence to append to the reason for a recovery's wait, or an empty string. */
+  private static String describeMissingWitnesses(ReplicaRole role, Recovery recovery) {
+    List<Integer> missingIds =
+        role instanceof Candidate candidate
+            ? candidate.listMissingWitnessIds()
+            : recovery.witnesses.getAwaitedIds();
+    return missingIds.isEmpty() || role.getCoordinatorId() != Member.NO_NODE
+        ? ""
+        : (". Nodes %s, which --cluster, the log or a peer names, may have become voters and have"
+                + " not confirmed this log")
+            .formatted(missingIds);
+  }
+
   private static @Nullable String describeWait(ReplicaContext node) {
     if (node.getRole() instanceof CoordinatorRole coordinator) {
       return coordinator.isReady() ? null : "the opening event is not yet committed and applied";
@@ -55,10 +68,7 @@ final class StatusReporter {
       return "installing a snapshot";
     }
     if (node.recovery != null) {
-      return node.recovery.describeWait()
-          + (node.getRole() instanceof Candidate candidate
-              ? candidate.describeMissingWitnesses()
-              : "");
+      return node.recovery.describeWait() + describeMissingWitnesses(node.getRole(), node.recovery);
     }
     if (node.removal.isRemoved()) {
       return "this node has been removed from the cluster";

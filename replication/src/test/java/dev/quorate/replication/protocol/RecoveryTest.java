@@ -142,6 +142,21 @@ class RecoveryTest {
   }
 
   @Test
+  void voterThatCannotStandNamesTheNodesThatItAwaits() {
+    scenario.getNode(3).freezeCommandLine();
+    List.of(4, 5).forEach(new Growth(scenario.cluster)::removeMember);
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    scenario.getNode(3).wipeDisk();
+    List.of(1, 2, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
+    scenario.runFor(3_000);
+    assertThat(scenario.getStatus(3).waitReason()).contains("Nodes [4, 5]");
+
+    List.of(4, 5).forEach(nodeId -> scenario.getNode(nodeId).start());
+    scenario.waitForCoordinator(1, 2);
+  }
+
+  @Test
   void fullPowerLossDoesNotNeedMemberThatRebootedBeforeItsRemoval() {
     scenario.getNode(4).kill();
     scenario.getNode(5).cutPower();

@@ -113,6 +113,7 @@ public final class SessionFunctions implements Extension {
     session.setSessionSettings(
         session.getSessionSettings().set(name, (String) arguments[1], isLocal));
     context.applyRoleSettings();
+    context.getTransaction().setLockTimeout(session.getSettings().getLockTimeoutMillis());
     return session.getSettings().get(name);
   }
 

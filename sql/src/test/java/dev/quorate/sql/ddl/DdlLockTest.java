@@ -156,6 +156,28 @@ class DdlLockTest extends DatabaseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT set_config('lock_timeout', '1', true), nextval('counter')",
+        "SELECT set_config('lock_timeout', '1', true), pg_advisory_xact_lock(1)",
+        "SELECT set_config('lock_timeout', '1', true), pg_advisory_lock(1)",
+        "SELECT FROM shipment WHERE set_config('lock_timeout', '1', true) <> '' FOR UPDATE"
+      })
+  void queryObeysItsOwnLockTimeout(String query) {
+    other.execute("SET lock_timeout = 0");
+    session.execute("INSERT INTO shipment VALUES (1)");
+    session.execute("BEGIN; SELECT pg_advisory_xact_lock(1) FROM shipment FOR UPDATE");
+    session.execute("ALTER SEQUENCE counter RESTART");
+    CompletableFuture<String> sqlState = runInBackground(() -> other.getSqlState(query));
+    try {
+      assertThat(sqlState).succeedsWithin(Duration.ofSeconds(10)).isEqualTo("55P03");
+    } finally {
+      session.execute("ROLLBACK");
+      sqlState.join();
+    }
+  }
+
   private void lockDuringRename() {
     other.execute("RESET lock_timeout");
     session.execute("BEGIN; ALTER TABLE shipment RENAME TO previous; CREATE TABLE shipment ()");

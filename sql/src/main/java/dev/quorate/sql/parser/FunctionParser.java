@@ -42,6 +42,7 @@ final class FunctionParser {
     if (!star && !tokens.isAt(")")) {
       distinct = tokens.acceptEither("distinct", "all");
       do {
+        tokens.require(!hasQuantifier || !tokens.isAt("variadic") || tokens.mayBeStored);
         variadic = tokens.accept("variadic");
         arguments.add(parseArgument(tokens));
       } while (!variadic && tokens.accept(","));

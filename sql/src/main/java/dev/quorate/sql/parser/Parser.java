@@ -29,7 +29,7 @@ public final class Parser {
 
   /** Parses statements that are separated by semicolons. Empty statements are omitted. */
   public static List<ParsedStatement> parseScript(String sql) {
-    TokenStream tokens = new TokenStream(sql);
+    TokenStream tokens = new TokenStream(sql, false);
     List<ParsedStatement> statements = new ArrayList<>(1);
     while (!tokens.isAt(Token.Kind.END)) {
       if (!tokens.accept(";")) {
@@ -101,7 +101,7 @@ public final class Parser {
   }
 
   private static <T> T parseFragment(String sql, Function<TokenStream, T> rule) {
-    TokenStream tokens = new TokenStream(sql);
+    TokenStream tokens = new TokenStream(sql, true);
     T fragment = rule.apply(tokens);
     tokens.expect(Token.Kind.END);
     return fragment;

@@ -22,6 +22,9 @@ final class TokenStream {
   private static final Set<String> NEGATABLE_OPERATORS =
       Set.of("between", "in", "like", "ilike", "similar");
 
+  /** Whether the text may be a definition that an earlier release accepted. */
+  final boolean mayBeStored;
+
   private final String sql;
   private final Lexer lexer;
   private final Token[] upcoming = new Token[LOOKAHEAD];
@@ -34,7 +37,8 @@ final class TokenStream {
   private boolean allowsSelectTarget;
   private @Nullable SelectTarget selectTarget;
 
-  TokenStream(String sql) {
+  TokenStream(String sql, boolean mayBeStored) {
+    this.mayBeStored = mayBeStored;
     this.sql = sql;
     this.lexer = new Lexer(sql);
   }

@@ -48,6 +48,12 @@ class ParserTest {
   }
 
   @Test
+  void parsesAStoredViewWithDistinctVariadic() {
+    String query = "SELECT count(DISTINCT VARIADIC ARRAY[1])";
+    assertThat(SqlPrinter.print(Parser.parseQuery(query))).isEqualTo(query);
+  }
+
+  @Test
   void decodesStrings() {
     Map<String, String> expectedValues =
         Map.of(

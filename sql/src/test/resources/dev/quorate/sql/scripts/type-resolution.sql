@@ -18,6 +18,10 @@ SELECT jsonb_build_array(VARIADIC ARRAY['1', 2]), concat_ws(',', VARIADIC ARRAY[
   [1, 2]|2024-03-10 00:00:00,2024-03-10 00:00:00
 SELECT concat(VARIADIC ARRAY[1, true])
   ERROR 42804
+SELECT count(DISTINCT VARIADIC ARRAY[1])
+  ERROR 42601
+SELECT concat(ALL 1, VARIADIC ARRAY[1])
+  ERROR 42601
 -- A date is not an interval.
 SELECT '2024-03-10' - interval '1 day'
   ERROR 22007

@@ -288,11 +288,13 @@ public final class NameResolver {
     return name == null ? null : findRelation(Identifiers.parseQualifiedName(name));
   }
 
-  /** Returns whether {@code cast} is a {@code regclass} constant with a name that is not in use. */
-  boolean namesMissingRelation(Expr.Cast cast) {
+  /** Returns the name in {@code cast} if that is a {@code regclass} constant of no relation. */
+  @Nullable QualifiedName findMissingRelationName(Expr.Cast cast) {
     String name = findRegclassText(cast);
     // The text of an OID that no relation has is its number, or a hyphen for 0.
-    return name != null && !name.matches("\\d+|-") && findRegclassConstant(cast) == null;
+    return name != null && !name.matches("\\d+|-") && findRegclassConstant(cast) == null
+        ? Identifiers.parseQualifiedName(name)
+        : null;
   }
 
   private static @Nullable String findRegclassText(Expr.Cast cast) {

@@ -2,6 +2,7 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -170,22 +171,24 @@ public final class TemporaryObjects {
       Column column = original.columns().get(position);
       if (column.generation() == Column.Generation.NONE
           && column.expression() != null
-          && namesMissingRelation(column.expression(), catalog)) {
+          && namesDroppedRelation(column.expression(), original.oid(), catalog, transaction)) {
         table = table.withColumn(position, column.withGeneration(Column.Generation.NONE, null));
       }
     }
-    // A table from before cluster version 3 has no claims, so its sequence may have been renamed.
-    return table.equals(original)
-            || !TemporaryStorage.ownerUsesDroppedObject(transaction, table.oid(), catalog)
-        ? catalog
-        : catalog.withObject(table.oid(), table);
+    return table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
   }
 
-  private static boolean namesMissingRelation(String text, Catalog catalog) {
+  /** A table from before cluster version 3 has no claims, so its sequence may have been renamed. */
+  private static boolean namesDroppedRelation(
+      String text, int tableOid, Catalog catalog, Transaction transaction) {
     return text.contains("::regclass")
         && Trees.findAll(Parser.parseExpression(text), Expr.Cast.class).stream()
-            .anyMatch(
-                cast -> NameResolver.forStoredExpressions(catalog).namesMissingRelation(cast));
+            .anyMatch(cast -> {
+              QualifiedName name =
+                  NameResolver.forStoredExpressions(catalog).findMissingRelationName(cast);
+              return name != null
+                  && TemporaryStorage.ownerUsesDroppedObject(transaction, tableOid, name, catalog);
+            });
   }
 
   private static Catalog removeTable(Catalog original, Relation table) {

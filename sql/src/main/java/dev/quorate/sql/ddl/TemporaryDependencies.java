@@ -60,7 +60,7 @@ final class TemporaryDependencies {
       }
     }
     TemporaryStorage.updateUses(
-        execution.getTransaction(), execution.getSession().getProcessId(), usesByOid);
+        execution.getTransaction(), execution.getSession().getProcessId(), usesByOid, catalog);
   }
 
   private static int getSchemaOid(CatalogObject object) {

@@ -8,7 +8,8 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Temporary tables from before cluster version 3, which have no claims on what they use. */
 class TemporaryUpgradeTest {
@@ -38,9 +39,6 @@ class TemporaryUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a claim has no name, so any dropped object explains a missing sequence",
-      withExceptions = AssertionError.class)
   void defaultIsKeptWhenAnotherSequenceOfItsSessionIsDropped(@TempDir Path directory) {
     try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V2);
         TestSession session = database.connect();
@@ -53,6 +51,28 @@ class TemporaryUpgradeTest {
       other.execute("DROP SEQUENCE dropped CASCADE");
 
       assertThat(session.getSqlState(INSERT)).isEqualTo("42P01");
+      assertThat(session.query("INSERT INTO later DEFAULT VALUES RETURNING id IS NULL"))
+          .containsExactly("t");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT, source.counter",
+    "ALTER SEQUENCE source.counter RENAME TO \"New.Name\", source.\"New.Name\"",
+    "ALTER SEQUENCE source.counter SET SCHEMA public, counter",
+    "ALTER SCHEMA source RENAME TO target, target.counter"
+  })
+  void claimFollowsARenameByItsSession(String rename, String newName, @TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect();
+        TestSession other = database.connect()) {
+      other.execute("CREATE SCHEMA source; CREATE SEQUENCE source.counter");
+      session.execute("CREATE TEMP TABLE scratch (id int DEFAULT nextval('source.counter'))");
+      session.execute(rename);
+      other.execute("DROP SEQUENCE " + newName + " CASCADE");
+
+      assertThat(session.query(INSERT + " IS NULL")).containsExactly("t");
     }
   }
 }

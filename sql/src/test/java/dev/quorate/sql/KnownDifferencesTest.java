@@ -9,15 +9,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** PostgreSQL's behavior, in cases where docs/compatibility.md lists a difference. */
 class KnownDifferencesTest extends DatabaseTest {
   @Test
-  @ExpectedToFail("Every field is evaluated")
-  void nullTestOfARowStopsAtTheFirstValue() {
-    session.execute("CREATE SEQUENCE counter");
-    session.execute("SELECT ROW(nextval('counter'), nextval('counter')) IS NULL");
-
-    assertThat(session.query("SELECT currval('counter')")).containsExactly("1");
-  }
-
-  @Test
   @ExpectedToFail("The condition is tested again, so the row stays")
   void notExistsIsNotRecheckedAfterALockWait() {
     session.execute(
@@ -57,5 +48,30 @@ class KnownDifferencesTest extends DatabaseTest {
 
     assertThat(session.getSqlState("CREATE TABLE child (id timestamp REFERENCES parent)"))
         .isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("The statement locks the parent row")
+  void deferredForeignKeyLocksItsParentAtCommit() {
+    session.execute(
+        """
+        CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE child (id int REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO parent VALUES (1)
+        """);
+    session.execute("BEGIN; TABLE parent FOR UPDATE");
+    other.execute("SET lock_timeout = 1");
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+
+    assertThat(other.getSqlState("INSERT INTO child VALUES (1)")).isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("No call follows the last row")
+  void setReturningFunctionCausesAnExtraVolatileCall() {
+    session.execute("CREATE SEQUENCE counter");
+    session.execute("SELECT nextval('counter'), generate_series(1, 2)");
+
+    assertThat(session.query("SELECT currval('counter')")).containsExactly("3");
   }
 }

@@ -63,12 +63,16 @@ public final class Constructs {
     return createCall(ROW_NAME, type, fields, (_, values) -> new RecordValue(type, values.clone()));
   }
 
+  static boolean isVolatileRow(Scalar scalar) {
+    return scalar instanceof Call call
+        && call.getRoutine().name().equals(ROW_NAME)
+        && Scalars.isVolatile(call);
+  }
+
   public static Scalar createFieldAccess(Scalar row, int fieldIndex) {
     // As in PostgreSQL, the other fields of a row constructor have no side effects.
-    if (row instanceof Call call
-        && call.getRoutine().name().equals(ROW_NAME)
-        && Scalars.isVolatile(call)) {
-      return call.getChildren().get(fieldIndex);
+    if (isVolatileRow(row)) {
+      return row.getChildren().get(fieldIndex);
     }
     DataType.Field field = row.type().getFields().get(fieldIndex);
     return createStrictCall(

@@ -32,9 +32,24 @@ public final class Simplifier {
           operand;
       case Junction junction -> simplifyJunction(junction.isAnd(), junction.operands());
       case Not not -> negate(not.operand());
+      case NullTest test when Constructs.isVolatileRow(test.operand()) -> splitRowTest(test);
       case Call _, Compare _, ArrayCompare _, NullTest _, Case _, Coalesce _ -> foldConstants(node);
       default -> node;
     };
+  }
+
+  /** As in PostgreSQL, the fields after the one that decides {@code test} have no side effects. */
+  private static Scalar splitRowTest(NullTest test) {
+    List<Scalar> fieldTests = new ArrayList<>();
+    for (Scalar field : test.operand().getChildren()) {
+      // The test does not descend into a nested row.
+      Scalar operand =
+          field.type().is(Types.RECORD)
+              ? foldConstants(Constructs.createRow(List.of("f1"), List.of(field)))
+              : field;
+      fieldTests.add(foldConstants(new NullTest(operand, test.isNegated())));
+    }
+    return simplifyJunction(true, fieldTests);
   }
 
   private static boolean hasSameOrder(DataType first, DataType second) {

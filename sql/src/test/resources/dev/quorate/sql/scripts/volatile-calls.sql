@@ -579,3 +579,35 @@ SELECT nextval('ids') IN (SELECT kind + 1 FROM item i WHERE i.id < item.id) FROM
   t
 SELECT currval('ids'), setval('ids', 0)
   2|0
+-- A null test of a row constructor stops at the field that decides it.
+CREATE TABLE nullable (a int)
+INSERT INTO nullable VALUES (NULL)
+  INSERT 0 1
+SELECT ROW(nextval('ids'), nextval('ids')) IS NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  1|0
+SELECT ROW(a, nextval('ids'), nextval('ids')) IS NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  1|0
+SELECT ROW(nextval('ids'), a, nextval('ids')) IS NOT NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  1|0
+SELECT ROW(nextval('ids'), NULL, nextval('ids')) IS NOT NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT ROW(ROW(a), nextval('ids')) IS NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  0|0
+SELECT ROW(nextval('ids'), ROW(a, nextval('ids'))) IS NOT NULL FROM nullable
+  t
+SELECT currval('ids'), setval('ids', 0)
+  2|0
+SELECT NOT ROW(a, nullif(nextval('ids'), 1)) IS NULL FROM nullable
+  f
+SELECT currval('ids'), setval('ids', 0)
+  1|0

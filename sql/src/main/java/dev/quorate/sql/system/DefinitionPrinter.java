@@ -45,6 +45,7 @@ final class DefinitionPrinter {
     Expr expression = Parser.parseExpression(stored);
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
+        .map(element -> PrintedConstants.normalize(element, context))
         .map(names::translate)
         .map(this::replaceExtensionCalls)
         .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)

@@ -21,6 +21,9 @@ public interface SequenceOperations {
   long nextCachedSequenceValue(
       long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache);
 
+  /** Discards this session's block of {@link #nextCachedSequenceValue}, if it has one. */
+  void discardSequenceCache(long sequenceId);
+
   /** Sets the state without counting a rewind. */
   default void setSequenceState(long sequenceId, SequenceState state) {
     setSequenceState(sequenceId, state, 0);

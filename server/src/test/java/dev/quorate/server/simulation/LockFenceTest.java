@@ -55,21 +55,70 @@ class LockFenceTest extends ScriptedClusterTest {
     assertCommitIsVisibleDuring("LOCK parent IN EXCLUSIVE MODE", lockSql);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Neither a write nor its rollback waits for the commit of the row's previous holder",
-      withExceptions = AssertionError.class)
-  void readAfterARolledBackWriteSeesTheCommit() {
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE parent FOR UPDATE, ROLLBACK",
+    "UPDATE parent SET total = 2, ROLLBACK",
+    "LOCK parent IN SHARE MODE, ROLLBACK",
+    "TABLE parent FOR UPDATE, ROLLBACK TO before_write; ROLLBACK",
+    "TABLE parent FOR UPDATE, ROLLBACK TO before_write; COMMIT"
+  })
+  void readAfterARolledBackWriteSeesTheCommit(String holderSql, String endSql) {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);
     createTables(holder);
     session.query("SET quorate.local_execution = off");
+    for (String isolation : List.of("READ COMMITTED", "SERIALIZABLE")) {
+      holder.query("DELETE FROM event");
+      var _ = startStalledCommit(holder, holderSql);
+
+      session.query("BEGIN ISOLATION LEVEL " + isolation + "; SAVEPOINT before_write");
+      assertThat(session.query("UPDATE parent SET total = 1 WHERE id = 1"))
+          .isEqualTo("C(UPDATE 1)");
+      assertThat(session.query(endSql)).doesNotContain("E(");
+      assertThat(session.query("TABLE event")).as(isolation).isEqualTo("D(1) C(SELECT 1)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO child VALUES (1)",
+        "TRUNCATE parent CASCADE",
+        "ALTER TABLE parent ADD note text"
+      })
+  void readAfterARolledBackImplicitLockSeesTheCommit(String sql) {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    holder.query("CREATE TABLE child (id int PRIMARY KEY REFERENCES parent)");
     var _ = startStalledCommit(holder, "TABLE parent FOR UPDATE");
 
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
-    session.query("UPDATE parent SET total = 1 WHERE id = 1");
-    session.query("ROLLBACK");
+    assertThat(session.query(sql + "; ROLLBACK")).endsWith("C(ROLLBACK)");
     assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write does not wait for the commit of the row's previous holder",
+      withExceptions = AssertionError.class)
+  void otherSessionSeesTheCommitWhileAWriteHoldsTheLock() {
+    assertCommitIsVisibleDuring(
+        "TABLE parent FOR UPDATE", "UPDATE parent SET total = 1 WHERE id = 1");
+  }
+
+  @Test
+  void rollbackOfAnUncontendedWriteDoesNotWaitForTheCommit() {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    session.query("SET quorate.local_execution = off");
+    var commit = startStalledCommit(holder, "SELECT FROM parent WHERE id = 1 FOR UPDATE");
+
+    session.query("BEGIN; INSERT INTO parent VALUES (2, 0)");
+    assertThat(session.query("ROLLBACK")).isEqualTo("C(ROLLBACK)");
+    assertThat(commit).isNotDone();
   }
 
   private void assertCommitIsVisibleDuring(String holderSql, String lockSql) {

@@ -95,6 +95,7 @@ final class SequenceDdl {
         instanceof SequenceOption.Restart restart) {
       restart(context, sequence, Objects.requireNonNullElse(restart.value(), range.start()));
     } else if (options.stream().allMatch(SequenceDdl::keepsStorage)) {
+      context.transaction.discardSequenceCache(old.storageId());
       context.editor.put(sequence);
     } else {
       SequenceState state = context.transaction.getSequenceState(old.storageId());
@@ -127,6 +128,8 @@ final class SequenceDdl {
   static void restart(DdlContext context, Sequence sequence, long firstValue) {
     checkInRange("RESTART", firstValue, sequence.range());
     lock(context, sequence);
+    // As in PostgreSQL, a rollback restores the storage but not this session's cached values.
+    context.transaction.discardSequenceCache(sequence.storageId());
     context.transaction.dropSequence(sequence.storageId());
     context.editor.put(sequence.withStorage(context.editor.allocateId(), firstValue));
   }

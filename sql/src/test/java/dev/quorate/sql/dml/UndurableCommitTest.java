@@ -161,6 +161,8 @@ class UndurableCommitTest extends DatabaseTest {
     Transaction reader = beginTransaction(session, isolation);
     session.execute(sql);
     CompletableFuture<?> barrier = reader.getReplyBarrier();
+    // The session's ROLLBACK would wait for the stalled commit.
+    var _ = reader.rollback();
     session.execute("ROLLBACK");
     return barrier;
   }

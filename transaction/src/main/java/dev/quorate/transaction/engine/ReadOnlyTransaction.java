@@ -392,6 +392,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public void discardSequenceCache(long sequenceId) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void dropSequence(long sequenceId) {
     throw refuseWrite();
   }

@@ -229,11 +229,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
-    if (schema.lockTable(statements.getSnapshot(), tableId, mode)) {
+    boolean isNewLock = schema.lockTable(statements.getSnapshot(), tableId, mode);
+    if (isNewLock) {
       statements.checkNotStale();
     }
     if (mode == TableLockMode.WRITE) {
-      statements.noteIntentLock(tableId);
+      statements.noteIntentLock(tableId, isNewLock);
+    } else if (mode != TableLockMode.READ) {
+      // The previous holder may have had an intent lock, which leaves no stamp.
+      statements.followsPendingCommit = true;
     }
   }
 
@@ -357,6 +361,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void discardSequenceCache(long sequenceId) {
+    coordinator.sequences.discardCache(sequenceId, locks.getGroup());
+  }
+
+  @Override
   public void dropSequence(long sequenceId) {
     delete(ReservedKeys.forSequence(sequenceId));
     droppedSequenceIds.add(sequenceId);
@@ -465,7 +474,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     checkNotEnded();
     cursors.closeFrom(0);
     if (!hasEffects() && !writes.hasLoggedEvent()) {
-      if (holdsOnlyLocks()) {
+      if (mustAwaitLockHolders()) {
         dependOnEarlierCommits();
       }
       CompletableFuture<?> barrier = getReplyBarrier();
@@ -509,16 +518,17 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     CompletableFuture<?> awaited =
         idRevealed
             ? logged
-            : holdsOnlyLocks() ? coordinator.history.getLast().durability : COMPLETED;
+            : mustAwaitLockHolders() ? coordinator.history.getLast().durability : COMPLETED;
     return end(true, awaited.handle((result, failure) -> null));
   }
 
   /**
-   * If so, its client may have waited for the previous holders in order to read their commits next,
-   * which a replica has only once they are durable.
+   * Returns whether an end without a commit record waits for the earlier commits. Its client may
+   * have waited for the previous holders in order to read their commits next, which a replica has
+   * only once they are durable.
    */
-  private boolean holdsOnlyLocks() {
-    return !hasEffects() && locks.held.getLockCount() > 0;
+  private boolean mustAwaitLockHolders() {
+    return statements.followsPendingCommit || (!hasEffects() && locks.held.getLockCount() > 0);
   }
 
   /**

@@ -81,6 +81,9 @@ final class StatementRunner {
 
   boolean hasPendingLockHolder;
 
+  /** Whether any statement has taken a lock whose previous holder's commit may be pending. */
+  boolean followsPendingCommit;
+
   private int substatementStart;
   private int statementCount;
 
@@ -403,15 +406,19 @@ final class StatementRunner {
 
   /** Follows the grant of the row lock of {@code key}. */
   void noteRowLock(Key key) {
-    if (dependsOnLockHolders && coordinator.lockStamps.mayHavePendingHolder(key)) {
+    if (!coordinator.lockStamps.mayHavePendingHolder(key)) {
+      return;
+    }
+    followsPendingCommit = true;
+    if (dependsOnLockHolders) {
       hasPendingLockHolder = true;
       dependOnEarlierCommits();
     }
   }
 
   /** The holder of a table lock has excluded the lockers of all rows, but stamps none of them. */
-  void noteIntentLock(long tableId) {
-    if (dependsOnLockHolders) {
+  void noteIntentLock(long tableId, boolean isNewLock) {
+    if (dependsOnLockHolders || isNewLock) {
       noteRowLock(LockOwner.getTableKey(tableId));
     }
   }

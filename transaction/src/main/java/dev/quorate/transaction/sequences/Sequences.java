@@ -161,6 +161,15 @@ public final class Sequences {
     }
   }
 
+  public void discardCache(long sequenceId, LockGroup session) {
+    Sequence sequence = sequences.get(sequenceId);
+    if (sequence != null) {
+      synchronized (sequence) {
+        sequence.caches.remove(session);
+      }
+    }
+  }
+
   /** Returns whether nothing has been drawn from the sequence of {@code draw} after it. */
   boolean isLatest(Draw draw) {
     Sequence sequence = load(draw.sequenceId());

@@ -141,6 +141,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | A node's resident size can pass `--memory` in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
+| [deferred-foreign-key-locks-early](bugs/deferred-foreign-key-locks-early.md) | A deferred foreign key locks its parent row at the statement | open |
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
@@ -168,13 +169,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [streamed-reader-fails-in-failover](bugs/streamed-reader-fails-in-failover.md) | A reader that runs on the coordinator can get 40001 in a failover | open |
-| [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade can lose its default when the sequence is renamed | open |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
-| [write-after-lock-wait-misses-commit](bugs/write-after-lock-wait-misses-commit.md) | A read after a write's lock wait misses the previous holder's commit | open |
+| [write-after-lock-wait-misses-commit](bugs/write-after-lock-wait-misses-commit.md) | Another session's read after a write's lock wait misses the previous holder's commit | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
 | [alter-types-use-converted-values](bugs/alter-types-use-converted-values.md) | Several type changes in one ALTER TABLE stored wrong values | fixed |
+| [altered-sequence-keeps-cache](bugs/altered-sequence-keeps-cache.md) | A session kept its cached sequence values after a rolled-back `ALTER SEQUENCE` | fixed |
 | [archive-copy-is-unreadable-after-continuation](bugs/archive-copy-is-unreadable-after-continuation.md) | A continued copy of the archive could not be restored | fixed |
 | [archive-list-misreports-bulk-load](bugs/archive-list-misreports-bulk-load.md) | archive list showed the batches of a bulk load as transactions | fixed |
 | [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |
@@ -218,11 +219,13 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [damaged-log-after-reboot-forgets-voters](bugs/damaged-log-after-reboot-forgets-voters.md) | A log that was cut at startup forgot the voters that it had promoted | fixed |
 | [damaged-rows-at-start-halt](bugs/damaged-rows-at-start-halt.md) | A node that met a damaged block while it started halted | fixed |
 | [deep-check-breaks-every-rename](bugs/deep-check-breaks-every-rename.md) | One deep CHECK made every rename fail | fixed |
+| [default-printed-as-typed](bugs/default-printed-as-typed.md) | The catalogs printed a default's constant as it was typed | fixed |
 | [deferred-lock-wait-ignores-cancel](bugs/deferred-lock-wait-ignores-cancel.md) | A statement behind a deferred lock wait had no timeout, cancel or keep-alive | fixed |
 | [dev-restart-command-unquoted](bugs/dev-restart-command-unquoted.md) | `quorate dev` printed a restart command without shell quoting | fixed |
 | [differential-seeds-stop-without-a-difference](bugs/differential-seeds-stop-without-a-difference.md) | `DifferentialIT` stopped at seeds from 910001 and 920001 | fixed |
 | [discard-all-returns-before-unlock](bugs/discard-all-returns-before-unlock.md) | DISCARD ALL returned before its advisory locks were released | fixed |
 | [discarded-table-blocks-drop-type](bugs/discarded-table-blocks-drop-type.md) | A discarded temporary table blocked DROP TYPE | fixed |
+| [distinct-variadic-accepted](bugs/distinct-variadic-accepted.md) | `VARIADIC` was accepted after `DISTINCT` or `ALL` | fixed |
 | [do-block-ignores-own-lock-timeout](bugs/do-block-ignores-own-lock-timeout.md) | A `DO` block ignored the `lock_timeout` that it set | fixed |
 | [do-block-reads-incomplete-index](bugs/do-block-reads-incomplete-index.md) | A serializable DO block read a new index without most of its entries | fixed |
 | [do-handler-catches-interrupt](bugs/do-handler-catches-interrupt.md) | A `DO` handler caught a failover's lock timeout | fixed |
@@ -444,10 +447,12 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [rollup-of-aliased-columns](bugs/rollup-of-aliased-columns.md) | ROLLUP treated two names of one column as one key | fixed |
 | [row-limit-discards-set-config](bugs/row-limit-discards-set-config.md) | set_config under a row limit reported success and set nothing | fixed |
 | [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal ran past its row limit if a view had the side effects | fixed |
+| [row-null-test-evaluates-all-fields](bugs/row-null-test-evaluates-all-fields.md) | `ROW(...) IS NULL` ran the volatile calls of every field | fixed |
 | [row-subquery-runs-per-column](bugs/row-subquery-runs-per-column.md) | A volatile row subquery ran once for each column | fixed |
 | [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
 | [schema-lock-holder-queues](bugs/schema-lock-holder-queues.md) | The holder of the schema lock queued behind other long statements | fixed |
 | [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |
+| [set-config-lock-timeout-ignored](bugs/set-config-lock-timeout-ignored.md) | A query ignored its own `set_config('lock_timeout', ...)` | fixed |
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |
 | [settled-commit-erases-currval](bugs/settled-commit-erases-currval.md) | A lost reply to COMMIT erased all of the session's sequence values | fixed |
 | [short-parameter-refused](bugs/short-parameter-refused.md) | Small requests got 53200 while large transactions filled the budget | fixed |
@@ -467,6 +472,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [switchover-blocked-by-own-transaction](bugs/switchover-blocked-by-own-transaction.md) | quorate_switchover() waited for its own transaction | fixed |
 | [switchover-fails-savepoint-transaction](bugs/switchover-fails-savepoint-transaction.md) | A switchover failed a transaction whose first command was SAVEPOINT | fixed |
 | [temporary-claim-misses-awaited-rename](bugs/temporary-claim-misses-awaited-rename.md) | Temporary DDL kept names that it had resolved before an awaited rename | fixed |
+| [temporary-default-lost-after-upgrade](bugs/temporary-default-lost-after-upgrade.md) | A temporary table from a rolling upgrade lost its default when the sequence was renamed | fixed |
 | [temporary-default-outlives-sequence](bugs/temporary-default-outlives-sequence.md) | A temporary table's default failed after another session dropped its sequence | fixed |
 | [temporary-enum-table-fails-on-unrelated-ddl](bugs/temporary-enum-table-fails-on-unrelated-ddl.md) | A large temporary table with an enum got 40001 beside unrelated DDL | fixed |
 | [temporary-index-fails-on-unrelated-ddl](bugs/temporary-index-fails-on-unrelated-ddl.md) | DDL on a temporary table got 40001 after any unrelated schema change | fixed |

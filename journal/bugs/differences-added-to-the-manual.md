@@ -9,7 +9,7 @@ Status: open
 | Difference | Why it remains |
 |---|---|
 | `NOT EXISTS` is tested again after a lock wait | [PostgreSQL deletes a row that no longer satisfies it](kb4-read-committed-reruns.md) |
-| Three counts of volatile calls | [They come from PostgreSQL's executor](volatile-calls-merged.md) |
+| Two counts of volatile calls | [They come from PostgreSQL's executor](volatile-calls-merged.md) |
 | Five pairs of types in a foreign key get 0A000 | [Not implemented](foreign-key-to-a-narrower-type.md) |
 | Renaming what another session's temporary table names gets 55006 | [It would change the expression's meaning](rename-breaks-temporary-expressions.md) |
 | `'1day2h'::interval` and `trunc('1')` are accepted | [Released definitions can contain them](time-input-with-offset.md) |
@@ -24,5 +24,5 @@ Status: open
 
 **Cost.** None.
 
-**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `notExistsIsNotRecheckedAfterALockWait`, `nullTestOfARowStopsAtTheFirstValue`,
+**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `notExistsIsNotRecheckedAfterALockWait`, `setReturningFunctionCausesAnExtraVolatileCall`,
 `foreignKeyCanReferToANarrowerType` and `sequenceOfATemporaryDefaultCanBeRenamed`. Their expected results were checked on PostgreSQL 15.

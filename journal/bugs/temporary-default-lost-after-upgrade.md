@@ -1,6 +1,6 @@
-# A temporary table from a rolling upgrade can lose its default when the sequence is renamed
+# A temporary table from a rolling upgrade lost its default when the sequence was renamed
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -10,18 +10,15 @@ sequence. At version 3, another session renamed the sequence, and an `INSERT` st
 **Cause.** The [removal of a dropped sequence's default](temporary-default-outlives-sequence.md) took each missing relation for a
 dropped one at version 3, where claims prevent renames. A table from version 2 has no claims.
 
-**Partial fix.** The default is removed only if the table's session has a claim on an object that no longer exists. Otherwise the `INSERT`
-gets 42P01 until the name exists again.
+**Fix.** The default is removed only if the table's session has a claim on a relation of that name that no longer exists. Otherwise the `INSERT`
+gets 42P01 until the name exists again. The first fix accepted a claim on any dropped object, which
+`upgrade_drops_temporary_default_after_other_drop.py` defeated. A claim's value now has a format version and the name after its first byte,
+which is all that earlier builds read.
 
 **Not chosen.** Claiming at the session's first statement under version 3, since the rename can precede it. A flag in the
 definitions would change the forwarding format.
 
-**Cost.** One scan of all claims for each new catalog, only while a default names a missing relation. A table without claims gets
-42P01 after `DROP ... CASCADE` too.
+**Cost.** One scan of all claims for each new catalog and each default that names a missing relation. A table without claims gets
+42P01 after `DROP ... CASCADE` too. A claim that an earlier build of version 3 wrote has no name, and matches any until its session's next temporary DDL.
 
-**Why it stays open.** `upgrade_drops_temporary_default_after_other_drop.py`: the claim has no name, so a session that has both an
-unclaimed sequence renamed and, after later temporary DDL, a claimed object dropped still loses the first default. An exact fix needs
-the name in the claim or the OID in the definition, and either changes a format. Comparing the numbers of missing names and missing
-claims is not exact, since a dropped schema or enum is a missing claim too. Neither was tried.
-
-**Test.** `TemporaryUpgradeTest`, whose `defaultIsKeptWhenAnotherSequenceOfItsSessionIsDropped` is expected to fail.
+**Test.** `TemporaryUpgradeTest`.

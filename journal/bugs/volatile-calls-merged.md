@@ -13,9 +13,9 @@ arguments of window and set-returning functions.
 volatile calls unequal was rejected, since PostgreSQL does match `ORDER BY random()` with an equal output. A comparison
 of 85 forms with PostgreSQL found more, all fixed: an output did not share the equal key of a window, a `RANGE` bound
 and an aggregate's `ORDER BY` evaluated their key again, rows that `OFFSET` skips had no side effects, and
-`(ROW(...)).*` evaluated every field for each column. Three counts that come from PostgreSQL's executor were left: it
-makes one more, discarded call after the last row of a set-returning function, stops `ROW(...) IS NULL` at the first
-value, and treats a subquery as uncorrelated once it has removed the unused output that correlates it.
+`(ROW(...)).*` evaluated every field for each column. Two counts that come from PostgreSQL's executor were left: it
+makes one more, discarded call after the last row of a set-returning function,
+and treats a subquery as uncorrelated once it has removed the unused output that correlates it.
 
 **Cost**: Not measured.
 

@@ -1,17 +1,24 @@
-# A read after a write's lock wait misses the previous holder's commit
+# Another session's read after a write's lock wait misses the previous holder's commit
 
 Status: open
 
-**Found by** an independent tester (a model), with `lock_wait_still_misses_holder_commit.py`.
+**Found by** independent testers (models), with `lock_wait_still_misses_holder_commit.py` and `known_lock_wait_issue_is_wider.py`.
 
-**Symptom.** An UPDATE or DELETE waits for a row lock and is rolled back. For up to one log sync, the session's next read lacks the
-commit of the lock's previous holder. So can another session's read while the writer is open.
+**Symptom.** A write, its foreign key check or DDL waits for a lock. For up to one log sync after it returns, another session's read lacks the
+commit of the lock's previous holder. So did the session's own next read, after a rollback.
 
 **Cause.** A commit releases its locks when it is logged. [A locking read waits](read-after-lock-wait-misses-commit.md) until that commit
-is durable, but a plain write does not, and `ReadWriteTransaction.rollback` waits only if the transaction has written nothing.
+is durable, but a plain write does not, and `ReadWriteTransaction.rollback` waited only if the transaction had written nothing.
 
-**Fix.** None was tried. A wait at each write would allow one update of a contended row for each sync. The rollback could wait if
-`LockStamps` has a pending holder for one of its keys, but failed commits roll back too, so that would delay their retries, and there was
-no time to test it under contention. `SELECT ... FOR UPDATE` before the write avoids the bug.
+**Partial fix.** A transaction notes when `LockStamps` has a pending holder of a lock that it takes, or when it takes a table lock other than
+an intent lock. If it then ends without a commit record, it releases its locks, and its reply waits for the earlier commits. The note outlasts
+`ROLLBACK TO SAVEPOINT`.
 
-**Test.** `LockFenceTest.readAfterARolledBackWriteSeesTheCommit`, which is expected to fail.
+**Cost.** One array read for each lock. Such a rollback or failed commit, and so its retry, waits for up to one log sync. A commit
+with writes has no new wait. Not measured.
+
+**Why it stays open.** Other sessions need a wait at each write, which would allow one update of a contended row for each sync, and undo
+[that design](../undurable-commits.md). `SELECT ... FOR UPDATE` before the write avoids the bug.
+
+**Test.** `LockFenceTest.readAfterARolledBackWriteSeesTheCommit` and `readAfterARolledBackImplicitLockSeesTheCommit`.
+`otherSessionSeesTheCommitWhileAWriteHoldsTheLock` is expected to fail. `UndurableCommitTest` no longer awaits its rollbacks while the log is stalled.

@@ -178,6 +178,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [altered-sequence-keeps-cache](bugs/altered-sequence-keeps-cache.md) | A session kept its cached sequence values after a rolled-back `ALTER SEQUENCE` | fixed |
 | [archive-copy-is-unreadable-after-continuation](bugs/archive-copy-is-unreadable-after-continuation.md) | A continued copy of the archive could not be restored | fixed |
 | [archive-list-misreports-bulk-load](bugs/archive-list-misreports-bulk-load.md) | archive list showed the batches of a bulk load as transactions | fixed |
+| [archive-list-misses-qualified-table](bugs/archive-list-misses-qualified-table.md) | `archive list --table` missed the transactions of its table | fixed |
 | [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |

@@ -125,12 +125,16 @@ class AdminConnection implements AutoCloseable {
   }
 
   TableNames fetchTableNames() throws SQLException {
+    // The text of a regclass would depend on the search path.
     TableNames names = new TableNames(Map.of(), Set.of());
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT relfilenode::int8, relkind = 'i', oid::regclass::text FROM pg_catalog.pg_class"
-                    + " WHERE relkind IN ('r', 'i') AND oid >= 16384")) {
+                "SELECT relfilenode::int8, relkind = 'i',"
+                    + " CASE WHEN nspname = 'public' THEN '' ELSE quote_ident(nspname) || '.' END"
+                    + " || quote_ident(relname)"
+                    + " FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace"
+                    + " WHERE relkind IN ('r', 'i') AND c.oid >= 16384")) {
       while (rows.next()) {
         int storageId = (int) rows.getLong(1);
         if (rows.getBoolean(2)) {

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +72,18 @@ final class ArchiveListCommand implements Callable<Integer> {
             ? Comparator.comparingLong(CommitSummary::computeSizeRank).thenComparing(byLsn)
             : byLsn;
     Queue<CommitSummary> selected = new PriorityQueue<>(order);
+    Set<String> changedTableNames = new TreeSet<>();
     CommitScanner.scanCommits(
         archive,
         fromMicros,
         toMicros,
         commit -> {
-          if (tableName == null || commit.changesByTable().containsKey(tableName)) {
+          Set<String> names = commit.changesByTable().keySet();
+          changedTableNames.addAll(names);
+          if (tableName == null
+              || names.stream()
+                  .map(ArchiveListCommand::removePublicSchema)
+                  .anyMatch(removePublicSchema(tableName)::equals)) {
             selected.add(commit);
             if (selected.size() > limit) {
               selected.remove();
@@ -86,6 +94,10 @@ final class ArchiveListCommand implements Callable<Integer> {
     if (selected.isEmpty()) {
       System.out.println(
           "No transaction since " + CommitTimes.formatTime(fromMicros) + " matches.");
+      if (!changedTableNames.isEmpty()) {
+        System.out.println(
+            "Tables that changed in that period: " + String.join(", ", changedTableNames));
+      }
       return 0;
     }
     System.out.printf(ROW_FORMAT, "COMMITTED", "TRANSACTION", "LSN", "ROWS");
@@ -98,5 +110,9 @@ final class ArchiveListCommand implements Callable<Integer> {
           commit.describeChanges());
     }
     return 0;
+  }
+
+  private static String removePublicSchema(String name) {
+    return name.startsWith("public.") ? name.substring("public.".length()) : name;
   }
 }

@@ -185,6 +185,31 @@ class PointInTimeRecoveryIT {
   }
 
   @Test
+  void listsATableByEitherNameUnderAnySearchPath() throws Exception {
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      runSql(
+          cluster,
+          1,
+          "CREATE SCHEMA app; CREATE TABLE item (id int); CREATE TABLE app.item (id int)");
+      runSql(cluster, 1, "ALTER DATABASE quorate SET search_path = app");
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        waitUntilArchived(cluster, archiver);
+        runSql(cluster, 1, "INSERT INTO public.item VALUES (1)");
+        runSql(cluster, 1, "INSERT INTO app.item VALUES (1), (2)");
+        waitUntilArchived(cluster, archiver);
+        waitUntil(() -> Files.exists(archive.resolve("tables.json")));
+      }
+    }
+
+    assertThat(listTransaction("--table=item")[3]).startsWith("item: 1 ");
+    assertThat(listTransaction("--table=public.item")[3]).startsWith("item: 1 ");
+    assertThat(listTransaction("--table=app.item")[3]).startsWith("app.item: 2 ");
+    assertThat(runQuorate("archive", "list", archive.toString(), "--table=Item").assertSuccess())
+        .contains("Tables that changed in that period: app.item, item");
+  }
+
+  @Test
   void archivesAnEventThatExceedsTheLimitOfAFunctionResult() throws Exception {
     try (LocalCluster cluster =
             AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start();

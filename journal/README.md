@@ -181,6 +181,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [archive-list-misses-qualified-table](bugs/archive-list-misses-qualified-table.md) | `archive list --table` missed the transactions of its table | fixed |
 | [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
+| [backup-inherits-idle-timeout](bugs/backup-inherits-idle-timeout.md) | A default idle timeout could end a backup | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |
 | [binary-fetch-goes-through-text](bugs/binary-fetch-goes-through-text.md) | A binary FETCH converted the rows from text | fixed |
 | [bind-snapshot-ignores-table-lock](bugs/bind-snapshot-ignores-table-lock.md) | The snapshot of a Bind ignored another transaction's table lock | fixed |
@@ -421,6 +422,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [rebuilding-node-halts-cluster](bugs/rebuilding-node-halts-cluster.md) | A rebuilding node took over alone, and halted every intact node | fixed |
 | [recheck-skipped-on-second-match](bugs/recheck-skipped-on-second-match.md) | The second match of a changed row was not rechecked | fixed |
 | [recover-as-root-breaks-node](bugs/recover-as-root-breaks-node.md) | recover, run by root, left a directory that the node could not open | fixed |
+| [recover-claims-no-change](bugs/recover-claims-no-change.md) | recover said that nothing was changed after it cut a log | fixed |
 | [recursive-reference-rules](bugs/recursive-reference-rules.md) | Recursive queries did not follow PostgreSQL's rules for a self-reference | fixed |
 | [removed-member-keeps-temporary-tables](bugs/removed-member-keeps-temporary-tables.md) | A removed member's temporary tables were never freed | fixed |
 | [rename-breaks-temporary-expressions](bugs/rename-breaks-temporary-expressions.md) | Another session's rename changed the meaning of a temporary table's expression | fixed |
@@ -436,6 +438,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [restart-skips-daily-comparison](bugs/restart-skips-daily-comparison.md) | A restart of the coordinator discarded the daily comparison | fixed |
 | [restarted-portal-fails-after-rollback-to](bugs/restarted-portal-fails-after-rollback-to.md) | A portal that ran again within a savepoint failed after ROLLBACK TO | fixed |
 | [restarted-portal-role-and-search-path](bugs/restarted-portal-role-and-search-path.md) | A bound query got 42501 after SET ROLE, and showed another search path | fixed |
+| [restore-prints-stack-trace](bugs/restore-prints-stack-trace.md) | restore printed a stack trace on a full disk | fixed |
 | [restore-understates-format-version](bugs/restore-understates-format-version.md) | A restore marked the data of cluster version 3 as version 2 | fixed |
 | [result-buffer-error-is-retryable](bugs/result-buffer-error-is-retryable.md) | The wrapper turned the maxResultBuffer error into 40001 | fixed |
 | [retry-loops-fail-on-overload](bugs/retry-loops-fail-on-overload.md) | The documented retry loops gave up on 53000 | fixed |
@@ -460,6 +463,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [skip-locked-keeps-lock-of-deleted-row](bugs/skip-locked-keeps-lock-of-deleted-row.md) | SKIP LOCKED and NOWAIT kept the lock of a deleted row's key | fixed |
 | [skip-locked-omits-moved-row](bugs/skip-locked-omits-moved-row.md) | SKIP LOCKED omitted a row whose key had changed | fixed |
 | [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
+| [sorted-values-view-does-not-restore](bugs/sorted-values-view-does-not-restore.md) | PostgreSQL's dump of a sorted VALUES view did not restore | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |
 | [spilled-record-arrays](bugs/spilled-record-arrays.md) | A spill changed the fields of records | fixed |

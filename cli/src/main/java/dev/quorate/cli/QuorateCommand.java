@@ -10,6 +10,7 @@ import dev.quorate.cli.admin.VerifyCommand;
 import dev.quorate.cli.bench.BenchCommand;
 import dev.quorate.cli.bench.DemoCommand;
 import dev.quorate.server.BuildVersion;
+import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
@@ -90,7 +91,7 @@ public final class QuorateCommand implements IVersionProvider {
         switch (failure) {
           case SQLException e -> e.getMessage() + " (SQLSTATE " + e.getSQLState() + ")";
           case FileSystemException e -> e.getClass().getSimpleName() + ": " + e.getMessage();
-          case IOException _, TimeoutException _, IllegalArgumentException _ ->
+          case IOException _, RowStoreException _, TimeoutException _, IllegalArgumentException _ ->
               failure.getMessage();
           default -> throw failure;
         };

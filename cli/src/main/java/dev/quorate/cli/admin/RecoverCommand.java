@@ -64,7 +64,7 @@ public final class RecoverCommand implements Callable<Integer> {
       System.out.println(
           trustDisk
               ? "The disk is trusted for one start. Start the node."
-              : "Nothing was changed. To accept the risk, add --trust-disk.");
+              : "This did not mark the disk as trusted. To accept the risk, add --trust-disk.");
     }
     return 0;
   }

@@ -82,6 +82,10 @@ class RepairIT {
         cluster.stop(nodeId);
       }
       for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        assertThat(
+                runQuorate("recover", "--data-dir=" + cluster.getDataDirectory(nodeId))
+                    .assertSuccess())
+            .contains("did not mark the disk as trusted");
         String output =
             runQuorate("recover", "--trust-disk", "--data-dir=" + cluster.getDataDirectory(nodeId))
                 .assertSuccess();

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
@@ -91,7 +92,11 @@ final class SelectBinder {
 
   /** Applies ORDER BY and LIMIT to the result of VALUES or of a set operation. */
   static BoundQuery applyClauses(Query query, BoundQuery input, Scope outer) {
-    Source source = Source.of(null, input.columns(), input.lockable());
+    // PostgreSQL prints sort keys with this name, which earlier releases cannot bind.
+    boolean isNamed =
+        query.body() instanceof Query.Values
+            && outer.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3);
+    Source source = Source.of(isNamed ? "*VALUES*" : null, input.columns(), input.lockable());
     SelectBinder binder =
         new SelectBinder(query, outer.createChild().withSources(List.of(source)), input.node());
     binder.outputs = input.columns();

@@ -151,3 +151,9 @@ ALTER TABLE route DROP CONSTRAINT route_pkey
 ALTER TABLE route DROP CONSTRAINT route_pkey CASCADE
 SELECT to_regclass('route_size') IS NULL
   t
+-- PostgreSQL's pg_dump qualifies the sort keys of VALUES with this name.
+CREATE VIEW priority AS VALUES (2), (1) ORDER BY "*VALUES*".column1 LIMIT 1
+SELECT * FROM priority
+  1
+VALUES (2) UNION VALUES (1) ORDER BY "*VALUES*".column1
+  ERROR 42P01

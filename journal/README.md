@@ -355,6 +355,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [metrics-vanish-after-rebuild](bugs/metrics-vanish-after-rebuild.md) | The status metrics vanished after a node rebuilt its rows | fixed |
 | [moved-connection-loses-currval](bugs/moved-connection-loses-currval.md) | A connection that moved to another node has no currval | refuted |
 | [nesting-limit-overflows-stack](bugs/nesting-limit-overflows-stack.md) | Expressions within the nesting limit overflowed the stack | fixed |
+| [new-archive-misses-running-backup](bugs/new-archive-misses-running-backup.md) | A new archive did not continue a backup that started with it | fixed |
 | [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gave a READ COMMITTED statement a new snapshot | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [non-ascii-secret-loses-characters](bugs/non-ascii-secret-loses-characters.md) | Without a UTF-8 locale, a secret lost its non-ASCII characters | fixed |

@@ -40,6 +40,8 @@ final class Archiver implements Closeable {
   /** After a smaller chunk, the archiver is nearly current and waits for a larger one. */
   private static final int BACKLOG_CHUNK_BYTES = 256 << 10;
 
+  private static final long MAX_LOOKBACK_EVENTS = 1_000_000;
+
   private final Path directory;
   private final ClusterOptions cluster;
 
@@ -209,7 +211,7 @@ final class Archiver implements Closeable {
         return backup.replayLsn();
       }
       LOGGER.warn("the archive continues no existing backup; run `quorate backup` now");
-      return status.replayLsn();
+      return chooseFirstLsn(source.firstLsn(), status.replayLsn());
     }
     // The cluster may have other events at these LSNs after `quorate recover --trust-disk`, and
     // even in the same term after a second restore with the same --cluster-id.
@@ -229,6 +231,15 @@ final class Archiver implements Closeable {
       }
     }
     return manifest.lastLsn() + 1;
+  }
+
+  /**
+   * A new archive begins before {@code replayLsn}, since a backup may be running, or come from a
+   * node that lags. It omits the older half of a trimmed log, which may be trimmed despite a hold.
+   */
+  private static long chooseFirstLsn(long logFirstLsn, long replayLsn) {
+    long minLsn = logFirstLsn == 1 ? 1 : (logFirstLsn + replayLsn) / 2;
+    return Math.max(minLsn, replayLsn - MAX_LOOKBACK_EVENTS);
   }
 
   /** Lets the nodes trim their logs before {@code nextLsn}. Everything before it must be synced. */

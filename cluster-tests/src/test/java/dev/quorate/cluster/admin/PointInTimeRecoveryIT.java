@@ -225,6 +225,24 @@ class PointInTimeRecoveryIT {
   }
 
   @Test
+  void newArchiveContinuesABackupThatIsStillRunning() throws Exception {
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
+      runCommand(cluster, "backup", backup.toString()).assertSuccess();
+      // Hides the backup's position, which a running backup has not recorded yet.
+      runSql(cluster, 1, "SELECT quorate_record_backup(0, 0)");
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        runSql(cluster, 1, "INSERT INTO item VALUES (3)");
+        waitUntilArchived(cluster, archiver);
+      }
+    }
+    long lastLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
+    assertThat(restoreItems("restored", "--to-lsn=" + lastLsn)).isEqualTo("1,2,3");
+  }
+
+  @Test
   void refusesAnotherHistoryWithTheSameClusterIdAndTerm() throws Exception {
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {

@@ -163,6 +163,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [lock-keeps-renamed-table](bugs/lock-keeps-renamed-table.md) | `LOCK` also keeps the lock of a table that was renamed while it waited | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
+| [old-disk-beside-empty-disk-with-mark](bugs/old-disk-beside-empty-disk-with-mark.md) | An empty disk ignores its high-water mark in an election | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |

@@ -430,6 +430,14 @@ class GrownClusterTest {
     assertNoElectionWithout(4, 5);
   }
 
+  @Test
+  void emptyDiskWaitsForTheVotersInItsMark() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    firstNode.wipeDisk();
+    scenario.getNode(2).cutPower();
+    assertNoElectionWithout(4, 5);
+  }
+
   private void copyLogUpTo(int nodeId, long maxLsn) {
     scenario.network.intercept((to, message) ->
         to == nodeId

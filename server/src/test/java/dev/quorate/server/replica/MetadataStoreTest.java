@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataStoreTest {
   private static final int NODE_ID = 1;
@@ -99,6 +100,15 @@ class MetadataStoreTest {
     try (MetadataStore store = openStore("original")) {
       assertThat(store.getInitialMark()).isNull();
       assertThat(store.getForeignMark()).isEqualTo(MARK.toUnproven(null));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A mark is found by its cluster ID, which an empty disk lacks")
+  void emptyDiskStartsWithTheMarkOfItsDirectoryAsEvidence() throws IOException {
+    DurableFiles.deleteRecursively(parentDirectory.resolve("original"));
+    try (MetadataStore store = openStore("original")) {
+      assertThat(store.getForeignMark()).isEqualTo(MARK);
     }
   }
 

@@ -160,7 +160,7 @@ final class MessageHandler {
     SqlEngine engine = session.services.execution().engine();
     Portal template = LiteralTemplates.createPortal(engine, sql);
     return Steps.runAfter(
-        session.portals.close(""),
+        session.block.closePortalBeforeStatement(""),
         () ->
             template != null
                 ? dispatcher.execute(template, SINGLE_QUERY)
@@ -222,7 +222,7 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> closeReplacedPortal(FrontendMessage.Bind bind) {
-    return bind.portalName().isEmpty() ? session.portals.close("") : Steps.DONE;
+    return bind.portalName().isEmpty() ? session.block.closePortalBeforeStatement("") : Steps.DONE;
   }
 
   private CompletableFuture<?> addPortal(FrontendMessage.Bind bind, PreparedStatement prepared) {
@@ -305,11 +305,15 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> close(FrontendMessage.Close close) {
+    CompletableFuture<?> closed = Steps.DONE;
     if (close.target() == Target.STATEMENT) {
       session.statements.remove(close.name());
+    } else if (input.peek() == Signal.SYNC) {
+      closed = session.portals.close(close.name());
+    } else {
+      // pgjdbc sends Close ahead of its next statement, which may be COMMIT or SAVEPOINT.
+      closed = session.block.closePortalBeforeStatement(close.name());
     }
-    CompletableFuture<?> closed =
-        close.target() == Target.PORTAL ? session.portals.close(close.name()) : Steps.DONE;
     return closed.thenRun(() -> output.writeSignal(BackendEncoder.Signal.CLOSE_COMPLETE));
   }
 }

@@ -250,6 +250,14 @@ final class StatementDispatcher {
       return Steps.DONE;
     }
     session.block.checkAllowed(statement);
+    return statement.getKind() == StatementKind.TRANSACTION_CONTROL
+            && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint
+        ? session.block.runSavepointStep(() -> prepareAndExecute(portal, statement, options))
+        : prepareAndExecute(portal, statement, options);
+  }
+
+  private CompletableFuture<?> prepareAndExecute(
+      Portal portal, SqlStatement statement, ExecuteOptions options) {
     CompletableFuture<?> prepared =
         session.block.hasOnlyBoundQueries() && portal.prepared.needsOwnTransaction()
             ? session.block.finishImplicit()

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +68,7 @@ final class TransactionBlock {
    * Why the last SAVEPOINT or ROLLBACK TO did not take effect. Drivers assume that neither fails,
    * as in PostgreSQL, and take COMMIT's tag ROLLBACK for success, so COMMIT reports it. They ignore
    * errors of ROLLBACK TO and of the RELEASE after it, so those report success, and the next other
-   * statement fails instead.
+   * statement fails instead. It also holds an error of {@link #closePortalBeforeStatement}.
    */
   private @Nullable SqlException savepointError;
 
@@ -218,6 +220,40 @@ final class TransactionBlock {
         portals.stopRunning(), () -> savepoints.isEmpty() ? transaction.rollback() : Steps.DONE);
   }
 
+  /**
+   * Closes the portal {@code name}. In an explicit block an error is left to the next statement,
+   * which would otherwise be skipped: COMMIT and ROLLBACK must still end the block. A running
+   * portal started after every savepoint, so any rollback undoes it, and may discard the error.
+   */
+  CompletableFuture<?> closePortalBeforeStatement(String name) {
+    CompletableFuture<?> closed = portals.close(name);
+    if (state != State.EXPLICIT || closed.state() == Future.State.SUCCESS) {
+      return closed;
+    }
+    return closed.exceptionally(failure -> {
+      deferError(Errors.toSqlException(failure));
+      return null;
+    });
+  }
+
+  /** Runs {@code step}, which is all the work of a SAVEPOINT, and keeps its error for COMMIT. */
+  CompletableFuture<?> runSavepointStep(Supplier<CompletableFuture<?>> step) {
+    return Steps.DONE
+        .thenCompose(_ -> step.get())
+        .exceptionally(failure -> {
+          savepointError = Errors.toSqlException(failure);
+          throw savepointError;
+        });
+  }
+
+  /** Sets {@link #savepointError}, and throws {@code error} if it ends the session. */
+  private void deferError(@Nullable SqlException error) {
+    savepointError = error;
+    if (error != null && error.getState() == SqlState.ADMIN_SHUTDOWN) {
+      throw error;
+    }
+  }
+
   /** Executes {@code statement} and writes its command tag. */
   CompletableFuture<?> execute(TransactionStatement statement) {
     return switch (statement) {
@@ -248,13 +284,7 @@ final class TransactionBlock {
         yield end(state != State.FAILED, commit.chain());
       }
       case TransactionStatement.Rollback rollback -> end(false, rollback.chain());
-      case TransactionStatement.Savepoint savepoint ->
-          Steps.DONE
-              .thenCompose(_ -> createSavepoint(savepoint.name()))
-              .exceptionally(failure -> {
-                savepointError = Errors.toSqlException(failure);
-                throw savepointError;
-              });
+      case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
       case TransactionStatement.ReleaseSavepoint release -> {
         requireExplicit("RELEASE SAVEPOINT");
         int index = findSavepoint(release.name());
@@ -344,10 +374,7 @@ final class TransactionBlock {
         .stopRunning()
         .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
-          savepointError = reply.error();
-          if (savepointError != null && savepointError.getState() == SqlState.ADMIN_SHUTDOWN) {
-            throw savepointError;
-          }
+          deferError(reply.error());
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
           session.setSessionSettings(session.getSessionSettings().rollBackTo(savepoint.settings()));

@@ -6,7 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drivers ignore an error of ROLLBACK TO SAVEPOINT, so the next statement must report it. */
 class FailedSavepointRollbackTest extends ScriptedClusterTest {
@@ -109,6 +111,79 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("E(22012)");
     assertThat(session.query("ROLLBACK TO outer_block; COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,9) C(SELECT 1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SAVEPOINT later, E(40001), E",
+    "RELEASE inner_block, C(RELEASE), T",
+    "ROLLBACK TO inner_block, C(ROLLBACK), T",
+    "SHOW TimeZone, E(40001), E",
+    "COMMIT, E(40001), I",
+    "ROLLBACK, C(ROLLBACK), I"
+  })
+  void statementHandlesTheErrorOfClosingAPausedPortal(
+      String sql, String expectedReply, char expectedStatus) {
+    for (String closingMessage : List.of("Query", "Bind", "Close")) {
+      pausePortalInSavepoint();
+      electSuccessor(false);
+      if (closingMessage.equals("Close")) {
+        session.addMessage('C', new byte[] {'P'}, "");
+      }
+      if (closingMessage.equals("Query")) {
+        session.addMessage('Q', sql);
+      } else {
+        session.addExecution(sql, List.of(), false);
+        session.addMessage('S');
+      }
+      var pending = session.flush();
+      assertThat(session.awaitLastReply(pending)).as(closingMessage).isEqualTo(expectedReply);
+      assertThat(pending.join().status()).as(closingMessage).isEqualTo(expectedStatus);
+      if (expectedStatus != 'I') {
+        assertThat(session.query("COMMIT")).as(closingMessage).isEqualTo("E(40001)");
+      }
+      assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    }
+    cluster.assertIdle();
+  }
+
+  @Test
+  void commitRepeatsTheErrorOfSavepointWithAPendingPortal() {
+    session.query("BEGIN; UPDATE account SET balance = 9");
+    session.addMessage(
+        'P', "large", "SELECT repeat('x', 1000) FROM generate_series(1, 2000)", (short) 0);
+    session.addMessage('B', "pending", "large", (short) 0, (short) 0, (short) 0);
+    cluster.loop.runUntil("the portal is bound", session.sendSync()::isDone);
+    failOver(false);
+    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("E(40001)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failed wait for a deferred lock aborts the whole transaction",
+      withExceptions = AssertionError.class)
+  void statementTimeoutInASavepointKeepsTheEarlierWrites() {
+    session.query("SET quorate.local_execution = always");
+    connect(1).query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
+    session.query("BEGIN; INSERT INTO account VALUES (2, 20); SAVEPOINT inner_block");
+    session.query("SET LOCAL statement_timeout = 100");
+    assertThat(
+            session.query(
+                "UPDATE account SET balance = 9 WHERE id = 1; SELECT * FROM account WHERE id = 1"))
+        .isEqualTo("E(57014)");
+    assertThat(session.query("ROLLBACK TO inner_block; COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) D(2,20) C(SELECT 2)");
+  }
+
+  private void pausePortalInSavepoint() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT inner_block");
+    session.addExecution(
+        "SELECT n FROM generate_series(1, 20) n WHERE pg_try_advisory_xact_lock(n)",
+        List.of(),
+        false,
+        1);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) s");
   }
 
   private void loseTransactionInSavepoint() {

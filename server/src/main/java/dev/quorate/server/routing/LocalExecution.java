@@ -366,7 +366,14 @@ final class LocalExecution {
             || (rebuildCount > 0 && effects.readsRows() && !effects.writesRows())
             || (record.hasDeferredRowLocks()
                 && (effects.readsRows() || step.hasProvisionalValues()));
-    if (reportsLock || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {
+    // An answered step's error aborts the whole transaction, but ROLLBACK TO must undo a 55P03.
+    boolean mayTimeOutInSavepoint =
+        effects.writesRows()
+            && record.hasSavepoints()
+            && session.getSettings().getLockTimeoutMillis() > 0;
+    if (reportsLock
+        || mayTimeOutInSavepoint
+        || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {
       netCost += effects.accessLog() == null ? 0 : 1;
       deferredLockCount = 0;
       return new Unconfirmed(step, reply, drawnValues);

@@ -75,6 +75,10 @@ final class ReplayRecord {
     }
   }
 
+  boolean hasSavepoints() {
+    return savepointCount > 0;
+  }
+
   boolean hasOnlySavepoints() {
     return isReplayable && steps.size() == savepointCount;
   }

@@ -71,6 +71,17 @@ class LocalExecutionTest {
   }
 
   @Test
+  void lockTimeoutInASavepointKeepsTheEarlierWrites() throws SQLException {
+    execute(other, "BEGIN; " + READ + " FOR UPDATE");
+    execute(session, "BEGIN; UPDATE account SET balance = 5 WHERE id = 2; SAVEPOINT inner_block");
+    execute(session, "SET LOCAL lock_timeout = 50; INSERT INTO entry (account_id) VALUES (2)");
+    assertSqlState("55P03", () -> execute(session, INCREMENT + "; " + READ));
+    execute(session, "ROLLBACK TO inner_block; COMMIT");
+    assertThat(queryValue(session, "SELECT sum(balance) FROM account")).isEqualTo("5");
+    assertThat(queryValue(session, "SELECT count(*) FROM entry")).isEqualTo("0");
+  }
+
+  @Test
   void concurrentIncrementsBothCommit() throws SQLException {
     execute(session, "BEGIN; " + INCREMENT);
     assertThat(getOpenTransactionCount()).isZero();

@@ -142,6 +142,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | A node's resident size can pass `--memory` in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [deferred-foreign-key-locks-early](bugs/deferred-foreign-key-locks-early.md) | A deferred foreign key locks its parent row at the statement | open |
+| [deferred-lock-failure-loses-savepoint](bugs/deferred-lock-failure-loses-savepoint.md) | A failed wait for a deferred lock aborts the whole transaction, despite a savepoint | open |
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
@@ -341,6 +342,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [locale-digits-corrupt-password-verifier](bugs/locale-digits-corrupt-password-verifier.md) | A locale with its own digits corrupted password verifiers | fixed |
 | [lock-holder-gets-coordinator-status](bugs/lock-holder-gets-coordinator-status.md) | A session with an advisory lock got the coordinator's quorate_status() | fixed |
 | [lock-of-a-view](bugs/lock-of-a-view.md) | `LOCK` of a view got 42809 | fixed |
+| [lock-timeout-in-savepoint-aborts-transaction](bugs/lock-timeout-in-savepoint-aborts-transaction.md) | A lock timeout within a savepoint aborted the whole transaction | fixed |
 | [lock-view-exhausts-heap](bugs/lock-view-exhausts-heap.md) | Queries of quorate_locks beside a transaction with wide keys ended the coordinator | fixed |
 | [locked-join-wrong-rows](bugs/locked-join-wrong-rows.md) | A locked join with ORDER BY and LIMIT returned wrong rows | fixed |
 | [locking-view-takes-no-lock](bugs/locking-view-takes-no-lock.md) | A view with FOR KEY SHARE took no lock | fixed |
@@ -378,6 +380,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [paused-node-answers-a-request](bugs/paused-node-answers-a-request.md) | A node that a test had paused still answered a request | fixed |
 | [paused-node-cancel-gives-internal-error](bugs/paused-node-cancel-gives-internal-error.md) | `pg_cancel_backend` gave XX000 on a node that was paused | fixed |
 | [paused-portal-hides-advisory-lock-loss](bugs/paused-portal-hides-advisory-lock-loss.md) | A session lost the advisory lock of an open portal with no 57P01 | fixed |
+| [paused-portal-hides-lost-transaction](bugs/paused-portal-hides-lost-transaction.md) | After a paused portal, a driver reported a commit of a lost transaction | fixed |
 | [paused-portal-limit](bugs/paused-portal-limit.md) | A portal beyond 512 paused ones gets 53000 | refuted |
 | [paused-portal-locks-extra-row](bugs/paused-portal-locks-extra-row.md) | A paused portal locked one row more than it returned | fixed |
 | [paused-portal-prevents-replay](bugs/paused-portal-prevents-replay.md) | A one-row query of nextval with a row limit prevented a replay | fixed |

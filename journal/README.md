@@ -164,7 +164,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [lock-keeps-renamed-table](bugs/lock-keeps-renamed-table.md) | `LOCK` also keeps the lock of a table that was renamed while it waited | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
-| [old-disk-beside-empty-disk-with-mark](bugs/old-disk-beside-empty-disk-with-mark.md) | An empty disk ignores its high-water mark in an election | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
@@ -366,6 +365,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |
 | [old-disk-at-other-path-ignores-mark](bugs/old-disk-at-other-path-ignores-mark.md) | An old disk at another path discarded its high-water mark | fixed |
+| [old-disk-beside-empty-disk-with-mark](bugs/old-disk-beside-empty-disk-with-mark.md) | An empty disk ignored its high-water mark in an election | fixed |
 | [old-disk-erases-high-water-mark](bugs/old-disk-erases-high-water-mark.md) | A start erased the high-water mark before the disk was proven | fixed |
 | [old-disk-ignores-reused-node-id](bugs/old-disk-ignores-reused-node-id.md) | Old disks ignored new voters that reused the IDs of removed nodes | fixed |
 | [old-disk-knows-new-voter-incarnation](bugs/old-disk-knows-new-voter-incarnation.md) | Old disks ignored new voters whose incarnations they already had | fixed |

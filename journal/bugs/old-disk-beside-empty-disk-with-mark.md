@@ -1,6 +1,6 @@
-# An empty disk ignores its high-water mark in an election
+# An empty disk ignored its high-water mark in an election
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `empty_disk_ignores_its_mark.py`.
 
@@ -8,10 +8,18 @@ Status: open
 disk from before the growth. With nodes 4 and 5 down, the three elected a coordinator that lacked an acknowledged row.
 
 **Cause.** Node 1's mark still names the new voters, so [the limit of two reboots](old-disks-without-evidence.md) does not apply. But a mark is found by its cluster ID,
-which an empty disk learns only after the election.
+which an empty disk learned only after the election.
 
-**Fix.** Not attempted. The state machine waits if it is given the mark, as `GrownClusterTest.emptyDiskWaitsForTheVotersInItsMark` shows. Finding the mark by its directory
-is not enough: a new cluster at the paths of a deleted, larger one could wait for that one's nodes. The mark has to be found by the cluster ID of a peer, before the first
-reply to it. Updating `--cluster` prevents the loss.
+**Fix.** A node without a cluster ID reads the mark by the ID in a peer's `RecoveryReply`, which it needs before it votes. Finding the mark by its directory was
+rejected: a new cluster at the paths of a deleted, larger one could wait for that one's nodes.
 
-**Test.** `MetadataStoreTest.emptyDiskStartsWithTheMarkOfItsDirectoryAsEvidence` is expected to fail.
+That alone still lost commits in the simulator if the old disk already had the new voters' incarnations. So `Witnesses` also makes an empty disk await the nodes of its
+crash vector, if the candidate has three or four voters and a log that ranks below the mark's end. No format changes.
+
+The simulator had missed the bug because it gave a wiped disk its mark at startup. It now withholds the mark, as the server does.
+
+**Cost.** An empty disk can now wait for former members, as an old disk does. That takes three or four voters with no proven majority, and a replaced disk that had
+synced events which the candidate lacks. Three voters may miss one former member. `quorate recover --trust-disk` on a majority ends the wait.
+
+**Test.** `GrownClusterTest.emptyDiskWaitsForTheVotersInItsMark` and `emptyDiskWaitsForVotersWhoseIncarnationsTheOldDiskHas` fail without the fix.
+`MetadataStoreTest.emptyDiskFindsItsMarkByTheClusterIdOfAPeer` replaces an expected failure that assumed a lookup by directory.

@@ -1,6 +1,7 @@
 package dev.quorate.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outputs of a {@link Replica}. They are called on its thread, must not block, and must not
@@ -45,6 +46,9 @@ public interface Effects {
    * call, the previous mark or the new one is found.
    */
   void writeHighWaterMark(HighWaterMark mark);
+
+  /** Returns the mark that an earlier disk of this node left in cluster {@code clusterId}. */
+  @Nullable HighWaterMark readHighWaterMark(long clusterId);
 
   /**
    * Passes committed, locally durable events to the applier, in order from the store's replay LSN.

@@ -41,6 +41,12 @@ final class DurableState {
    */
   private @Nullable HighWaterMark evidenceMark;
 
+  /** The log end in the mark that this unproven node found, if that mark states one. */
+  private LogPosition markedEnd = LogPosition.ORIGIN;
+
+  /** The last cluster whose mark {@link #adoptEarlierDiskMark} has read. */
+  private long checkedClusterId = Configuration.NO_CLUSTER;
+
   /** Counts metadata changes: durable ≤ writing ≤ current. */
   private long version;
 
@@ -62,6 +68,30 @@ final class DurableState {
       evidenceMark = mark;
       mergePeerIncarnations(mark);
       recordLostEvents(isSameCluster(mark.metadata()) ? mark.durableEnd() : UNKNOWN_END);
+    }
+    if (evidenceMark != null) {
+      recordMarkedEnd(evidenceMark);
+    }
+  }
+
+  /**
+   * A mark is found by its cluster ID, which a disk that started empty first sees in a peer's log.
+   */
+  void adoptEarlierDiskMark(long clusterId) {
+    if (isInitialized() || clusterId == Configuration.NO_CLUSTER || clusterId == checkedClusterId) {
+      return;
+    }
+    checkedClusterId = clusterId;
+    HighWaterMark mark = effects.readHighWaterMark(clusterId);
+    if (mark != null) {
+      adoptEvidenceMark(mark);
+      recordMarkedEnd(mark);
+    }
+  }
+
+  private void recordMarkedEnd(HighWaterMark mark) {
+    if (!mark.durableEnd().equals(UNKNOWN_END)) {
+      markedEnd = mark.durableEnd();
     }
   }
 
@@ -117,6 +147,7 @@ final class DurableState {
     if (proven) {
       setEvidence(PeerEvidence.NONE);
       lostEnd = LogPosition.ORIGIN;
+      markedEnd = LogPosition.ORIGIN;
       evidenceMark = null;
     }
     this.proven = proven;
@@ -209,6 +240,11 @@ final class DurableState {
   /** Returns true if this node might have refused {@code logEnd} before it lost events. */
   boolean mayLackLostEvents(LogPosition logEnd) {
     return logEnd.compareTo(lostEnd) < 0;
+  }
+
+  /** Returns true if a mark shows that this node once had a better log than {@code logEnd}. */
+  boolean lacksMarkedEvents(LogPosition logEnd) {
+    return logEnd.compareTo(markedEnd) < 0;
   }
 
   /** Changes everything but the evidence. */

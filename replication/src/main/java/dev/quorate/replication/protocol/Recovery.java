@@ -92,6 +92,12 @@ final class Recovery {
           recordCommit(append.commitLsn(), append.previous().lsn() + append.events().size());
       default -> {} // The others report no commit.
     }
+    // A vote needs the candidate's configuration, from a reply or the own log, so this precedes it.
+    Configuration configuration =
+        message.body() instanceof RecoveryReply reply
+            ? reply.configuration()
+            : node.getConfiguration();
+    state.adoptEarlierDiskMark(configuration.clusterId());
   }
 
   /** Writes only if the evidence does not already show a log that ends at {@code endLsn} short. */

@@ -75,6 +75,13 @@ final class Witnesses {
           .flatMap(report -> report.configuration().members().stream())
           .forEach(member -> nodeIds.add(member.nodeId()));
     }
+    // That old disk may have no sign of the loss that the empty disk's mark shows. Below three
+    // voters, an empty disk leaves no majority with data, so its vote elects only a trusted disk.
+    if (isBlankVoter
+        && configuration.getVoterCount() >= 3
+        && node.state.lacksMarkedEvents(logEnd)) {
+      nodeIds.addAll(node.state.getIncarnations().incarnations().keySet());
+    }
     nodeIds.removeIf(id -> id == node.nodeId || configuration.isVoter(id));
     return nodeIds;
   }

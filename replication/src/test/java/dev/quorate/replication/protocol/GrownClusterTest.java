@@ -438,6 +438,28 @@ class GrownClusterTest {
     assertNoElectionWithout(4, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyDiskWaitsForVotersWhoseIncarnationsTheOldDiskHas(boolean restarts) {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    SimulatedNode secondNode = scenario.getNode(2);
+    SimulatedDisk image = secondNode.getDisk().copy();
+    scenario.getNode(3).kill();
+    addVoters(newNodes);
+    scenario.commitTransaction(1);
+    firstNode.wipeDisk();
+    secondNode.cutPower();
+    secondNode.restoreDisk(image);
+    scenario.network.partition(4, 5);
+    scenario.runFor(100);
+    if (restarts) {
+      List.of(firstNode, secondNode).forEach(SimulatedNode::start);
+      scenario.runFor(500);
+      List.of(firstNode, secondNode).forEach(SimulatedNode::kill);
+    }
+    assertNoElectionWithout(4, 5);
+  }
+
   private void copyLogUpTo(int nodeId, long maxLsn) {
     scenario.network.intercept((to, message) ->
         to == nodeId

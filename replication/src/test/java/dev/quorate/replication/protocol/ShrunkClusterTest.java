@@ -109,6 +109,18 @@ class ShrunkClusterTest {
   }
 
   @Test
+  void emptyDiskElectsALogWithItsLostEventsWithoutTheRemovedNodes() {
+    scenario.getNode(1).wipeDisk();
+    List.of(2, 3, 4, 5).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).start());
+    scenario.runFor(500);
+    scenario.getNode(1).kill();
+    List.of(1, 3).forEach(nodeId -> scenario.getNode(nodeId).start());
+    int coordinatorId = scenario.waitForCoordinator(2, 3);
+    assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
+  }
+
+  @Test
   void oldDiskElectsALogWithItsLostEventsWithoutTheRemovedNodes() {
     SimulatedDisk image = scenario.getNode(1).getDisk().copy();
     scenario.commitTransaction(1);

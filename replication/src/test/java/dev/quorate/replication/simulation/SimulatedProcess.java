@@ -58,6 +58,7 @@ public final class SimulatedProcess implements Effects {
   private Replica replica;
   private SimulatedApplier applier;
   private Configuration configuration;
+  private HighWaterMark earlierDiskMark;
   private boolean stopped;
   private boolean paused;
   private int effectsUntilCrash = Integer.MAX_VALUE;
@@ -96,6 +97,7 @@ public final class SimulatedProcess implements Effects {
   void start(Startup.Mode mode) {
     RecoveredLog log = new RecoveredLog(disk.flushedStore.getDescriptor(), cluster.settings);
     disk.log.getAll().forEach(log::add);
+    earlierDiskMark = findEarlierDiskMark();
     Startup startup =
         new Startup(
             node.getId(),
@@ -104,13 +106,24 @@ public final class SimulatedProcess implements Effects {
                 : cluster.getCommandLineConfiguration(node.getId()),
             mode,
             disk.metadata,
-            node.highWaterMark,
-            node.foreignMark,
+            earlierDiskMark == null ? node.highWaterMark : null,
+            earlierDiskMark == null ? node.foreignMark : null,
             EPOCH_MILLIS + cluster.scheduler.getNowMillis() + node.wallClockOffsetMillis,
             random.nextLong());
     replica = new ReplicaStateMachine(startup, log, this);
     checker.checkPromises();
     tickPeriodically();
+  }
+
+  /** As in the server, a replaced disk without a cluster ID cannot find its mark at startup. */
+  private HighWaterMark findEarlierDiskMark() {
+    HighWaterMark mark = node.highWaterMark != null ? node.highWaterMark : node.foreignMark;
+    return mark != null
+            && mark.metadata().clusterId() != Configuration.NO_CLUSTER
+            && disk.metadata.clusterId() == Configuration.NO_CLUSTER
+            && (!mark.proven() || disk.metadata.equals(Metadata.EMPTY))
+        ? mark
+        : null;
   }
 
   private void tickPeriodically() {
@@ -328,10 +341,20 @@ public final class SimulatedProcess implements Effects {
   }
 
   @Override
+  public HighWaterMark readHighWaterMark(long clusterId) {
+    return earlierDiskMark != null && earlierDiskMark.metadata().clusterId() == clusterId
+        ? earlierDiskMark
+        : null;
+  }
+
+  @Override
   public void writeHighWaterMark(HighWaterMark mark) {
     beginEffect();
     boolean becomesProven = !node.isProven() && mark.proven();
-    node.highWaterMark = mark;
+    if (mark.proven()) {
+      earlierDiskMark = null;
+    }
+    node.highWaterMark = earlierDiskMark == null ? mark : earlierDiskMark.toUnproven(mark);
     node.foreignMark = null;
     if (becomesProven) {
       checker.checkPromises();

@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs elections and takeovers among three state machines in memory. A follower would otherwise
@@ -151,6 +152,11 @@ public final class ElectionWarmUp {
 
     @Override
     public void writeHighWaterMark(HighWaterMark mark) {}
+
+    @Override
+    public @Nullable HighWaterMark readHighWaterMark(long clusterId) {
+      return null;
+    }
 
     @Override
     public void sendSnapshot(int followerId) {}

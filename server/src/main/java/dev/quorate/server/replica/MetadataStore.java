@@ -30,7 +30,7 @@ final class MetadataStore implements Closeable {
   private @Nullable HighWaterMark initialMark;
   private @Nullable HighWaterMark foreignMark;
 
-  /** Found when an empty disk learned its cluster ID, and thus unknown to the state machine. */
+  /** Found when an empty disk learned its cluster ID; the state machine may not have read it. */
   private @Nullable HighWaterMark earlierDiskMark;
 
   private boolean hasForeignMarkFile;
@@ -109,6 +109,17 @@ final class MetadataStore implements Closeable {
 
   @Nullable HighWaterMark getForeignMark() {
     return foreignMark;
+  }
+
+  /** Returns this node's mark in {@code markClusterId}, without joining that cluster. */
+  @Nullable HighWaterMark readMark(long markClusterId) {
+    try {
+      return decodeMark(
+          new HighWaterMarkFile(memoryDirectory, dataDirectory, markClusterId, nodeId)
+              .readAnyMark());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   long getClusterId() {

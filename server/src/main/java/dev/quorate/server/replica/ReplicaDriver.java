@@ -285,6 +285,11 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   }
 
   @Override
+  public @Nullable HighWaterMark readHighWaterMark(long clusterId) {
+    return storage.metadata().readMark(clusterId);
+  }
+
+  @Override
   public void apply(List<LogEvent> events) {
     applyThread.submitEvents(events);
   }

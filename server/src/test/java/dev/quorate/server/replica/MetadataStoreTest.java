@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataStoreTest {
   private static final int NODE_ID = 1;
@@ -103,12 +102,14 @@ class MetadataStoreTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("A mark is found by its cluster ID, which an empty disk lacks")
-  void emptyDiskStartsWithTheMarkOfItsDirectoryAsEvidence() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"original", "other"})
+  void emptyDiskFindsItsMarkByTheClusterIdOfAPeer(String name) throws IOException {
     DurableFiles.deleteRecursively(parentDirectory.resolve("original"));
-    try (MetadataStore store = openStore("original")) {
-      assertThat(store.getForeignMark()).isEqualTo(MARK);
+    try (MetadataStore store = openStore(name)) {
+      assertThat(store.readMark(CLUSTER_ID + 1)).isNull();
+      assertThat(store.readMark(CLUSTER_ID)).isEqualTo(MARK);
+      assertThat(store.getClusterId()).isZero();
     }
   }
 

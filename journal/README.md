@@ -178,6 +178,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [alter-types-use-converted-values](bugs/alter-types-use-converted-values.md) | Several type changes in one ALTER TABLE stored wrong values | fixed |
 | [altered-sequence-keeps-cache](bugs/altered-sequence-keeps-cache.md) | A session kept its cached sequence values after a rolled-back `ALTER SEQUENCE` | fixed |
 | [archive-copy-is-unreadable-after-continuation](bugs/archive-copy-is-unreadable-after-continuation.md) | A continued copy of the archive could not be restored | fixed |
+| [archive-list-ignores-period](bugs/archive-list-ignores-period.md) | `archive list --since` showed commits from before the archiver started | fixed |
 | [archive-list-misreports-bulk-load](bugs/archive-list-misreports-bulk-load.md) | archive list showed the batches of a bulk load as transactions | fixed |
 | [archive-list-misses-qualified-table](bugs/archive-list-misses-qualified-table.md) | `archive list --table` missed the transactions of its table | fixed |
 | [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |

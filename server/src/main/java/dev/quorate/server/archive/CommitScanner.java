@@ -65,22 +65,44 @@ public final class CommitScanner {
 
   /**
    * Passes the commits that changed rows or the schema between two times to {@code consumer}, in
-   * log order. Those with no time, from before the archiver started, are passed if they are read.
+   * log order. Those with no time, from before the archiver started, are passed unless the first
+   * time after them precedes {@code sinceMicros}.
    */
   public static void scanCommits(
       LogArchive archive, long sinceMicros, long untilMicros, Consumer<CommitSummary> consumer)
       throws IOException {
     CommitScanner scanner = new CommitScanner(TableNames.read(archive.getDirectory()));
     long fromLsn = archive.findLsnBefore(sinceMicros);
+    long minUntimedLsn = findMinUntimedLsn(archive, fromLsn, sinceMicros);
     try (ArchiveReader reader = archive.openReader(fromLsn, archive.getLastLsn(), "scanned")) {
       while (reader.hasNext()) {
         LogEvent event = reader.readEvent();
         long micros = CommitTimes.getCommitMicros(event);
         // A later time does not end the scan, because the clock may have been set back since.
-        boolean isInPeriod = micros >= sinceMicros && micros <= untilMicros;
-        scanner.addEvent(event, micros == Payload.NO_TIME || isInPeriod ? consumer : _ -> {});
+        boolean isInPeriod =
+            micros == Payload.NO_TIME
+                ? event.getLsn() >= minUntimedLsn
+                : micros >= sinceMicros && micros <= untilMicros;
+        scanner.addEvent(event, isInPeriod ? consumer : _ -> {});
       }
     }
+  }
+
+  /**
+   * Returns the lowest LSN at which a commit with no time may be as late as {@code sinceMicros}.
+   */
+  private static long findMinUntimedLsn(LogArchive archive, long fromLsn, long sinceMicros)
+      throws IOException {
+    try (ArchiveReader reader = archive.openReader(fromLsn, archive.getLastLsn(), "scanned")) {
+      while (reader.hasNext()) {
+        LogEvent event = reader.readEvent();
+        long micros = CommitTimes.getCommitMicros(event);
+        if (micros != Payload.NO_TIME) {
+          return micros < sinceMicros ? event.getLsn() : fromLsn;
+        }
+      }
+    }
+    return fromLsn;
   }
 
   private void addEvent(LogEvent event, Consumer<CommitSummary> consumer) {

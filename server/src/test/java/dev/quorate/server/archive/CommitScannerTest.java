@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.apply.Payload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,6 +57,23 @@ class CommitScannerTest {
 
     assertThat(describeCommits(400, 500))
         .containsExactly("4 item: 1 written", "9 item: 1 written; and earlier changes");
+  }
+
+  @Test
+  void omitsCommitsWithoutTimesIfTheFirstTimePrecedesThePeriod() throws IOException {
+    log.addCommit(1, Payload.NO_TIME, WRITE);
+    log.addCommit(2, 100, WRITE);
+    log.addCommit(3, 200, WRITE);
+    LogArchive archive = log.writeArchive(directory, 1 << 20);
+    List<Long> transactionIds = new ArrayList<>();
+    CommitScanner.scanCommits(
+        archive, 100, 200, commit -> transactionIds.add(commit.transactionId()));
+    assertThat(transactionIds).containsExactly(1L, 2L, 3L);
+
+    transactionIds.clear();
+    CommitScanner.scanCommits(
+        archive, 101, 200, commit -> transactionIds.add(commit.transactionId()));
+    assertThat(transactionIds).containsExactly(3L);
   }
 
   @Test

@@ -38,14 +38,18 @@ final class TransactionBlock {
     FAILED
   }
 
-  /** {@code totalBytes} is the size of this savepoint and all earlier ones. */
+  /**
+   * {@code totalBytes} is the size of this savepoint and all earlier ones. One with an {@code
+   * earlierError} exists only in the session, and a rollback to it keeps that error.
+   */
   private record Savepoint(
       String name,
       int position,
       SessionSettings settings,
       boolean isReadOnly,
       long portalMark,
-      long totalBytes) {}
+      long totalBytes,
+      @Nullable SqlException earlierError) {}
 
   private final SessionState session;
   private final RoutedTransaction transaction;
@@ -104,8 +108,11 @@ final class TransactionBlock {
         case TransactionStatement.Commit _,
             TransactionStatement.Rollback _,
             TransactionStatement.RollbackToSavepoint _ -> {}
-        // psycopg sends DEALLOCATE as part of its rollback.
-        case TransactionStatement.ReleaseSavepoint _, SessionStatement.Deallocate _
+        // psycopg sends DEALLOCATE as part of its rollback. With automatic savepoints, pgjdbc and
+        // psql send SAVEPOINT before COMMIT and ROLLBACK.
+        case TransactionStatement.Savepoint _,
+            TransactionStatement.ReleaseSavepoint _,
+            SessionStatement.Deallocate _
             when state != State.FAILED -> {}
         default ->
             throw state == State.FAILED
@@ -350,8 +357,10 @@ final class TransactionBlock {
     memory.resize(session.getSessionSettings(), totalBytes);
     return portals
         .drainRunning()
-        .thenCompose(
-            _ -> transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, session.isReadOnly()))
+        .thenCompose(_ ->
+            savepointError != null
+                ? CompletableFuture.completedFuture(Reply.COMPLETE)
+                : transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, session.isReadOnly()))
         .thenCompose(reply -> {
           int position = (int) reply.requireSuccess().value();
           savepoints.add(
@@ -361,7 +370,8 @@ final class TransactionBlock {
                   session.getSessionSettings(),
                   session.isReadOnly(),
                   portals.getMark(),
-                  totalBytes));
+                  totalBytes,
+                  savepointError));
           return output.complete("SAVEPOINT");
         });
   }
@@ -372,7 +382,11 @@ final class TransactionBlock {
     Savepoint savepoint = savepoints.get(index);
     return portals
         .stopRunning()
-        .thenCompose(_ -> transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
+        .thenCompose(_ ->
+            savepoint.earlierError() != null
+                ? CompletableFuture.completedFuture(
+                    Reply.createFailure(Reply.Status.FAILED, savepoint.earlierError()))
+                : transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
           deferError(reply.error());
           savepoints.subList(index + 1, savepoints.size()).clear();

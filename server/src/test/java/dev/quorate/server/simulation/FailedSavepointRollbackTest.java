@@ -49,13 +49,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "TABLE account",
-        "INSERT INTO account VALUES (2, 0)",
-        "SAVEPOINT later",
-        "SHOW TimeZone"
-      })
+  @ValueSource(strings = {"TABLE account", "INSERT INTO account VALUES (2, 0)", "SHOW TimeZone"})
   void statementAfterReleaseGetsTheError(String sql) {
     loseTransactionInSavepoint();
     session.addExecution("RELEASE inner_block", List.of(), true);
@@ -66,6 +60,34 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
     cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMIT, E(40001)", "ROLLBACK, C(ROLLBACK)"})
+  void automaticSavepointDoesNotPreventTheEndOfTheBlock(String sql, String expectedReply) {
+    loseTransactionInSavepoint();
+    assertThat(session.query("SAVEPOINT automatic; " + sql)).isEqualTo(expectedReply);
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"earlier, C(COMMIT), 9", "later, E(57014), 10"})
+  void onlyASavepointFromBeforeTheErrorClearsIt(
+      String savepointName, String expectedReply, int expectedBalance) {
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT earlier");
+    session.query("UPDATE account SET balance = 8");
+    session.addExecution("SHOW TimeZone", List.of(), false);
+    session.addMessage('H');
+    session.addExecution("SAVEPOINT unused", List.of(), false);
+    session.addExecution("ROLLBACK TO earlier", List.of(), false);
+    session.cancelAtNextOutput();
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(ROLLBACK)");
+    assertThat(session.query("SAVEPOINT later")).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(57014)");
+    assertThat(session.query("ROLLBACK TO " + savepointName + "; COMMIT")).isEqualTo(expectedReply);
+    assertThat(session.query("TABLE account"))
+        .isEqualTo("D(1," + expectedBalance + ") C(SELECT 1)");
   }
 
   @Test
@@ -115,7 +137,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SAVEPOINT later, E(40001), E",
+    "SAVEPOINT later, C(SAVEPOINT), T",
     "RELEASE inner_block, C(RELEASE), T",
     "ROLLBACK TO inner_block, C(ROLLBACK), T",
     "SHOW TimeZone, E(40001), E",

@@ -393,6 +393,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
 | [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close threw an error of class 08 just after a commit | fixed |
+| [pool-schema-reset-fails-after-commit](bugs/pool-schema-reset-fails-after-commit.md) | A pool's reset of a schema that was never committed threw 08001 after a commit | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |

@@ -641,6 +641,25 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void schemaResetDuringAnOutageSucceedsAfterARolledBackSchema() throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection =
+            DriverManager.getConnection(
+                getUrl("127.0.0.1:" + proxy.getPort()) + "&socketTimeout=30&failoverTimeout=0")) {
+      connection.setAutoCommit(false);
+      connection.setSchema("information_schema");
+      connection.rollback();
+      proxy.setRefusesConnections(true);
+      breakSocket(connection);
+
+      connection.setSchema("pg_catalog");
+      proxy.setRefusesConnections(false);
+
+      assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+    }
+  }
+
+  @Test
   void outageDoesNotHideTheLossOfATransaction() throws Exception {
     try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
         Connection connection =

@@ -165,7 +165,7 @@ final class ConnectionHandler implements Invocation.Handler {
           case "setTransactionIsolation" -> ISOLATION_LEVELS.contains(call.getFirstArgument());
           case "setNetworkTimeout" -> (int) Objects.requireNonNull(call.arguments()[1]) >= 0;
           case "setSchema" ->
-              (autoCommit || settings.replacesCommittedSchema(call))
+              (autoCommit || settings.hasSetSchema())
                   && String.valueOf(call.getFirstArgument()).indexOf('\0') < 0;
           default -> true;
         };

@@ -13,6 +13,7 @@ final class ConnectionSettings {
 
   private final Map<String, Invocation> committed = new LinkedHashMap<>();
   private final Map<String, Invocation> uncommitted = new LinkedHashMap<>();
+  private boolean hasSetSchema;
 
   void record(Invocation call, boolean inTransaction) {
     boolean isUncommitted = inTransaction && TRANSACTIONAL_SETTERS.contains(call.getName());
@@ -20,6 +21,12 @@ final class ConnectionSettings {
     String key = call.getName() + (call.arguments().length == 2 ? call.getFirstArgument() : "");
     calls.remove(key);
     calls.put(key, call);
+    hasSetSchema |= call.getName().equals("setSchema");
+  }
+
+  /** Returns whether {@code setSchema} has succeeded, even if a rollback has undone it. */
+  boolean hasSetSchema() {
+    return hasSetSchema;
   }
 
   boolean replacesCommittedSchema(Invocation call) {

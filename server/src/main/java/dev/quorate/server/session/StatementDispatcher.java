@@ -251,8 +251,9 @@ final class StatementDispatcher {
     }
     session.block.checkAllowed(statement);
     return statement.getKind() == StatementKind.TRANSACTION_CONTROL
-            && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint
-        ? session.block.runSavepointStep(() -> prepareAndExecute(portal, statement, options))
+            && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint savepoint
+        ? session.block.runSavepointStep(
+            savepoint.name(), () -> prepareAndExecute(portal, statement, options))
         : prepareAndExecute(portal, statement, options);
   }
 

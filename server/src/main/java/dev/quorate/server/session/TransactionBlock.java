@@ -40,7 +40,7 @@ final class TransactionBlock {
 
   /**
    * {@code totalBytes} is the size of this savepoint and all earlier ones. One with an {@code
-   * earlierError} exists only in the session, and a rollback to it keeps that error.
+   * error} may exist only in the session, and a rollback to it keeps that error.
    */
   private record Savepoint(
       String name,
@@ -49,7 +49,11 @@ final class TransactionBlock {
       boolean isReadOnly,
       long portalMark,
       long totalBytes,
-      @Nullable SqlException earlierError) {}
+      @Nullable SqlException error) {
+    Savepoint withError(SqlException newError) {
+      return new Savepoint(name, position, settings, isReadOnly, portalMark, totalBytes, newError);
+    }
+  }
 
   private final SessionState session;
   private final RoutedTransaction transaction;
@@ -243,14 +247,28 @@ final class TransactionBlock {
     });
   }
 
-  /** Runs {@code step}, which is all the work of a SAVEPOINT, and keeps its error for COMMIT. */
-  CompletableFuture<?> runSavepointStep(Supplier<CompletableFuture<?>> step) {
+  /**
+   * Runs {@code step}, which is all the work of SAVEPOINT {@code name}, and keeps its error for
+   * COMMIT.
+   */
+  CompletableFuture<?> runSavepointStep(String name, Supplier<CompletableFuture<?>> step) {
     return Steps.DONE
         .thenCompose(_ -> step.get())
         .exceptionally(failure -> {
-          savepointError = Errors.toSqlException(failure);
-          throw savepointError;
+          SqlException error = Errors.toSqlException(failure);
+          savepointError = error;
+          invalidateSavepoint(name, error);
+          throw error;
         });
+  }
+
+  /**
+   * pgjdbc gives its automatic savepoints one name, and rolls back to it after any error. If
+   * SAVEPOINT itself failed, that would undo the previous statement, which had succeeded.
+   */
+  private void invalidateSavepoint(String name, SqlException error) {
+    savepoints.replaceAll(
+        savepoint -> savepoint.name().equals(name) ? savepoint.withError(error) : savepoint);
   }
 
   /** Sets {@link #savepointError}, and throws {@code error} if it ends the session. */
@@ -383,9 +401,9 @@ final class TransactionBlock {
     return portals
         .stopRunning()
         .thenCompose(_ ->
-            savepoint.earlierError() != null
+            savepoint.error() != null
                 ? CompletableFuture.completedFuture(
-                    Reply.createFailure(Reply.Status.FAILED, savepoint.earlierError()))
+                    Reply.createFailure(Reply.Status.FAILED, savepoint.error()))
                 : transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
         .thenCompose(reply -> {
           deferError(reply.error());

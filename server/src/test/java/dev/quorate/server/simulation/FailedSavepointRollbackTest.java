@@ -91,6 +91,17 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
+  void rollbackToTheNameOfAFailedSavepointKeepsTheError() {
+    session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
+    session.query(
+        "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
+    assertThat(session.query("SAVEPOINT automatic")).isEqualTo("E(22012)");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("E(22012)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
+  @Test
   void secondRollbackKeepsTheError() {
     loseTransactionInSavepoint();
     assertThat(session.query("TABLE account")).isEqualTo("E(40001)");

@@ -99,6 +99,27 @@ class LockFenceTest extends ScriptedClusterTest {
     assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void readAfterARollbackSeesTheCommitDespiteASchemaChange(String isolation) {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    session.query("SET quorate.local_execution = off");
+    holder.query("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK parent; INSERT INTO event VALUES (1)");
+    session.query("BEGIN ISOLATION LEVEL " + isolation);
+    var insert = session.sendQuery("INSERT INTO parent VALUES (2, 0)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    queryInOtherSession("CREATE TABLE unrelated ()");
+    assertThat(insert).isNotDone();
+    cluster.getTermLog().stall(10 * REQUEST_MICROS);
+    var _ = holder.sendQuery("COMMIT");
+
+    assertThat(session.awaitLastReply(insert)).contains("C(INSERT 0 1)");
+    session.query("ROLLBACK");
+    assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+  }
+
   @Test
   @ExpectedToFail(
       value = "A write does not wait for the commit of the row's previous holder",
@@ -198,7 +219,8 @@ class LockFenceTest extends ScriptedClusterTest {
   }
 
   /** Inserts an event under the locks of {@code lockSql}, and returns the pending commit. */
-  private CompletableFuture<?> startStalledCommit(ClientConnection holder, String lockSql) {
+  private CompletableFuture<ClientConnection.Response> startStalledCommit(
+      ClientConnection holder, String lockSql) {
     holder.query("BEGIN; " + lockSql);
     holder.query("INSERT INTO event VALUES (1)");
     cluster.getTermLog().stall(10 * REQUEST_MICROS);

@@ -230,14 +230,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
     boolean isNewLock = schema.lockTable(statements.getSnapshot(), tableId, mode);
-    if (isNewLock) {
-      statements.checkNotStale();
-    }
     if (mode == TableLockMode.WRITE) {
       statements.noteIntentLock(tableId, isNewLock);
     } else if (mode != TableLockMode.READ) {
       // The previous holder may have had an intent lock, which leaves no stamp.
       statements.followsPendingCommit = true;
+    }
+    // This comes last, since the lock is not new to a rerun.
+    if (isNewLock) {
+      statements.checkNotStale();
     }
   }
 

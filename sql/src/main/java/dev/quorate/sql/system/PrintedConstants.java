@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.Types;
 import java.util.List;
 
@@ -38,9 +39,7 @@ final class PrintedConstants {
       return normalize(
           new Expr.Cast(literal, TypeName.ofBuiltin("numeric"), literal.position()), context);
     }
-    if (!(expression instanceof Expr.Cast cast
-        && cast.operand() instanceof Expr.Literal literal
-        && cast.type().modifiers().isEmpty())) {
+    if (!(expression instanceof Expr.Cast cast && cast.operand() instanceof Expr.Literal literal)) {
       return expression;
     }
     ExecutionContext source = context.forStoredExpressions();
@@ -49,13 +48,22 @@ final class PrintedConstants {
       return expression;
     }
     DataType type = cast.type().isArray() ? namedType.getArrayType() : namedType;
+    List<Integer> modifiers = cast.type().modifiers();
+    if (!modifiers.isEmpty() && !type.is(Types.INTERVAL)) {
+      return expression;
+    }
     // Any other cast converts a value, and can round it.
     if (literal.kind() != LiteralKind.STRING && literal.kind() != getLiteralKind(type)) {
       return expression;
     }
     String text;
     try {
-      Object value = type.parseText(literal.text(), source);
+      DataType inputType = modifiers.isEmpty() ? type : type.withModifiers(modifiers);
+      Object value = inputType.parseText(literal.text(), source);
+      if (value instanceof Interval interval && interval.microseconds() == Long.MIN_VALUE) {
+        // PostgreSQL 15 rejects its own output for this value.
+        return expression;
+      }
       text = value instanceof Boolean ? value.toString() : type.formatText(value, context);
     } catch (SqlException _) {
       // An earlier release may have accepted the text, and a dump must not fail.

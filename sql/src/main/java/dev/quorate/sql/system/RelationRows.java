@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -108,14 +109,16 @@ final class RelationRows {
       boolean isUntyped =
           value.expression() instanceof Expr.Literal literal
               && literal.kind() == Expr.LiteralKind.STRING;
+      // The fields of an interval give a literal its units.
+      String typeName =
+          type.is(Types.INTERVAL)
+              ? type.toString()
+              : SystemObjectNames.formatQualifiedType(catalog, type);
       rows.addRow()
           .set("oid", value.oid())
           .set("adrelid", value.table().oid())
           .set("adnum", value.position() + 1L)
-          .set(
-              "adbin",
-              SqlPrinter.print(value.expression())
-                  + (isUntyped ? "::" + SystemObjectNames.formatQualifiedType(catalog, type) : ""));
+          .set("adbin", SqlPrinter.print(value.expression()) + (isUntyped ? "::" + typeName : ""));
     }
   }
 

@@ -42,3 +42,19 @@ SELECT attname, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON
   a|'PT24H'::interval
   b|'P1D'::interval
   c|'P-1DT2H'::interval
+RESET IntervalStyle
+-- The fields of an interval column give a literal its units.
+CREATE TABLE plan (a interval day DEFAULT '30', b interval minute to second DEFAULT '1:30', c interval day to hour DEFAULT '1 2', d interval(1) DEFAULT '1.26', e interval day DEFAULT '30'::interval, f interval day[] DEFAULT '{30}', g interval day GENERATED ALWAYS AS ('30') STORED, h interval day DEFAULT '30'::interval hour)
+SELECT attname, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = 'plan'::regclass ORDER BY adnum
+  a|'30 days'::interval day
+  b|'00:01:30'::interval minute to second
+  c|'1 day 02:00:00'::interval day to hour
+  d|'00:00:01.3'::interval(1)
+  e|'00:00:30'::interval
+  f|'{00:00:30}'::interval[]
+  g|'30 days'::interval day
+  h|'30:00:00'::interval hour
+ALTER TABLE plan ALTER a TYPE interval hour
+INSERT INTO plan DEFAULT VALUES RETURNING *
+  30 days|00:01:30|1 day 02:00:00|00:00:01.3|00:00:00|{00:00:00}|30 days|00:00:00
+  INSERT 0 1

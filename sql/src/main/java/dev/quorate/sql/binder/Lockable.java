@@ -19,6 +19,7 @@ record Lockable(
   record RelationUse(Relation relation, NameResolver resolver) {}
 
   static final Lockable NONE = new Lockable(List.of(), List.of(), null);
+  static final Lockable VALUES = new Lockable(List.of(), List.of(), "cannot be applied to VALUES");
 
   static Lockable forbid(String construct) {
     return new Lockable(List.of(), List.of(), "is not allowed with " + construct);

@@ -109,7 +109,11 @@ final class SelectBinder {
     }
     binder.materializeOrder();
     binder.plan.addSort(binder.order);
-    return binder.finishQuery(input.lockable());
+    // Without OF, the clause is ignored, since a view of an earlier release can have it.
+    boolean locksValuesByName =
+        query.body() instanceof Query.Values
+            && query.locking().stream().anyMatch(clause -> !clause.tables().isEmpty());
+    return binder.finishQuery(locksValuesByName ? Lockable.VALUES : input.lockable());
   }
 
   static List<BoundColumn> bindItems(List<SelectItem> items, Scope scope) {

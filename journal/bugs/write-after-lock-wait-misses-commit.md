@@ -20,5 +20,10 @@ with writes has no new wait. Not measured.
 **Why it stays open.** Other sessions need a wait at each write, which would allow one update of a contended row for each sync, and undo
 [that design](../undurable-commits.md). `SELECT ... FOR UPDATE` before the write avoids the bug.
 
+**In a failover.** A tester saw once that the session's own read after a `ROLLBACK` missed the commit, when the coordinator was killed during it.
+The simulator shows this if the successor lacks the commit record: the rollback returns at once, and the read precedes the replay of the holder's
+transaction, which then commits. No fix was tried: the successor knows of neither the lock nor the replay to come.
+
 **Test.** `LockFenceTest.readAfterARolledBackWriteSeesTheCommit` and `readAfterARolledBackImplicitLockSeesTheCommit`.
-`otherSessionSeesTheCommitWhileAWriteHoldsTheLock` is expected to fail. `UndurableCommitTest` no longer awaits its rollbacks while the log is stalled.
+`otherSessionSeesTheCommitWhileAWriteHoldsTheLock` and `readAfterARollbackInAFailoverSeesTheCommit` are expected to fail.
+`UndurableCommitTest` no longer awaits its rollbacks while the log is stalled.

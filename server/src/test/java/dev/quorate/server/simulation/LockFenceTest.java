@@ -130,6 +130,28 @@ class LockFenceTest extends ScriptedClusterTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A rollback does not wait for the replay of the previous holder's commit",
+      withExceptions = AssertionError.class)
+  void readAfterARollbackInAFailoverSeesTheCommit() {
+    ClientConnection holder = connect(2);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    session.query("SET quorate.local_execution = off");
+    var commit = startStalledCommit(holder, "TABLE parent FOR UPDATE");
+    session.query("BEGIN; UPDATE parent SET total = 1 WHERE id = 1");
+    cluster.depose();
+    cluster.crashCoordinator();
+
+    var read = session.sendQuery("ROLLBACK; TABLE event");
+    cluster.loop.runFor(REQUEST_MICROS);
+    electSuccessor(false);
+
+    assertThat(holder.awaitLastReply(commit)).contains("C(COMMIT)");
+    assertThat(session.awaitLastReply(read)).contains("D(1) C(SELECT 1)");
+  }
+
+  @Test
   void rollbackOfAnUncontendedWriteDoesNotWaitForTheCommit() {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);

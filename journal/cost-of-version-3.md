@@ -35,6 +35,13 @@ A fourth trial, with the same clients, had steal in every run. Its medians diffe
 | d28f5e9 | 17,847 (1.7%) | 17,658 (5.5%) | 18,129 (6.3%) | 17,847 |
 | d26067fc | 14,397 (14.0%) | 18,004 (3.6%) | 18,953 (1.0%) | 18,004 |
 
+A fifth trial shows nothing about the fixes: both commits' rates follow the steal.
+
+| Commit | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| d28f5e9 | 14,782 (14.5%) | 15,697 (12.1%) | 9,404 (34.8%) | 14,782 |
+| 77eda78c | 16,869 (5.4%) | 18,523 (2.1%) | 10,250 (29.1%) | 16,869 |
+
 ## Failover
 
 `DRIVER=jdbc benchmarks/connections.sh 6800 10000 7 kill` ran alternately on the same kind of machine. The ranges overlap, so no cost is shown.

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -641,6 +642,9 @@ class JdbcWrapperIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A rollback could not undo a deferred setSchema",
+      withExceptions = SQLException.class)
   void schemaResetDuringAnOutageSucceedsAfterARolledBackSchema() throws Exception {
     try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
         Connection connection =

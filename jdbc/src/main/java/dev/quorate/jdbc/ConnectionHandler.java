@@ -165,7 +165,7 @@ final class ConnectionHandler implements Invocation.Handler {
           case "setTransactionIsolation" -> ISOLATION_LEVELS.contains(call.getFirstArgument());
           case "setNetworkTimeout" -> (int) Objects.requireNonNull(call.arguments()[1]) >= 0;
           case "setSchema" ->
-              (autoCommit || settings.hasSetSchema())
+              (autoCommit || settings.replacesCommittedSchema(call))
                   && String.valueOf(call.getFirstArgument()).indexOf('\0') < 0;
           default -> true;
         };

@@ -13,7 +13,6 @@ final class ConnectionSettings {
 
   private final Map<String, Invocation> committed = new LinkedHashMap<>();
   private final Map<String, Invocation> uncommitted = new LinkedHashMap<>();
-  private boolean hasSetSchema;
 
   void record(Invocation call, boolean inTransaction) {
     boolean isUncommitted = inTransaction && TRANSACTIONAL_SETTERS.contains(call.getName());
@@ -21,12 +20,6 @@ final class ConnectionSettings {
     String key = call.getName() + (call.arguments().length == 2 ? call.getFirstArgument() : "");
     calls.remove(key);
     calls.put(key, call);
-    hasSetSchema |= call.getName().equals("setSchema");
-  }
-
-  /** Returns whether {@code setSchema} has succeeded, even if a rollback has undone it. */
-  boolean hasSetSchema() {
-    return hasSetSchema;
   }
 
   boolean replacesCommittedSchema(Invocation call) {

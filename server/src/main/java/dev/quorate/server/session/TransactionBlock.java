@@ -118,12 +118,20 @@ final class TransactionBlock {
             TransactionStatement.ReleaseSavepoint _,
             SessionStatement.Deallocate _
             when state != State.FAILED -> {}
-        default ->
-            throw state == State.FAILED
-                ? new SqlException(
-                    SqlState.IN_FAILED_SQL_TRANSACTION,
-                    "current transaction is aborted, commands ignored until end of transaction block")
-                : Objects.requireNonNull(savepointError);
+        default -> {
+          SqlException error = savepointError;
+          if (state != State.FAILED) {
+            throw Objects.requireNonNull(error);
+          }
+          if (error != null) {
+            // The client has ignored the error. pgjdbc answers 25P02 with a rollback to its last
+            // automatic savepoint, which can precede statements that succeeded.
+            savepoints.replaceAll(savepoint -> savepoint.withError(error));
+          }
+          throw new SqlException(
+              SqlState.IN_FAILED_SQL_TRANSACTION,
+              "current transaction is aborted, commands ignored until end of transaction block");
+        }
       }
     }
   }

@@ -102,6 +102,42 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
+  void rollbackKeepsTheErrorOfASavepointThatTheClientIgnored() {
+    session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
+    session.query(
+        "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
+    assertThat(session.query("SAVEPOINT named")).isEqualTo("E(22012)");
+    assertThat(session.query("INSERT INTO account VALUES (2, 0)")).isEqualTo("E(25P02)");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("E(22012)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SAVEPOINT reports a failover that it is the first to meet",
+      withExceptions = AssertionError.class)
+  void automaticSavepointAfterAnIdleFailoverDoesNotPreventRollback() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SELECT txid_current(), pg_sleep(0)");
+    failOver(false);
+    assertThat(session.query("SAVEPOINT automatic; ROLLBACK")).isEqualTo("C(ROLLBACK)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next statement gets the 57014 of ROLLBACK TO",
+      withExceptions = AssertionError.class)
+  void cancelOfARollbackReachesNoLaterStatement() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT earlier");
+    session.addExecution("SHOW TimeZone", List.of(), false);
+    session.addMessage('H');
+    session.addExecution("SAVEPOINT unused", List.of(), false);
+    session.addExecution("ROLLBACK TO earlier", List.of(), false);
+    session.cancelAtNextOutput();
+    session.awaitLastReply(session.sendSync());
+    assertThat(session.query("TABLE account")).isNotEqualTo("E(57014)");
+  }
+
+  @Test
   void secondRollbackKeepsTheError() {
     loseTransactionInSavepoint();
     assertThat(session.query("TABLE account")).isEqualTo("E(40001)");

@@ -29,6 +29,8 @@ public record ReplicaStatus(
     List<FollowerStatus> followers,
     @Nullable Takeover lastTakeover,
     @Nullable String waitReason) {
+  /** Ends a {@code waitReason} that names the nodes without which this one does not vote. */
+  public static final String MISSING_WITNESSES_SUFFIX = "have not confirmed this log";
 
   /** A learner has the role FOLLOWER; the configuration tells it apart. */
   public enum Role {

@@ -55,8 +55,8 @@ final class StatusReporter {
             : recovery.witnesses.getAwaitedIds();
     return missingIds.isEmpty() || role.getCoordinatorId() != Member.NO_NODE
         ? ""
-        : (". Nodes %s, which --cluster, the log or a peer names, may have become voters and have"
-                + " not confirmed this log")
+        : (". Nodes %s, which --cluster, the log or a peer names, may have become voters and "
+                + ReplicaStatus.MISSING_WITNESSES_SUFFIX)
             .formatted(missingIds);
   }
 

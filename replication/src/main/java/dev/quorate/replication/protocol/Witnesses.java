@@ -124,8 +124,9 @@ final class Witnesses {
     if (voterCount < 3 && node.recovery != null && node.recovery.isListening()) {
       return false;
     }
-    // Four nodes tolerate one lost disk, and then one of the three voters objects.
-    if (voterCount == 3 && witnessIds.size() == 1) {
+    // Four nodes tolerate one lost disk, and then one of the three voters objects. Events that a
+    // mark shows to be lost may have promoted the witness, which can have added further voters.
+    if (voterCount == 3 && witnessIds.size() == 1 && !node.state.lacksMarkedEvents(logEnd)) {
       return !hasBetterLog(witnessIds.first(), logEnd);
     }
     return witnessIds.stream().allMatch(hasConfirmed::test);

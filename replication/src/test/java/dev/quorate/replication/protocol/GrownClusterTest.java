@@ -460,6 +460,31 @@ class GrownClusterTest {
     assertNoElectionWithout(4, 5);
   }
 
+  @Test
+  void emptyDiskWaitsForTheOnlyNewerVoterInItsMark() {
+    growth.growTo(3);
+    scenario.waitForConvergence(1, 2, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
+    SimulatedNode secondNode = scenario.getNode(2);
+    SimulatedDisk image = secondNode.getDisk().copy();
+    scenario.getNode(3).kill();
+    growth.addLearner();
+    growth.promoteLearner(4);
+    growth.removeMember(3);
+    scenario.commitTransaction(1);
+    firstNode.wipeDisk();
+    for (int nodeId = 5; nodeId <= 6; nodeId++) {
+      growth.addLearner();
+      growth.promoteLearner(nodeId);
+    }
+    secondNode.cutPower();
+    secondNode.restoreDisk(image);
+    scenario.commitTransaction(scenario.waitForCoordinator(4, 5, 6));
+
+    scenario.assertNoElectionWithout(4, 5, 6);
+    scenario.waitForConvergence(1, 2, 4, 5, 6);
+  }
+
   private void copyLogUpTo(int nodeId, long maxLsn) {
     scenario.network.intercept((to, message) ->
         to == nodeId

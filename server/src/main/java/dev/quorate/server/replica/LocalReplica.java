@@ -288,7 +288,8 @@ public final class LocalReplica {
     }
     if (status.waitReason() != null) {
       return status.coordinatorId() == Member.NO_NODE
-          ? describeMissingCoordinator(status) + describeConnectionFailures(status)
+          ? describeMissingCoordinator(status, config.bootstrap())
+              + describeConnectionFailures(status)
           : status.waitReason();
     }
     if (status.appliedLsn() < driver.getRecoveredLsn()) {
@@ -305,12 +306,16 @@ public final class LocalReplica {
     return versionBarrier.isDone() ? null : "waiting for the cluster version to be raised";
   }
 
-  private @Nullable String describeMissingCoordinator(ReplicaStatus status) {
+  static @Nullable String describeMissingCoordinator(ReplicaStatus status, boolean bootstrap) {
     if (status.lastLsn() > 0 || status.clusterId() != Configuration.NO_CLUSTER) {
       return status.waitReason();
     }
+    String reason = status.waitReason();
+    if (reason != null && reason.endsWith(ReplicaStatus.MISSING_WITNESSES_SUFFIX)) {
+      return reason;
+    }
     return "this node has no data and knows no coordinator. "
-        + (config.bootstrap()
+        + (bootstrap
             ? "A new cluster forms once every node in --cluster is connected and empty"
             : "A new cluster needs --bootstrap, and a new member needs `quorate member add`");
   }

@@ -138,12 +138,16 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 
 | Entry | Bug | Status |
 |---|---|---|
+| [automatic-savepoint-meets-failover](bugs/automatic-savepoint-meets-failover.md) | An automatic SAVEPOINT that is the first to meet a failover fails | open |
+| [canceled-rollback-fails-next-statement](bugs/canceled-rollback-fails-next-statement.md) | The 57014 of a ROLLBACK TO reaches the next statement | open |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | A node's resident size can pass `--memory` in the resource mix | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [deferred-foreign-key-locks-early](bugs/deferred-foreign-key-locks-early.md) | A deferred foreign key locks its parent row at the statement | open |
 | [deferred-lock-failure-loses-savepoint](bugs/deferred-lock-failure-loses-savepoint.md) | A failed wait for a deferred lock aborts the whole transaction, despite a savepoint | open |
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
+| [empty-disk-hides-awaited-members](bugs/empty-disk-hides-awaited-members.md) | An empty node did not name the former members that it awaited | fixed |
+| [ignored-savepoint-error-undoes-rows](bugs/ignored-savepoint-error-undoes-rows.md) | With pgjdbc's autosave, an ignored error of setSavepoint undid earlier rows | fixed |
 | [interval-default-dumped-without-fields](bugs/interval-default-dumped-without-fields.md) | A dump changed the default of an interval column with fields | fixed |
 | [kb6-portal-snapshot-at-execute](bugs/kb6-portal-snapshot-at-execute.md) | A portal took its snapshot at its first Execute | open |
 | [kb8-upgraded-definitions](bugs/kb8-upgraded-definitions.md) | Definitions and rows of 0.1.0 can keep a wrong value after an upgrade | open |
@@ -166,7 +170,9 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
+| [pool-schema-reset-fails-after-commit](bugs/pool-schema-reset-fails-after-commit.md) | A pool's reset of a schema that was never committed throws 08001 after a commit | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
+| [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
 | [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
@@ -399,7 +405,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [pipeline-reuses-statement-timestamp](bugs/pipeline-reuses-statement-timestamp.md) | Prefetched statements shared one statement_timestamp() | fixed |
 | [pool-leaks-schema](bugs/pool-leaks-schema.md) | A pool without autocommit lent the previous borrower's schema | fixed |
 | [pool-reset-fails-after-commit](bugs/pool-reset-fails-after-commit.md) | A pool's close threw an error of class 08 just after a commit | fixed |
-| [pool-schema-reset-fails-after-commit](bugs/pool-schema-reset-fails-after-commit.md) | A pool's reset of a schema that was never committed threw 08001 after a commit | fixed |
 | [pooled-close-fails-after-commit](bugs/pooled-close-fails-after-commit.md) | A pool's close threw 08003 after a successful commit | fixed |
 | [portal-reads-values-in-later-time-zone](bugs/portal-reads-values-in-later-time-zone.md) | A portal read its time values in the time zone of its Execute | fixed |
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |

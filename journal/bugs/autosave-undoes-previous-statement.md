@@ -11,6 +11,7 @@ savepoint before the previous statement.
 
 **Fix.** A failed SAVEPOINT gives its error to the earlier savepoints of its name. A rollback to one keeps it for the next query and COMMIT.
 
-**Cost.** Such a transaction can continue only from a savepoint of another name.
+**Cost.** Such a transaction can continue only from a savepoint of another name. So under `autosave=always`, an error in an open result set's unfetched row
+fails the whole transaction, as `unfetched_row_error_fails_autosave_commit.py` shows. The silent loss was worse.
 
 **Test.** `FailedSavepointRollbackTest.rollbackToTheNameOfAFailedSavepointKeepsTheError`.

@@ -88,3 +88,18 @@ queue for long statements adds to them was not excluded.
 An isolated node now ends those waits after 5 s.
 
 **Two hung disks in a row have no slack.** The first is given 2.2 s so that a 2 s stall causes no election. A shorter limit would meet the promise, at the cost of such elections. That trade has not been made.
+
+## The campaign on version 3
+
+On 448e1312, `scripts/fault-test --failovers 100` ran once from seed 305495452 and once from 336902652, at the same time. Each had 8 of 32 cores, and
+other clusters had the rest; the load average reached 140. Together they had 330 faults, 227 failovers and 3,319,181 acknowledged transactions, and no check of data failed.
+
+| Seed | Upper quartile of the fixed load, of 2,400 a second; 1,200 are required | Waits over 3 s |
+|---|---|---|
+| 305495452 to 305495455 | **1,060**; 1,241; **1,126**; 1,214 | 0 |
+| 305495456 | **1,115** | **4** |
+| 336902652 to 336902655 | 1,307; 1,345; **1,120**; **1,008** | 0 |
+| 336902656 | **801** | **9** |
+
+The six waits that were printed are schema changes of 3.0 to 4.1 s. They began within 8 s of each other on the two clusters, which suggests the
+host. The campaign was not repeated on a quiet host, nor compared with d28f5e9, so a cost of the fixes is not excluded.

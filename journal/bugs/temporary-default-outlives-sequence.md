@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The drop cannot reach another session's definitions.
 
 **Fix.** From cluster version 3, where a claim prevents renames, `TemporaryObjects.overlay` omits a default that names a missing
-relation. The text has only the name, so a later sequence of that name supplies the values, as it did before. Refusing the drop
+relation. A [later fix](temporary-default-uses-recreated-sequence.md) identifies that by its OID. Refusing the drop
 was rejected: one pooled session could block a migration.
 
 **Cost.** One parse of each such default for each new catalog.

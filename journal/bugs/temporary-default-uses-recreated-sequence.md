@@ -1,15 +1,18 @@
 # A temporary table's dropped default returns with a new sequence of the same name
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `temporary_default_uses_recreated_sequence.py`.
 
 **Symptom.** Another session drops the sequence with `CASCADE` and creates one of its name. An `INSERT` draws from the new one; PostgreSQL stores NULL.
 
-**Cause.** The definition has only the name, and `TemporaryObjects.overlay` [omits the default](temporary-default-outlives-sequence.md) only while that is missing.
+**Cause.** The definition had only the name, and `TemporaryObjects.overlay` [omitted the default](temporary-default-outlives-sequence.md) only while that was missing.
 
-**Why it stays open.** The session's claim has the old OID, but `CatalogStore` caches an overlay by the permanent catalog and the definitions alone.
-By reading, a `SET DEFAULT` that names the new sequence gives equal definitions, so it would get the cached overlay and store NULL.
-A fix needs the OID in the definitions, which changes the forwarding format.
+**Fix.** From cluster version 3, a temporary table's record ends with the OIDs that its defaults name (`DefaultReferences`), and the overlay
+omits a default whose OID is gone. This replaces [the names in claims](temporary-default-lost-after-upgrade.md). A claim has the old OID too,
+but overlays are cached by their definitions, and a `SET DEFAULT` that names the new sequence would have given equal ones.
 
-**Test.** `KnownDifferencesTest.temporaryDefaultIgnoresARecreatedSequence` is expected to fail.
+**Cost.** Eight bytes for each reference, in a versioned suffix that earlier builds ignore. A definition that an earlier build wrote has
+none until its session's next temporary DDL, so its default gets 42P01 while the name is missing, and then uses the new sequence.
+
+**Test.** `TemporaryTableTest.droppedDefaultIgnoresARecreatedSequenceUntilItIsSetAgain`.

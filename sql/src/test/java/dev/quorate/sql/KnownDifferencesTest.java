@@ -44,19 +44,6 @@ class KnownDifferencesTest extends DatabaseTest {
 
   @Test
   @ExpectedToFail(
-      value = "A temporary table's default has only the name of its sequence",
-      withExceptions = AssertionError.class)
-  void temporaryDefaultIgnoresARecreatedSequence() {
-    other.execute("CREATE SEQUENCE counter");
-    session.execute("CREATE TEMP TABLE scratch (id bigint DEFAULT nextval('counter'))");
-    other.execute("DROP SEQUENCE counter CASCADE; CREATE SEQUENCE counter");
-
-    assertThat(session.query("INSERT INTO scratch DEFAULT VALUES RETURNING id"))
-        .containsExactly("NULL");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "The select list is evaluated after the row lock is taken",
       withExceptions = AssertionError.class)
   void rowLockObeysTheTimeoutOfItsSelectList() {

@@ -91,8 +91,7 @@ public final class CatalogStore {
 
   /** Returns that catalog with the temporary objects that {@code settings} carry. */
   public Catalog getCatalog(Transaction transaction, SessionSettings settings) {
-    return addOverlay(
-        LaterLabels.apply(getCatalog(transaction), transaction), settings, transaction);
+    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), settings);
   }
 
   /** See {@link LaterLabels#tryRerun}. */
@@ -110,7 +109,7 @@ public final class CatalogStore {
             this,
             transaction,
             session,
-            addOverlay(catalog, session.getSessionSettings(), transaction),
+            addOverlay(catalog, session.getSessionSettings()),
             stamp,
             true);
     if (catalog == initialCatalog) {
@@ -130,7 +129,7 @@ public final class CatalogStore {
         false);
   }
 
-  private Catalog addOverlay(Catalog permanent, SessionSettings settings, Transaction transaction) {
+  private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
     TemporaryObjects objects = settings.temporaryObjects();
     if (objects.isEmpty()) {
       return permanent;
@@ -138,9 +137,7 @@ public final class CatalogStore {
     OverlayKey key = new OverlayKey(permanent, objects);
     Catalog overlay = overlays.getIfPresent(key);
     if (overlay == null) {
-      // It can read the disk, which must not happen under the cache's lock.
-      Catalog created = objects.overlay(permanent, transaction);
-      overlay = overlays.get(key, _ -> created);
+      overlay = overlays.get(key, _ -> objects.overlay(permanent));
       if (overlaidCatalogs.recordUse(permanent)) {
         overlays.asMap().keySet().removeIf(old -> !overlaidCatalogs.contains(old.permanent()));
       }

@@ -288,15 +288,6 @@ public final class NameResolver {
     return name == null ? null : findRelation(Identifiers.parseQualifiedName(name));
   }
 
-  /** Returns the name in {@code cast} if that is a {@code regclass} constant of no relation. */
-  @Nullable QualifiedName findMissingRelationName(Expr.Cast cast) {
-    String name = findRegclassText(cast);
-    // The text of an OID that no relation has is its number, or a hyphen for 0.
-    return name != null && !name.matches("\\d+|-") && findRegclassConstant(cast) == null
-        ? Identifiers.parseQualifiedName(name)
-        : null;
-  }
-
   private static @Nullable String findRegclassText(Expr.Cast cast) {
     boolean isRegclass = cast.type().name().name().equals("regclass") && !cast.type().isArray();
     return isRegclass

@@ -1,18 +1,14 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
-import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Parser;
-import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +94,8 @@ public final class TemporaryObjects {
    */
   static TemporaryObjects collect(
       Catalog catalog, Map<Integer, OnCommit> onCommit, Set<Integer> excludedOids) {
+    // Without claims, a DROP needs no CASCADE, so it must not remove a default silently.
+    boolean hasClaims = catalog.getClusterVersion().isAtLeast(ClusterVersion.V3);
     List<byte[]> records = new ArrayList<>();
     Map<Integer, OnCommit> keptActions = new HashMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
@@ -108,7 +106,10 @@ public final class TemporaryObjects {
       if (excludedOids.contains(ownerOid)) {
         continue;
       }
-      records.add(CatalogCodec.encode(relation));
+      records.add(
+          hasClaims && relation instanceof Table table
+              ? DefaultReferences.encodeTable(table, catalog)
+              : CatalogCodec.encode(relation));
       for (int oid : listOids(relation)) {
         if (!catalog.getComments(oid).isEmpty()) {
           records.add(CatalogCodec.encode(catalog.getComments(oid).toArray(Comment[]::new)));
@@ -141,10 +142,14 @@ public final class TemporaryObjects {
   }
 
   /** Returns {@code permanent} with these objects, but for the tables whose types were dropped. */
-  Catalog overlay(Catalog permanent, Transaction transaction) {
+  Catalog overlay(Catalog permanent) {
     Catalog catalog = permanent.withObject(SCHEMA.oid(), SCHEMA);
+    Map<Integer, byte[]> recordsByTableOid = new HashMap<>();
     for (byte[] record : records) {
       Object decoded = CatalogCodec.decode(record, permanent);
+      if (decoded instanceof Table table) {
+        recordsByTableOid.put(table.oid(), record);
+      }
       catalog =
           decoded instanceof Comment[] comments
               ? catalog.withComments(comments[0].objectOid(), List.of(comments))
@@ -156,39 +161,13 @@ public final class TemporaryObjects {
       }
     }
     for (Relation relation : catalog.listTemporaryRelations()) {
-      if (relation instanceof Table table) {
-        catalog = removeDroppedDefaults(catalog, table, transaction);
+      if (relation instanceof Table original) {
+        byte[] record = Objects.requireNonNull(recordsByTableOid.get(original.oid()));
+        Table table = DefaultReferences.removeDroppedDefaults(original, record, catalog);
+        catalog = table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
       }
     }
     return catalog.asOverlayOf(permanent);
-  }
-
-  /** Completes another session's DROP ... CASCADE of a sequence that {@code original} uses. */
-  private static Catalog removeDroppedDefaults(
-      Catalog catalog, Table original, Transaction transaction) {
-    Table table = original;
-    for (int position : original.getLivePositions()) {
-      Column column = original.columns().get(position);
-      if (column.generation() == Column.Generation.NONE
-          && column.expression() != null
-          && namesDroppedRelation(column.expression(), original.oid(), catalog, transaction)) {
-        table = table.withColumn(position, column.withGeneration(Column.Generation.NONE, null));
-      }
-    }
-    return table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
-  }
-
-  /** A table from before cluster version 3 has no claims, so its sequence may have been renamed. */
-  private static boolean namesDroppedRelation(
-      String text, int tableOid, Catalog catalog, Transaction transaction) {
-    return text.contains("::regclass")
-        && Trees.findAll(Parser.parseExpression(text), Expr.Cast.class).stream()
-            .anyMatch(cast -> {
-              QualifiedName name =
-                  NameResolver.forStoredExpressions(catalog).findMissingRelationName(cast);
-              return name != null
-                  && TemporaryStorage.ownerUsesDroppedObject(transaction, tableOid, name, catalog);
-            });
   }
 
   private static Catalog removeTable(Catalog original, Relation table) {

@@ -1,20 +1,17 @@
 package dev.quorate.sql.catalog;
 
-import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +59,6 @@ public final class TemporaryStorage {
   /** A key range that a loader writes, so that a scan may not see its keys yet. */
   private static final byte[] LOADED_KEY_RANGE = {2};
 
-  /**
-   * Follows the kind of a {@link Use}, and precedes the qualified name if the object is a relation.
-   * A value of version 1 has only the kind, which is all that its readers examine.
-   */
-  private static final byte USE_FORMAT_VERSION = 2;
-
   /** Frequent range deletions slow every read of the row store, so small tables avoid them. */
   private static final int MAX_DELETED_KEY_COUNT = 1_000;
 
@@ -81,15 +72,7 @@ public final class TemporaryStorage {
 
   private static Map<Claim, Byte> readKinds(
       Transaction transaction, int fromProcessId, int toProcessId) {
-    Map<Claim, Byte> kinds = new LinkedHashMap<>();
-    readValues(transaction, fromProcessId, toProcessId)
-        .forEach((claim, value) -> kinds.put(claim, value[0]));
-    return kinds;
-  }
-
-  private static Map<Claim, byte[]> readValues(
-      Transaction transaction, int fromProcessId, int toProcessId) {
-    Map<Claim, byte[]> claims = new LinkedHashMap<>();
+    Map<Claim, Byte> claims = new LinkedHashMap<>();
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(
             KeySpace.TEMPORARY_STORAGE.getPrefix(fromProcessId),
@@ -99,7 +82,7 @@ public final class TemporaryStorage {
         byte[] key = cursor.getKey();
         claims.put(
             new Claim(KeySpace.getId(key), ByteBuffer.wrap(key).getInt(KeySpace.PREFIX_LENGTH)),
-            cursor.getValue());
+            cursor.getValue()[0]);
       }
     }
     return claims;
@@ -172,18 +155,15 @@ public final class TemporaryStorage {
 
   /** Replaces the claims of a session on permanent objects. It needs {@link ClusterVersion#V3}. */
   public static void updateUses(
-      Transaction transaction, int processId, Map<Integer, Use> usesByOid, Catalog catalog) {
-    Map<Integer, byte[]> added = new TreeMap<>();
-    usesByOid.forEach((oid, use) -> added.put(oid, encodeUse(use, getRelationName(catalog, oid))));
-    readValues(transaction, processId, processId + 1)
-        .forEach((claim, value) -> {
-          if (Arrays.equals(value, added.get(claim.id()))) {
-            added.remove(claim.id());
-          } else if (Use.find(value[0]) != null) {
+      Transaction transaction, int processId, Map<Integer, Use> usesByOid) {
+    Map<Integer, Use> added = new TreeMap<>(usesByOid);
+    readKinds(transaction, processId, processId + 1)
+        .forEach((claim, kind) -> {
+          if (Use.find(kind) != null && !added.remove(claim.id(), Use.find(kind))) {
             free(transaction, claim);
           }
         });
-    added.forEach((oid, value) -> {
+    added.forEach((oid, use) -> {
       byte[] key = KeySpace.CATALOG.getPrefix(oid);
       byte[] resolvedRecord = transaction.get(key, ColumnMasks.NONE);
       if (!Arrays.equals(
@@ -191,43 +171,8 @@ public final class TemporaryStorage {
         // This reruns the statement, whose names were resolved before the change.
         transaction.refreshSnapshot();
       }
-      transaction.put(new Claim(processId, oid).toKey(), value, ColumnMasks.ALL);
+      transaction.put(new Claim(processId, oid).toKey(), new byte[] {use.kind}, ColumnMasks.ALL);
     });
-  }
-
-  /** Returns the schema's name and the relation's, or nothing for another kind of object. */
-  private static List<String> getRelationName(Catalog catalog, int oid) {
-    return catalog.find(CatalogObject.class, oid) instanceof Relation relation
-        ? List.of(catalog.get(Schema.class, relation.schemaOid()).name(), relation.name())
-        : List.of();
-  }
-
-  private static byte[] encodeUse(Use use, List<String> nameParts) {
-    byte[] name = String.join("\0", nameParts).getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(2 + name.length)
-        .put(use.kind)
-        .put(USE_FORMAT_VERSION)
-        .put(name)
-        .array();
-  }
-
-  /**
-   * Returns whether the session that owns the temporary table {@code tableOid} has claimed a
-   * relation that {@code catalog} lacks, and that a stored expression calls {@code name}. A claim
-   * of format version 1 matches every name.
-   */
-  static boolean ownerUsesDroppedObject(
-      Transaction transaction, int tableOid, QualifiedName name, Catalog catalog) {
-    String schemaName =
-        Objects.requireNonNullElse(name.schema(), Catalog.STORED_SEARCH_PATH.getFirst());
-    byte[] expected = encodeUse(Use.EXPRESSION, List.of(schemaName, name.name()));
-    Map<Claim, byte[]> values = readValues(transaction, 0, Integer.MAX_VALUE);
-    return values.entrySet().stream()
-        .anyMatch(entry ->
-            Use.find(entry.getValue()[0]) != null
-                && (entry.getValue().length == 1 || Arrays.equals(entry.getValue(), expected))
-                && catalog.find(CatalogObject.class, entry.getKey().id()) == null
-                && values.containsKey(new Claim(entry.getKey().processId(), tableOid)));
   }
 
   /**

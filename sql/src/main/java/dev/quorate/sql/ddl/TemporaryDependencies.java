@@ -60,7 +60,7 @@ final class TemporaryDependencies {
       }
     }
     TemporaryStorage.updateUses(
-        execution.getTransaction(), execution.getSession().getProcessId(), usesByOid, catalog);
+        execution.getTransaction(), execution.getSession().getProcessId(), usesByOid);
   }
 
   private static int getSchemaOid(CatalogObject object) {

@@ -196,6 +196,49 @@ class TemporaryTableTest extends DatabaseTest {
   }
 
   @Test
+  void droppedDefaultIgnoresARecreatedSequenceUntilItIsSetAgain() {
+    String insert = "INSERT INTO scratch DEFAULT VALUES RETURNING id";
+    String setDefault = "ALTER TABLE scratch ALTER id SET DEFAULT nextval('counter')";
+    other.execute("CREATE SEQUENCE counter");
+    session.execute("CREATE TEMP TABLE scratch (id bigint DEFAULT nextval('counter'))");
+    other.execute("DROP SEQUENCE counter CASCADE; CREATE SEQUENCE counter");
+    assertThat(session.query(insert)).containsExactly("NULL");
+
+    session.execute("BEGIN; " + setDefault + "; ROLLBACK");
+    database.failOver();
+    assertThat(session.query(insert)).containsExactly("NULL");
+    session.execute(setDefault);
+    assertThat(session.query(insert)).containsExactly("1");
+  }
+
+  @Test
+  void defaultSurvivesChangesOfTheRelationsThatItNames() {
+    other.execute(
+        """
+        CREATE SEQUENCE counter;
+        CREATE TABLE source (id int PRIMARY KEY, code int UNIQUE);
+        CREATE VIEW summary AS SELECT 1
+        """);
+    session.execute(
+        """
+        CREATE TEMP TABLE scratch (id int DEFAULT nextval('counter'), names text[] DEFAULT
+          ARRAY['source'::regclass, 'source_pkey'::regclass, 'source_code_key'::regclass,
+            'summary'::regclass, 'pg_class'::regclass, 'pg_tables'::regclass])
+        """);
+    other.execute(
+        """
+        ALTER SEQUENCE counter RESTART 7;
+        TRUNCATE source;
+        ALTER TABLE source ALTER code TYPE text;
+        REINDEX TABLE source;
+        CREATE OR REPLACE VIEW summary AS SELECT 2
+        """);
+
+    assertThat(session.query("INSERT INTO scratch DEFAULT VALUES RETURNING *"))
+        .containsExactly("7|{source,source_pkey,source_code_key,summary,pg_class,pg_tables}");
+  }
+
+  @Test
   void largeBuildWithAnEnumSurvivesAnUnrelatedSchemaChange() {
     session.execute("CREATE TYPE mood AS ENUM ('sad')");
     database.setSideTransactionListener(

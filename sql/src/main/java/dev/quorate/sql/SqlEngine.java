@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.LiteralMigration;
+import dev.quorate.sql.ddl.NullIfMigration;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
@@ -133,6 +134,10 @@ public final class SqlEngine {
       CatalogEditor editor = catalogStore.startEditing(transaction, session);
       if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
         LiteralMigration.run(editor, createContext(session, transaction));
+      }
+      if (version.isAtLeast(ClusterVersion.V3)
+          && !editor.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+        NullIfMigration.migrateCatalog(editor, createContext(session, transaction));
       }
       Migration.raiseClusterVersion(editor, version);
       editor.publish();

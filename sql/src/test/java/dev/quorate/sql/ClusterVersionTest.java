@@ -70,6 +70,7 @@ class ClusterVersionTest {
         "ALTER TABLE host ADD CHECK (name::bytea LIKE 'a%')",
         "CREATE VIEW total AS SELECT DISTINCT sum(random()) FROM host GROUP BY id ORDER BY sum(random())",
         "CREATE VIEW today AS SELECT NULLIF(current_date, localtimestamp)",
+        "CREATE TEMP TABLE event (day date CHECK (NULLIF(day, timestamp 'epoch') IS NOT NULL))",
         "CREATE VIEW priority AS VALUES (1) ORDER BY \"*VALUES*\".column1",
         "CREATE VIEW size AS SELECT pg_size_pretty(id::numeric) FROM host",
         "CREATE VIEW overlap AS SELECT (now(), interval '1 day') OVERLAPS (now(), now())",

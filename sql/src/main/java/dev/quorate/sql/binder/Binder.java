@@ -274,6 +274,11 @@ public final class Binder {
     return ImplicitCasts.addToTree(statement, expression, binding);
   }
 
+  /** Returns {@code expression} with its {@link NullIfCasts}; call it after binding only that. */
+  public Expr addNullIfCasts(Expr expression) {
+    return statement.nullIfCasts.addToTree(expression);
+  }
+
   /** Returns the length of a frame for all that has been planned so far. */
   public int getFrameSize() {
     return statement.slots.getSlotCount();

@@ -21,6 +21,7 @@ import dev.quorate.sql.expression.Relabel;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.CastContext;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
@@ -391,17 +392,24 @@ final class ExpressionBinder {
   }
 
   /** PostgreSQL compares dates and timestamps without a cast, so the result keeps its type. */
-  private Scalar bindNullIf(Scalar value, Scalar other) {
+  private Scalar bindNullIf(Expr.Conditional expr, Scalar value, Scalar other) {
     Compare equality = operators.resolveEquality(value, other);
+    DataType castType = null;
     if ((value.type().is(Types.DATE) || value.type().is(Types.TIMESTAMP))
         && equality.left() instanceof Call cast
         && !cast.type().is(value.type())) {
-      // An earlier release would give a stored definition the type of the cast instead.
-      if (!scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3)) {
+      ExecutionContext context = scope.statement.context;
+      // A new definition would keep the type of the cast through the upgrade.
+      if (!context.getBindingVersion().isAtLeast(ClusterVersion.V3)) {
         throw SqlException.unsupported("NULLIF of different date and time types");
       }
-      return Constructs.createNullIfBeforeCast(cast, equality.right());
+      if (context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+        return Constructs.createNullIfBeforeCast(cast, equality.right());
+      }
+      // Stored definitions, and the members of earlier releases, still expect the cast's type.
+      castType = cast.type();
     }
+    scope.statement.nullIfCasts.recordCall(expr, castType);
     return Constructs.createNullIf(equality);
   }
 
@@ -409,7 +417,7 @@ final class ExpressionBinder {
     int setCallCount = scope.level.setCalls.size();
     List<Scalar> arguments = bindAll(expr.arguments());
     if (expr.kind() == Expr.ConditionalKind.NULLIF) {
-      return bindNullIf(arguments.get(0), arguments.get(1));
+      return bindNullIf(expr, arguments.get(0), arguments.get(1));
     }
     List<Scalar> operands = coercions.unify(arguments, expr.kind().name());
     DataType type = operands.getFirst().type();

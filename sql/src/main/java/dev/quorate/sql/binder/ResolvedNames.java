@@ -32,6 +32,8 @@ final class ResolvedNames {
    */
   record Name(@Nullable Source source, @Nullable String column) {}
 
+  final NullIfCasts nullIfCasts;
+
   private final Query query;
   private final List<BoundColumn> outputs;
   private final Map<Integer, Source> relations = new HashMap<>();
@@ -57,6 +59,7 @@ final class ResolvedNames {
     Scope scope = new Binder(stored, resolver, List.of(), noModifications).createScope();
     scope.level.tree = query;
     scope.statement.resolvedNames = this;
+    nullIfCasts = scope.statement.nullIfCasts;
     hasPositionalColumns =
         Trees.findAll(query, FromItem.Join.class).stream()
             .anyMatch(join -> join.alias() != null && !join.alias().columnNames().isEmpty());

@@ -40,6 +40,7 @@ final class StatementState {
   final SlotAllocator slots;
   final Coercions coercions = new Coercions(this);
   final LiteralInputs literals;
+  final NullIfCasts nullIfCasts = new NullIfCasts();
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
 

@@ -37,7 +37,16 @@ final class DefinitionCompatibility {
     }
     for (int oid : context.editor.getEditedOids()) {
       Relation relation = catalog.find(Relation.class, oid);
-      if (relation == null || relation.isTemporary()) {
+      if (relation == null) {
+        continue;
+      }
+      if (relation.isTemporary()) {
+        // No migration reaches a session's definitions.
+        if (!NullIfMigration.migrateRelation(relation, context.createExecutionContext())
+            .equals(relation)) {
+          catalog.requireClusterVersion(
+              ClusterVersion.V3, "a definition with NULLIF of different date and time types");
+        }
         continue;
       }
       Relation old = context.editor.getOriginal().find(Relation.class, oid);

@@ -65,6 +65,12 @@ public final class TableExpressions {
         });
   }
 
+  /** See {@link Binder#addNullIfCasts}. This must be the instance's only compilation. */
+  public Expr addNullIfCasts(Expr expression) {
+    var _ = binder.bindValue(expression, rowScope, Clause.CHECK);
+    return binder.addNullIfCasts(expression);
+  }
+
   public Table getTable() {
     return table;
   }

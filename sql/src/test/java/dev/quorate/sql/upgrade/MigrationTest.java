@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The data of an earlier release is simulated by changing an expression in the catalog after its
@@ -249,7 +248,10 @@ class MigrationTest {
 
   @Test
   void generatedColumnThatNoLongerBindsIsReportedAndCanBeDropped() {
-    upgradeNullIfOfADate();
+    session.execute("ALTER TABLE person ADD age int GENERATED ALWAYS AS (abs(id)) STORED");
+    replaceInExpressions("abs(id)", "to_hex(id)");
+    database.raiseClusterVersion();
+    database.migrate();
     assertThat(findProblems())
         .singleElement()
         .asString()
@@ -259,13 +261,53 @@ class MigrationTest {
     assertThat(findProblems()).isEmpty();
   }
 
+  /** GREATEST has the type that earlier releases gave to NULLIF, and here the same values. */
   @Test
-  @ExpectedToFail(
-      value = "No migration adds the cast that earlier releases applied to the result of NULLIF",
-      withExceptions = AssertionError.class)
   void generatedNullIfKeepsItsTypeThroughAnUpgrade() {
-    upgradeNullIfOfADate();
-    assertThat(session.getSqlState("UPDATE person SET born = '2027-01-01'")).isEqualTo("00000");
+    session.execute(
+        """
+        ALTER TABLE person ADD born date DEFAULT '2000-01-02';
+        ALTER TABLE person ADD age interval GENERATED ALWAYS AS (%1$s - date '2000-01-01') STORED,
+          ADD CHECK (%1$s - born = interval '0'),
+          ADD delay interval DEFAULT greatest(current_date, timestamp '1970-01-01') - current_date;
+        CREATE UNIQUE INDEX ON person ((%1$s)) WHERE %1$s - date '2000-01-01' > interval '1 day'
+        """
+            .formatted("greatest(born, timestamp '1970-01-01')"));
+    replaceInExpressions("GREATEST", "NULLIF");
+    String update =
+        "UPDATE person SET born = '2000-01-0%d', delay = DEFAULT WHERE id = %d RETURNING age, delay";
+    assertThat(session.query(update.formatted(3, 1))).containsExactly("2 days|00:00:00");
+
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(session.getSqlState(update.formatted(3, 2))).isEqualTo("23505");
+    assertThat(session.query(update.formatted(4, 2))).containsExactly("3 days|00:00:00");
+    assertThat(findProblems()).isEmpty();
+    assertThat(session.query("SELECT NULLIF(born, localtimestamp) FROM person WHERE id = 1"))
+        .containsExactly("2000-01-03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT greatest(day, moment) - day FROM event",
+        "SELECT greatest(greatest(day + 1, moment), moment::timestamptz)::text FROM event",
+        "SELECT greatest(day, moment)::text FROM event GROUP BY greatest(event.day, moment)",
+        "SELECT array_agg(DISTINCT greatest(day, moment) ORDER BY greatest(day, moment))::text FROM event",
+        "SELECT DISTINCT (SELECT greatest(day, moment)::text) FROM event ORDER BY (SELECT greatest(day, moment)::text)",
+        "SELECT greatest(day, moment) || (SELECT greatest(day, moment)::text FROM (VALUES (2, 1)) v (day, moment)) FROM event"
+      })
+  void nullIfOfAViewKeepsItsTypeThroughAnUpgrade(String query) {
+    session.execute(
+        "CREATE VIEW event (day, moment) AS SELECT date '2000-01-02', timestamp '1970-01-01'");
+    session.execute("CREATE VIEW report AS " + query);
+    List<String> expected = session.query("TABLE report");
+    int oid = Integer.parseInt(session.query("SELECT 'report'::regclass::oid").getFirst());
+    CatalogRecords.replaceText(database, oid, "GREATEST", "NULLIF");
+    assertThat(session.query("TABLE report")).isEqualTo(expected);
+
+    database.raiseClusterVersion();
+    assertThat(session.query("TABLE report")).isEqualTo(expected);
   }
 
   @Test
@@ -345,18 +387,6 @@ class MigrationTest {
   private void createStaleIndex(String definition) {
     session.execute(definition);
     replaceInExpressions("btrim", "lower");
-  }
-
-  /** GREATEST has the type that earlier releases gave to NULLIF. */
-  private void upgradeNullIfOfADate() {
-    session.execute(
-        """
-        ALTER TABLE person ADD born date;
-        ALTER TABLE person ADD age interval GENERATED ALWAYS AS (greatest(born, timestamp '1970-01-01') - born) STORED
-        """);
-    replaceInExpressions("GREATEST", "NULLIF");
-    database.raiseClusterVersion();
-    database.migrate();
   }
 
   private void replaceInExpressions(String oldText, String newText) {

@@ -28,7 +28,7 @@ public interface CoordinatedTransaction extends Transaction {
    */
   long getAbsentKeyStamp();
 
-  /** Returns whether {@link #dependOnLockHolders} has added a dependency in the running attempt. */
+  /** Returns whether the commit of a previous holder of its locks may not be durable yet. */
   boolean hasPendingLockHolder();
 
   /** Gives the running attempt the {@link #getAbsentKeyLsn} of an earlier execution. */

@@ -91,7 +91,6 @@ class LockFenceTest extends ScriptedClusterTest {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);
     createTables(holder);
-    holder.query("CREATE TABLE child (id int PRIMARY KEY REFERENCES parent)");
     var _ = startStalledCommit(holder, "TABLE parent FOR UPDATE");
 
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
@@ -120,18 +119,38 @@ class LockFenceTest extends ScriptedClusterTest {
     assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A write does not wait for the commit of the row's previous holder",
-      withExceptions = AssertionError.class)
-  void otherSessionSeesTheCommitWhileAWriteHoldsTheLock() {
-    assertCommitIsVisibleDuring(
-        "TABLE parent FOR UPDATE", "UPDATE parent SET total = 1 WHERE id = 1");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLE parent FOR UPDATE | UPDATE parent SET total = 1 WHERE id = 1
+          TABLE parent FOR KEY SHARE | DELETE FROM parent WHERE id = 1
+          UPDATE parent SET total = 2 | UPDATE parent SET total = total + 1 WHERE id = 1
+          UPDATE parent SET total = 2 | INSERT INTO parent VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET total = 1
+          TABLE parent FOR UPDATE | INSERT INTO child VALUES (1)
+          LOCK parent IN SHARE MODE | INSERT INTO parent VALUES (2, 0)
+          TABLE parent FOR UPDATE | TRUNCATE parent CASCADE
+          TABLE parent FOR UPDATE | ALTER TABLE parent ADD note text
+          """)
+  void otherSessionSeesTheCommitWhileAWriteHoldsTheLock(String holderSql, String writeSql) {
+    // A deferred write holds no lock.
+    assertCommitIsVisibleDuring(holderSql, writeSql, List.of("off"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE parent SET total = 1 WHERE id = 1 RETURNING id",
+        "UPDATE parent SET total = 1 WHERE id = 1; SELECT FROM child WHERE id = 1"
+      })
+  void otherSessionSeesTheCommitOnceALocalWriteHasItsLock(String sql) {
+    assertCommitIsVisibleDuring("TABLE parent FOR UPDATE", sql);
   }
 
   @Test
   @ExpectedToFail(
-      value = "A rollback does not wait for the replay of the previous holder's commit",
+      value = "A successor grants a lock before the replay of its previous holder",
       withExceptions = AssertionError.class)
   void readAfterARollbackInAFailoverSeesTheCommit() {
     ClientConnection holder = connect(2);
@@ -139,11 +158,12 @@ class LockFenceTest extends ScriptedClusterTest {
     createTables(holder);
     session.query("SET quorate.local_execution = off");
     var commit = startStalledCommit(holder, "TABLE parent FOR UPDATE");
-    session.query("BEGIN; UPDATE parent SET total = 1 WHERE id = 1");
+    var read =
+        session.sendQuery("BEGIN; UPDATE parent SET total = 1 WHERE id = 1; ROLLBACK; TABLE event");
+    cluster.loop.runFor(REQUEST_MICROS);
     cluster.depose();
     cluster.crashCoordinator();
 
-    var read = session.sendQuery("ROLLBACK; TABLE event");
     cluster.loop.runFor(REQUEST_MICROS);
     electSuccessor(false);
 
@@ -165,10 +185,14 @@ class LockFenceTest extends ScriptedClusterTest {
   }
 
   private void assertCommitIsVisibleDuring(String holderSql, String lockSql) {
+    assertCommitIsVisibleDuring(holderSql, lockSql, List.of("off", "always"));
+  }
+
+  private void assertCommitIsVisibleDuring(String holderSql, String lockSql, List<String> modes) {
     ClientConnection holder = connect(1);
     createTables(holder);
     ClientConnection reader = connect(FOLLOWER);
-    for (String mode : List.of("off", "always")) {
+    for (String mode : modes) {
       for (String isolation : List.of("READ COMMITTED", "SERIALIZABLE")) {
         ClientConnection session = connect(FOLLOWER);
         session.query("SET quorate.local_execution = " + mode);
@@ -187,12 +211,13 @@ class LockFenceTest extends ScriptedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "off, UPDATE parent SET total = 1 WHERE id = 1 RETURNING id",
-    "always, UPDATE parent SET total = 1 WHERE id = 1 RETURNING id",
+    "off, UPDATE parent SET total = 1 WHERE id = 2 RETURNING id",
+    "always, UPDATE parent SET total = 1 WHERE id = 2 RETURNING id",
+    "always, UPDATE parent SET total = 1 WHERE id = 1",
     "off, SELECT FROM parent WHERE id = 2 FOR UPDATE",
     "always, SELECT FROM parent WHERE id = 2 FOR UPDATE"
   })
-  void writeAndUncontendedLockDoNotWaitForTheCommit(String mode, String sql) {
+  void deferredWriteAndUncontendedLockDoNotWaitForTheCommit(String mode, String sql) {
     ClientConnection holder = connect(1);
     ClientConnection session = connect(FOLLOWER);
     createTables(holder);
@@ -235,6 +260,7 @@ class LockFenceTest extends ScriptedClusterTest {
         """
         CREATE TABLE parent (id int PRIMARY KEY, total int);
         INSERT INTO parent VALUES (1, 0);
+        CREATE TABLE child (id int PRIMARY KEY REFERENCES parent);
         CREATE VIEW locked_parent AS SELECT id FROM parent FOR SHARE;
         CREATE TABLE event (id int PRIMARY KEY)
         """);

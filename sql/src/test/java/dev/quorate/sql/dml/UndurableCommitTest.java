@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A reply waits unless it is the same whichever undurable commits survive. */
+/** A reply waits for the undurable commits whose values it depends on, or whose locks it took. */
 class UndurableCommitTest extends DatabaseTest {
   @BeforeEach
   void createTables() {
@@ -101,11 +101,11 @@ class UndurableCommitTest extends DatabaseTest {
           stock = stock - 1 | UPDATE item SET stock = stock - 1 WHERE id = 1
           seen = now() | UPDATE item SET seen = greatest(seen, now()) WHERE id = 1
           """)
-  void replyThatIsTheSameWithoutPendingCommitsDoesNotWait(String pendingAssignment, String sql) {
+  void replyThatRevealsOnlyItsLockWaits(String pendingAssignment, String sql) {
     database.getStorage().setStalled(true);
     commitWithoutWaiting(pendingAssignment);
     commitWithoutWaiting(pendingAssignment);
-    assertThat(getBarrierAfter("SERIALIZABLE", sql)).isNull();
+    assertThat(getBarrierAfter("SERIALIZABLE", sql)).isNotNull().isNotDone();
   }
 
   @Test

@@ -52,9 +52,13 @@ final class LockStamps {
         getSlot(key), (sequence << FINGERPRINT_BITS) | computeFingerprint(key), Math::max);
   }
 
-  /** Returns false only if every commit that has held the lock of {@code key} is applied. */
-  boolean mayHavePendingHolder(Key key) {
-    return stamps.get(getSlot(key)) >> FINGERPRINT_BITS > appliedSequence;
+  /**
+   * Returns an upper bound of the sequence numbers of the commits that have held the lock of {@code
+   * key}, or 0 if all of them are applied.
+   */
+  long findPendingHolder(Key key) {
+    long sequence = stamps.get(getSlot(key)) >> FINGERPRINT_BITS;
+    return sequence > appliedSequence ? sequence : 0;
   }
 
   /** Returns false only if no commit after {@code lsn} has held the lock of {@code key}. */

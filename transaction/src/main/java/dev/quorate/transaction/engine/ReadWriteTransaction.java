@@ -174,7 +174,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public boolean hasPendingLockHolder() {
-    return statements.hasPendingLockHolder;
+    return statements.hasPendingLockHolder();
   }
 
   @Override
@@ -234,7 +234,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
       statements.noteIntentLock(tableId, isNewLock);
     } else if (mode != TableLockMode.READ) {
       // The previous holder may have had an intent lock, which leaves no stamp.
-      statements.followsPendingCommit = true;
+      statements.dependOnLockHolder(coordinator.history.getLast().sequence);
     }
     // This comes last, since the lock is not new to a rerun.
     if (isNewLock) {
@@ -249,7 +249,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockSchema() {
-    schema.lockSchema();
+    statements.noteRowLock(schema.lockSchema().key);
     statements.getSnapshot().advance();
     // Catching up may already have moved the snapshot past a change, which advance() then misses.
     statements.getSnapshot().advanceIfSchemaChanged();
@@ -258,7 +258,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockSchemaKeepingPlan() {
-    schema.lockSchema();
+    statements.noteRowLock(schema.lockSchema().key);
     statements.getSnapshot().adoptNewestSchema();
     statements.checkNotStale();
   }

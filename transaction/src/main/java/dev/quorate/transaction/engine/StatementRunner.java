@@ -79,7 +79,8 @@ final class StatementRunner {
   /** Whether this attempt has called {@link ReadWriteTransaction#dependOnLockHolders}. */
   boolean dependsOnLockHolders;
 
-  boolean hasPendingLockHolder;
+  /** Once it is durable, so are the commits of the previous holders of this transaction's locks. */
+  private @Nullable Commit lastLockHolder;
 
   /** Whether any statement has taken a lock whose previous holder's commit may be pending. */
   boolean followsPendingCommit;
@@ -134,7 +135,6 @@ final class StatementRunner {
       watchedLsn = 0;
       hasAbsentKeyRace = false;
       dependsOnLockHolders = false;
-      hasPendingLockHolder = false;
       try {
         startAttempt();
         T result = attempt.get();
@@ -406,14 +406,27 @@ final class StatementRunner {
 
   /** Follows the grant of the row lock of {@code key}. */
   void noteRowLock(Key key) {
-    if (!coordinator.lockStamps.mayHavePendingHolder(key)) {
-      return;
+    long holderSequence = coordinator.lockStamps.findPendingHolder(key);
+    if (holderSequence != 0) {
+      dependOnLockHolder(holderSequence);
     }
+  }
+
+  /**
+   * Makes replies wait for the commit {@code sequence}, which has released a lock before becoming
+   * durable. A client that is granted the lock expects every session to see that commit.
+   */
+  void dependOnLockHolder(long sequence) {
     followsPendingCommit = true;
-    if (dependsOnLockHolders) {
-      hasPendingLockHolder = true;
-      dependOnEarlierCommits();
+    // With expectsCommit, the only reply is that of the commit or rollback, and both wait.
+    if (!expectsCommit && (lastLockHolder == null || lastLockHolder.sequence < sequence)) {
+      lastLockHolder = coordinator.history.findCommitAtOrAfter(sequence);
+      getSnapshot().dependOn(lastLockHolder);
     }
+  }
+
+  boolean hasPendingLockHolder() {
+    return lastLockHolder != null && !lastLockHolder.isDurable();
   }
 
   /** The holder of a table lock has excluded the lockers of all rows, but stamps none of them. */

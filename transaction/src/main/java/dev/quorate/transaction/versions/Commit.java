@@ -68,7 +68,7 @@ public final class Commit {
     return sequence != UNASSIGNED;
   }
 
-  boolean isDurable() {
+  public boolean isDurable() {
     return durability.state() == Future.State.SUCCESS;
   }
 

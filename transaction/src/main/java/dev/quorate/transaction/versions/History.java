@@ -26,6 +26,9 @@ public final class History {
 
   private static final int ALTERATION_SLOT_COUNT = 16_384;
 
+  /** Bounds the work under a row's lock while the applier lags. */
+  private static final int MAX_SEARCHED_COMMIT_COUNT = 4_096;
+
   private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
 
   private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
@@ -75,6 +78,18 @@ public final class History {
 
   public Commit getLast() {
     return last;
+  }
+
+  /** Returns the commit {@code sequence} or a later one, or the last if it has not been linked. */
+  public Commit findCommitAtOrAfter(long sequence) {
+    Commit commit = currentView.base;
+    if (sequence - commit.sequence > MAX_SEARCHED_COMMIT_COUNT) {
+      return last;
+    }
+    while (commit != null && commit.sequence < sequence) {
+      commit = commit.next;
+    }
+    return commit == null ? last : commit;
   }
 
   /** Returns whether every version after {@code snapshot} has been in its chain until now. */

@@ -42,7 +42,7 @@ class DurabilityTest extends TransactionFixture {
 
     Transaction updater = begin();
     add(updater, 1, 1);
-    assertThat(updater.getReplyBarrier()).isNull();
+    assertThat(updater.getReplyBarrier()).isNotDone();
     assertThat(get(updater, 1)).isEqualTo(12);
     assertThat(updater.getReplyBarrier()).isNotDone();
 

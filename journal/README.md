@@ -174,6 +174,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
+| [replay-follows-later-lock-holder](bugs/replay-follows-later-lock-holder.md) | In a failover, a waiter can get a lock before its holder's replay | open |
 | [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | open |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
@@ -183,7 +184,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | fixed |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [values-accepts-named-locking-clause](bugs/values-accepts-named-locking-clause.md) | `VALUES` accepted `FOR UPDATE OF "*VALUES*"` | fixed |
-| [write-after-lock-wait-misses-commit](bugs/write-after-lock-wait-misses-commit.md) | Another session's read after a write's lock wait misses the previous holder's commit | open |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |
 | [advisory-unlock-ignored-in-read-only](bugs/advisory-unlock-ignored-in-read-only.md) | pg_advisory_unlock released nothing in a READ ONLY transaction | fixed |
 | [alter-types-use-converted-values](bugs/alter-types-use-converted-values.md) | Several type changes in one ALTER TABLE stored wrong values | fixed |
@@ -556,5 +556,6 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [wrapper-notification-wait-resets-socket](bugs/wrapper-notification-wait-resets-socket.md) | `getNotifications` with a timeout ended a healthy session | fixed |
 | [wrapper-retries-consumed-reader](bugs/wrapper-retries-consumed-reader.md) | The wrapper retried a write with a consumed Reader | fixed |
 | [wrapper-whole-table-update-never-succeeds](bugs/wrapper-whole-table-update-never-succeeds.md) | Through the wrapper, an autocommit UPDATE of a whole table never succeeded beside inserts | fixed |
+| [write-after-lock-wait-misses-commit](bugs/write-after-lock-wait-misses-commit.md) | Another session's read after a write's lock wait missed the previous holder's commit | fixed |
 | [write-after-long-reads-times-out](bugs/write-after-long-reads-times-out.md) | A short write timed out because it repeated earlier long queries | fixed |
 | [write-with-obsolete-schema](bugs/write-with-obsolete-schema.md) | A statement repeated from a savepoint after 40001 wrote with an obsolete schema | fixed |

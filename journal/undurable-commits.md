@@ -41,6 +41,9 @@ are no longer in the chain.
 One more leak came with READ COMMITTED statements that keep their snapshot across a lock wait: an error waited for the
 snapshot's commits, but could show a newer row. It now waits for the last commit.
 
+A later fix made [every reply wait for its locks' previous holders](bugs/write-after-lock-wait-misses-commit.md), so a forwarded
+increment in a transaction block now waits too.
+
 ## Cost
 
 Thread CPU time of `BEGIN`, a decrement under a `CHECK`, and `ROLLBACK`, in process with the log stalled. Three

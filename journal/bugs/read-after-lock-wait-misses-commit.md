@@ -15,8 +15,8 @@ commit or rollback of a transaction that holds locks and has written nothing. On
 
 A statement with a locking clause waits likewise if `LockStamps` has a commit that is not applied yet for one of the rows that it locks,
 or for their table. The first fix omitted the table, as an independent tester (a model) showed with `lock_wait_still_misses_holder_commit.py`.
-An access log does not tell such a lock from a write's, so `Replayer` looks at the statement. A plain write does not wait,
-which is [still open](write-after-lock-wait-misses-commit.md).
+An access log does not tell such a lock from a write's, so `Replayer` looks at the statement. A plain write
+was [fixed later](write-after-lock-wait-misses-commit.md).
 
 **Cost.** Those replies wait for up to one log sync, so a contended advisory lock, or a row that locking reads contend for, passes on at most
 once for each sync, as in PostgreSQL. The foreign key check of a pending commit counts as a holder, and so does one with a table lock in any mode.

@@ -375,6 +375,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [new-label-rerun-changes-snapshot](bugs/new-label-rerun-changes-snapshot.md) | A new enum label gave a READ COMMITTED statement a new snapshot | fixed |
 | [no-replay-after-unlisted-statement](bugs/no-replay-after-unlisted-statement.md) | Five kinds of transaction got 40001 in a failover instead of a replay | fixed |
 | [non-ascii-secret-loses-characters](bugs/non-ascii-secret-loses-characters.md) | Without a UTF-8 locale, a secret lost its non-ASCII characters | fixed |
+| [not-exists-rechecked-after-lock-wait](bugs/not-exists-rechecked-after-lock-wait.md) | `NOT EXISTS` was tested again after a lock wait | fixed |
 | [notices-are-unbounded](bugs/notices-are-unbounded.md) | The notices of a statement were buffered without a limit | fixed |
 | [old-backup-command-hides-version](bugs/old-backup-command-hides-version.md) | An older backup command labeled a newer cluster's rows as its own | fixed |
 | [old-definition-blocks-unrelated-ddl](bugs/old-definition-blocks-unrelated-ddl.md) | A definition from an earlier release blocked unrelated DDL | fixed |

@@ -8,7 +8,7 @@ Status: open
 
 | Difference | Why it remains |
 |---|---|
-| `NOT EXISTS` is tested again after a lock wait | [PostgreSQL deletes a row that no longer satisfies it](kb4-read-committed-reruns.md) |
+| A nested `NOT EXISTS` is tested again after a lock wait | [Only the plain form was changed](not-exists-rechecked-after-lock-wait.md) |
 | Two counts of volatile calls | [They come from PostgreSQL's executor](volatile-calls-merged.md) |
 | Five pairs of types in a foreign key get 0A000 | [Not implemented](foreign-key-to-a-narrower-type.md) |
 | Renaming what another session's temporary table names gets 55006 | [It would change the expression's meaning](rename-breaks-temporary-expressions.md) |
@@ -24,5 +24,5 @@ Status: open
 
 **Cost.** None.
 
-**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `notExistsIsNotRecheckedAfterALockWait`, `setReturningFunctionCausesAnExtraVolatileCall`,
+**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `nestedNotExistsIsNotRecheckedAfterALockWait`, `setReturningFunctionCausesAnExtraVolatileCall`,
 `foreignKeyCanReferToANarrowerType` and `sequenceOfATemporaryDefaultCanBeRenamed`. Their expected results were checked on PostgreSQL 15.

@@ -14,8 +14,8 @@ not where.
 **Fix**: A move records its new key, and `ReadCommittedTransaction.lockRow` follows the chain of moves in the order of
 the writes, so swapped keys stay apart. `FullRecheck` repeats one row's conditions, projections and null extensions as a
 list of expressions, after the locks of all tables, so it needs no second instance of a subplan. 360 pairs of a change
-and a statement were compared with PostgreSQL. One differs, on purpose: PostgreSQL does not test `NOT EXISTS` again, and
-deletes a row that no longer satisfies it. A statement whose history was pruned still reruns if a row may have moved,
+and a statement were compared with PostgreSQL. One differed: PostgreSQL [does not test `NOT EXISTS`
+again](not-exists-rechecked-after-lock-wait.md). A statement whose history was pruned still reruns if a row may have moved,
 since the chain is then gone. One case of `ReadCommittedTest` had the rerun's result, which is not PostgreSQL's, and was
 corrected.
 

@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownDifferencesTest extends DatabaseTest {
   @Test
   @ExpectedToFail("The condition is tested again, so the row stays")
-  void notExistsIsNotRecheckedAfterALockWait() {
+  void nestedNotExistsIsNotRecheckedAfterALockWait() {
     session.execute(
         """
         CREATE TABLE item (id int PRIMARY KEY, code int);
@@ -24,7 +24,8 @@ class KnownDifferencesTest extends DatabaseTest {
         startBlocked(
             """
             BEGIN ISOLATION LEVEL READ COMMITTED;
-            DELETE FROM item WHERE NOT EXISTS (SELECT FROM used WHERE used.code = item.code);
+            DELETE FROM item WHERE EXISTS (SELECT FROM used u WHERE u.code = item.id + 1
+              AND NOT EXISTS (SELECT FROM used WHERE used.code = item.code));
             COMMIT
             """);
     session.execute("COMMIT");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A prepared statement's literals on a node that has not yet applied an acknowledged migration. */
 class PreparedLiteralLagTest extends ScriptedClusterTest {
@@ -71,6 +72,34 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
     session.addExecution("SELECT nextval('ids') FROM generate_series(1, 9)", List.of(), false, 1);
     assertThat(executeWithBind(session)).startsWith("D(2026-06-01 09:00:00+09)");
     assertThat(session.query("SELECT currval('ids')")).startsWith("D(1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The literals are checked against the tables of the transaction's snapshot",
+      withExceptions = AssertionError.class)
+  void changeAfterTheSnapshotCountsAtTheNextExecution() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_class");
+    queryInOtherSession("ALTER TABLE item ADD note text");
+    cluster.loop.runFor(REQUEST_MICROS);
+
+    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 00:00:00+09)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The execution that first sees the change reads the literal in its own time zone",
+      withExceptions = AssertionError.class)
+  void unappliedChangeCountsBeforeTheTimeZoneChanges() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("SET TIME ZONE 'UTC'");
+    session.query("EXECUTE s");
+    alterItemWhileFollowerLags("");
+    session.query("EXECUTE s");
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+
+    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 09:00:00+09)");
   }
 
   private ClientConnection prepareInEarlierTimeZone() {

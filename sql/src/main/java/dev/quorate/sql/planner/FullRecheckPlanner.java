@@ -127,13 +127,14 @@ final class FullRecheckPlanner {
       return;
     }
     switch (node) {
-      case LogicalNode.Filter filter -> reversedSteps.add(repeatCondition(filter.condition()));
+      case LogicalNode.Filter filter ->
+          reversedSteps.add(repeatCondition(filter.condition(), node));
       case LogicalNode.Join join when join.type() == FromItem.JoinType.LEFT -> {
         addNullExtension(join);
         addSteps(join.left());
         return;
       }
-      case LogicalNode.Join join -> reversedSteps.add(repeatCondition(join.condition()));
+      case LogicalNode.Join join -> reversedSteps.add(repeatCondition(join.condition(), node));
       case LogicalNode.Project project -> {
         for (int index = project.slots().size() - 1; index >= 0; index--) {
           Slot slot = project.slots().get(index);
@@ -200,13 +201,50 @@ final class FullRecheckPlanner {
   }
 
   /** As in PostgreSQL, only a conjunct of the unsimplified {@code condition} can be a semijoin. */
-  private Scalar repeatCondition(Scalar condition) {
+  private Scalar repeatCondition(Scalar condition, LogicalNode node) {
     if (condition instanceof Junction junction && junction.isAnd()) {
-      return Junction.and(Scalars.mapAll(junction.operands(), this::repeatCondition));
+      return Junction.and(
+          Scalars.mapAll(junction.operands(), operand -> repeatCondition(operand, node)));
+    }
+    if (isAntiJoin(condition, node)) {
+      return Constant.TRUE;
     }
     return condition instanceof Subquery && mayChange(condition)
         ? repeatSemiJoin((Subquery) Simplifier.simplify(condition))
         : reevaluateCondition(condition);
+  }
+
+  /**
+   * NOT EXISTS is a join whose relations gave no row, so no version of the row has a match. One
+   * that reads more than the rows of {@code node} is a join in PostgreSQL only at times, and is
+   * tested again.
+   */
+  private boolean isAntiJoin(Scalar condition, LogicalNode node) {
+    LogicalNode rows = Subquery.findAntiJoinInput(condition);
+    return rows != null
+        && SlotSets.subtract(Scalars.getSlots(condition), node.getProducedSlots()).isEmpty()
+        && rows.getFreeSlots().isEmpty()
+        && isEmptyInRecheck(rows);
+  }
+
+  /** PostgreSQL's recheck computes a constant row, or the branches of UNION ALL, again. */
+  private static boolean isEmptyInRecheck(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.Append _ -> false;
+      case LogicalNode.CommonTableScan scan ->
+          !scan.table().isInlined() || isEmptyInRecheck(scan.table().getBody());
+      case LogicalNode.Values values -> values.rows().size() > 1;
+      case LogicalNode.ProjectSet sets ->
+          sets.calls().stream().anyMatch(call -> call.routine() != null);
+      case LogicalNode.Filter _, LogicalNode.Project _ ->
+          isEmptyInRecheck(node.getInputs().getFirst());
+      case LogicalNode.Join join when join.type() == FromItem.JoinType.INNER ->
+          isEmptyInRecheck(join.left()) || isEmptyInRecheck(join.right());
+      case LogicalNode.Join join ->
+          isEmptyInRecheck(join.left())
+              && (join.type() == FromItem.JoinType.LEFT || isEmptyInRecheck(join.right()));
+      default -> true;
+    };
   }
 
   private Scalar reevaluateCondition(Scalar condition) {

@@ -170,6 +170,7 @@ final class LockPlanner {
     List<Scalar> repeatable = new ArrayList<>();
     for (Scalar condition : conditions) {
       if (condition instanceof Subquery
+          || Subquery.findAntiJoinInput(condition) != null
           || Scalars.isVolatile(condition)
           || Scalars.getSlots(condition).intersects(otherLockedSlots)) {
         condition.collectSlots(fixedSlots);

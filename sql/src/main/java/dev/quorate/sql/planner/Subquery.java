@@ -3,6 +3,7 @@ package dev.quorate.sql.planner;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
@@ -63,6 +64,15 @@ public final class Subquery implements Scalar {
             && node instanceof LogicalNode.Filter filter
             && !Scalars.isVolatile(filter.condition())
         ? filter.condition()
+        : null;
+  }
+
+  /**
+   * Returns the FROM clause of a NOT EXISTS that has a {@link #findJoinCondition}, or else null.
+   */
+  static @Nullable LogicalNode findAntiJoinInput(Scalar condition) {
+    return condition instanceof Not(Subquery subquery) && subquery.findJoinCondition() != null
+        ? subquery.node.getInputs().getFirst()
         : null;
   }
 

@@ -55,6 +55,42 @@ class FullRecheckTest extends DatabaseTest {
     assertThat(String.join(" ", queryAfterWait(first, second))).isEqualTo(expectedRows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          NOT EXISTS (SELECT FROM category WHERE kind = s.kind) ! 3
+          id = 3 AND NOT EXISTS (SELECT FROM category WHERE id = s.kind LIMIT 1) ! 3
+          NOT EXISTS (SELECT FROM (VALUES (1), (2)) c (kind) WHERE c.kind = s.kind) ! 3
+          kind > 1 AND NOT EXISTS (SELECT FROM category WHERE kind = s.kind) ! ''
+          1 = 0 OR NOT EXISTS (SELECT FROM category WHERE kind = s.kind) ! ''
+          kind NOT IN (SELECT kind FROM category) ! ''
+          NOT EXISTS (SELECT FROM category WHERE kind = s.kind OFFSET 0) ! ''
+          NOT EXISTS (SELECT WHERE s.kind < 3) ! ''
+          NOT EXISTS (SELECT FROM (VALUES (3)) c (kind) WHERE c.kind > s.kind) ! ''
+          NOT EXISTS (SELECT FROM (SELECT 1 AS kind UNION ALL SELECT 2) c WHERE c.kind = s.kind) ! ''
+          """)
+  void notExistsIsTestedAgainUnlessItIsAnAntiJoin(String condition, String expectedRows) {
+    List<String> rows =
+        queryAfterWait(
+            "UPDATE stock SET kind = 1",
+            "DELETE FROM stock s WHERE " + condition + " RETURNING id");
+    assertThat(String.join(" ", rows)).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void serializableStatementObeysItsAntiJoin() {
+    session.execute(BEGIN + "UPDATE stock SET kind = 1");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            "DELETE FROM stock s WHERE NOT EXISTS (SELECT FROM category WHERE kind = s.kind)");
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("SELECT id FROM stock")).containsExactly("1", "2", "3");
+  }
+
   @Test
   void mergeFollowsAndRechecksItsTargets() {
     queryAfterWait(

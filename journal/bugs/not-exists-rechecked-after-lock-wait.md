@@ -1,0 +1,18 @@
+# `NOT EXISTS` was tested again after a lock wait
+
+Status: fixed
+
+**Found by** a developer (a model), who [compared rechecks with PostgreSQL](kb4-read-committed-reruns.md).
+
+**Symptom.** At READ COMMITTED, a `DELETE ... WHERE NOT EXISTS` waited for a row whose new version had a match, and kept it. PostgreSQL 15 deletes it.
+
+**Cause.** PostgreSQL plans an anti join, and its recheck gives each relation only the row that was joined, which here is none. Quorate ran the subquery again.
+
+**Fix.** `FullRecheckPlanner.isAntiJoin` omits the test where PostgreSQL does. The first version also omitted it for a constant row, `UNION ALL` and
+a `MERGE` with an outer join, where PostgreSQL keeps the row, so the rule now errs toward testing. Of 111 statements, 108 give PostgreSQL's result.
+The other three keep a row that no longer qualifies: their `NOT EXISTS` is within `EXISTS`, or reads the source of a `MERGE`. Those forms stay
+[a known difference](differences-added-to-the-manual.md).
+
+**Cost.** As in PostgreSQL, a READ COMMITTED statement can write a row whose newest version fails its `NOT EXISTS`. A serializable one cannot.
+
+**Test.** `FullRecheckTest.notExistsIsTestedAgainUnlessItIsAnAntiJoin` and `serializableStatementObeysItsAntiJoin`.
